@@ -22,11 +22,13 @@ import numpy as np
 import typer
 
 from blindpair.client.shortlist import Choice, Shortlist
+from blindpair.gateway import submissions
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Delivery
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job
+from blindpair.protocol import tickets
 from blindpair.protocol.assignment import MAX_COMMITTEES, Committee
 from blindpair.protocol.dispatch import AdvertisedCapacity, Cancel, Ended, FromGateway, Outcome, Run
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Question, Seat, Terms
@@ -131,7 +133,8 @@ class Model:
             self._world.at(self._random.uniform(self._now_s + 1, _LAST_ASK_S), self._ask)
         self._world.at(_NEW_EPOCH_S, self._redraw)
         with (
-            mock.patch.object(Core, "_verify", lambda _, holder, submit: TokenId(0, holder)),
+            mock.patch.object(submissions, "verify", lambda _, holder, submit: TokenId(0, holder)),
+            mock.patch.object(tickets, "follows", return_value=True),
             mock.patch(
                 "blindpair.gateway.core.check_committee", new=lambda _, committee: committee
             ),
@@ -176,7 +179,9 @@ class Model:
         self._world.at(self._now_s + 1, partial(self._poll, asker))
         job = asker.job
         asker.polls += 1
-        is_well = job and job.is_running and not self.core.attempts[job.name].is_slow
+        is_well = (
+            job and job.is_running and self.core.attempts[job.name] not in self.core.admission.slow
+        )
         if is_well and not asker.submit and asker.polls % 4:
             return
         choice = asker.shortlist.choose(asker.place, set(), self._now_s)
@@ -185,8 +190,8 @@ class Model:
         manifest = asker.submit.question.manifest if asker.submit else asker.reading
         have = manifest.terms.job.answer_length - asker.missing if manifest else 0
         fetch = Fetch(manifest.id(), have) if manifest else None
-        is_retry = bool(asker.committees)
-        ask = Ask(choice.roster.epoch, 0, choice.committee, asker.missing, left_s, is_retry)
+        number = len(asker.committees)
+        ask = Ask(choice.roster.epoch, 0, choice.committee, asker.missing, left_s, number)
         reply = self.core.poll(asker.holder, Poll(fetch, asker.submit or ask), self._now_s)
         self._hear(asker, choice, reply, left_s)
 
@@ -201,6 +206,8 @@ class Model:
             asker.took_s = self._now_s + _REPLY_S - asker.asked_at_s
         elif isinstance(reply.decision, Offer):
             asker.submit = self._seal(asker, choice, reply.decision, left_s - 1)
+        elif isinstance(reply.decision, tickets.NotNow):
+            asker.submit = None
         elif isinstance(reply.decision, Refusal):
             asker.submit = None
             if reply.decision.reason is Reason.UNAVAILABLE:
@@ -214,7 +221,9 @@ class Model:
         terms = Terms(model, epoch, job, choice.committee, offer.nonces)
         manifest = Manifest(terms, asker.holder, (bytes(32),) * 2, self._random.randbytes(32))
         question = Question(manifest, bytes(64), (b"", b"", b"", b""), b"")
-        return Submit(self._token, asker.polls, question, left_s, bool(asker.committees))
+        members = choice.committee.members
+        ticket = tickets.Ticket(len(asker.committees), asker.missing, members, bytes(64))
+        return Submit(self._token, ticket, question, left_s, offer.run)
 
     # Committees
 
@@ -282,7 +291,7 @@ class Model:
             self.core.hear(key, advert, self._now_s)
 
     def _tick(self) -> None:
-        self.core.tick(self._now_s)
+        self.core.tick(self._now_s, int(self._now_s))
 
     def _redraw(self) -> None:
         self._world.directory.add_roster(self._world.federation.roster(2).signed)

@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import Refused
 from blindpair.base.signing import Signer
-from blindpair.client.events import Accepted, BadToken, TooLong
+from blindpair.client.events import TooLong
 from blindpair.gateway import core as core_module
+from blindpair.gateway import submissions
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.health import Hosts
 from blindpair.mpc.job import Job, masked_input_bytes
+from blindpair.protocol import tickets
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import AdvertisedCapacity, Outcome
 from blindpair.protocol.envelopes import seal_question
@@ -31,8 +33,11 @@ from blindpair.protocol.polls import (
 )
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Removal
+from blindpair.protocol.tickets import NotNow, Ticket
+from blindpair_lab.simulation.runs import simulate
 from tests.support import rehearsal
 from tests.support.known_bugs import known_bug
+from tests.support.mishaps import close_to_newcomers, persist, send, submission
 from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
@@ -59,8 +64,8 @@ def test_at_three_times_capacity_the_excess_is_refused_and_the_rest_is_answered(
         assert person.is_refused
         assert isinstance(person.request.error, Refused)
         assert person.request.error.retry_after_s > 0
-        assert Accepted() not in person.events
-    assert len(world.ledger.meters) == len(world.close()) == answered
+        assert not person.is_accepted
+    assert world.ledger.charges == answered
 
 
 def test_a_gateway_tells_every_client_its_newest_epoch() -> None:
@@ -100,7 +105,7 @@ def test_what_would_only_just_miss_is_refused_before_any_pair_has_been_measured(
     person = world.ask()
     world.finish()
     assert isinstance(person.request.error, TooLong)
-    assert not world.ledger.meters
+    assert not world.ledger.records
 
 
 @pytest.mark.parametrize("lost_after_s", [5, 40, 70])
@@ -115,26 +120,15 @@ def test_the_longest_answer_that_is_admitted_has_room_for_a_retry(lost_after_s: 
     assert len(person.attempts) == 2
 
 
-@pytest.mark.parametrize("first_tokens", [16, 300])
-def test_a_long_answer_waits_for_a_new_gateways_first_measurement(first_tokens: int) -> None:
+def test_a_new_gateway_takes_a_long_answer_only_in_parts_until_it_has_measured_one() -> None:
     world = Rehearsal()
-    long = world.ask(500)
-    world.run(5)
-    assert not long.attempts
-    world.ask(first_tokens)
-    world.finish()
-    assert long.is_answered
-
-
-def test_if_none_comes_it_is_told_what_fits_and_that_opens_the_way_for_good() -> None:
-    world = Rehearsal()
-    refused = world.ask(500)
+    refused = world.ask(500, in_parts=False)
     world.finish()
     assert isinstance(refused.request.error, TooLong)
-    assert refused.request.error.fits == 300
+    assert (refused.request.error.fits, refused.request.error.parts) == (300, 2)
     world.ask(300)
     world.run(600)
-    long = world.ask(500)
+    long = world.ask(500, in_parts=False)
     world.finish()
     assert long.is_answered
 
@@ -143,7 +137,7 @@ def test_one_measurement_does_not_admit_any_number_of_long_answers() -> None:
     world = Rehearsal(volunteers=4, seats=40)
     world.set_pace(0.05)
     world.measure()
-    crowd = [world.ask(500) for _ in range(30)]
+    crowd = [world.ask(500, in_parts=False) for _ in range(30)]
     world.finish()
     assert 2 <= sum(not person.is_refused for person in crowd) <= 6
 
@@ -190,7 +184,7 @@ def test_a_spurt_of_16_tokens_admits_no_answer_that_needs_that_pace_throughout()
     world.ask(16)
     world.finish()
     world.set_pace(0.25)
-    person = world.ask(400)
+    person = world.ask(400, in_parts=False)
     world.finish()
     assert isinstance(person.request.error, TooLong)
 
@@ -257,7 +251,7 @@ def test_an_accepted_request_that_waits_for_its_retry_keeps_its_room(
     people = [world.ask() for _ in range(waiting)]
     world.run(8)
     monkeypatch.setattr(world.core.admission, "bearable_load", lambda *_: 10)
-    monkeypatch.setattr(world.core.admission, "admits_retry", lambda *_: False)
+    monkeypatch.setattr(world.core.admission, "objection_to_retry", lambda *_: (Reason.BUSY, 0))
     for person in people:
         person.is_present = are_present
     for key in world.volunteers:
@@ -279,7 +273,7 @@ def test_pace_is_learnt_from_answers_and_forgotten_again() -> None:
     admitted = world.ask(300)
     world.run(4)
     assert isinstance(refused.request.error, TooLong)
-    assert Accepted() in admitted.events
+    assert admitted.is_accepted
 
 
 def test_one_slow_pair_closes_the_gateway_to_nobody() -> None:
@@ -314,7 +308,7 @@ def test_when_every_pair_is_slow_no_work_is_moved_and_no_more_is_taken() -> None
     world.run(45)  # longer than a pace is remembered
     late = [world.ask() for _ in range(10)]
     world.finish()
-    assert all(Accepted() in person.events for person in first)
+    assert all(person.is_accepted for person in first)
     assert Ending.REPLACED not in world.core.totals.endings
     assert all(person.is_refused for person in late)
 
@@ -330,13 +324,13 @@ def test_short_newcomers_may_not_slow_the_answers_that_are_already_late() -> Non
     world.run(10)
     too_late = world.ask(16)
     world.finish()
-    assert all(Accepted() in person.events for person in (*long, in_time))
+    assert all(person.is_accepted for person in (*long, in_time))
     assert too_late.is_refused
 
 
 def test_retries_without_time_to_spare_do_not_lower_the_limit() -> None:
     def hurry(poll: Poll) -> Poll:
-        if isinstance(poll.step, Submit) and poll.step.is_retry:
+        if isinstance(poll.step, Submit) and poll.step.ticket.number:
             return replace(poll, step=replace(poll.step, left_s=64))
         return poll
 
@@ -355,14 +349,38 @@ def test_retries_without_time_to_spare_do_not_lower_the_limit() -> None:
 
 def test_a_newcomer_cannot_pass_for_a_retry() -> None:
     world = Rehearsal(seats=0)
-    person = world.ask()
-    person.alter_poll = lambda poll: Poll(
-        poll.fetch, poll.step and replace(poll.step, is_retry=True)
-    )
+    submit = submission(world, mint(issuer_key()), 1)
+    assert send(world, submit) == Reply()
     world.finish()
-    assert person.attempts
+    assert send(world, submit) == Reply(None, NotNow(0))
     assert not world.sent
-    assert not world.ledger.meters
+    assert not world.ledger.records
+
+
+@pytest.mark.parametrize("number", range(1, tickets.TICKETS))
+def test_only_tickets_1_to_7_go_before_newcomers(number: int) -> None:
+    world = Rehearsal()
+    close_to_newcomers(world.core)
+    ask = Ask(world.roster.epoch, 0, world.draw_committee(), 16, 88, number)
+    reply = world.core.poll(bytes(32), Poll(step=ask), world.now_s)
+    assert reason(reply) == (None if number <= 7 else Reason.BUSY)
+
+
+def test_a_retry_that_no_pair_could_finish_in_time_uses_no_ticket() -> None:
+    world = Rehearsal()
+    world.set_pace(0.2, round_trip_ms_for(0.2))
+    person = world.ask()
+    world.run(50)
+    world.without_ledger.add(world.core)
+    world.kill(world.committee_of(person)[0])
+    world.run(33)
+    world.without_ledger.clear()
+    world.finish()
+    assert Reason.TOO_LONG in map(reason, person.replies)
+    assert person.is_paused
+    assert world.ledger.writes <= 2
+    persist(world, person)
+    assert person.is_answered
 
 
 @pytest.mark.parametrize(("length", "admitted"), [(300, 4), (50, 20)])
@@ -391,21 +409,32 @@ def stolen() -> Credit:
 
 
 @pytest.mark.parametrize(
-    ("make", "kind", "complaint"),
+    ("make", "complaint"),
     [
-        (forged, BadToken, "forged"),
-        (stolen, BadToken, "forged"),
-        (lambda: mint(IssuerKey.generate()), Refused, "other token keys"),
+        (forged, Reason.TOKEN_FORGED),
+        (stolen, Reason.TOKEN_FORGED),
+        (lambda: mint(IssuerKey.generate()), Reason.TOKEN_EXPIRED),
     ],
 )
-def test_a_bad_token_takes_nothing(make: Callable[[], Credit], kind: type, complaint: str) -> None:
+def test_a_bad_token_takes_nothing(make: Callable[[], Credit], complaint: Reason) -> None:
     world = Rehearsal()
-    person = world.ask(credit=make())
-    world.run(2)
-    assert isinstance(person.request.error, kind)
-    assert complaint in str(person.request.error)
-    assert not world.core.attempts
-    assert not world.core._refusals
+    assert reason(send(world, submission(world, make(), 0))) is complaint
+    assert not world.core.in_flight
+
+
+@pytest.mark.parametrize("fault", ["another's", "other members", "too short", "renumbered"])
+def test_a_ticket_that_would_not_pay_its_committee_is_rejected(fault: str) -> None:
+    world, credit = Rehearsal(), mint(issuer_key())
+    submit = submission(world, credit, 0, tokens=32)
+    a, b, c, d = members = submit.ticket.members
+    ticket = {
+        "another's": Ticket.signed(Signer.generate(), 0, 32, members),
+        "other members": Ticket.signed(credit.holder, 0, 32, (a, b, d, c)),
+        "too short": Ticket.signed(credit.holder, 0, 31, members),
+        "renumbered": replace(submit.ticket, number=1),
+    }[fault]
+    assert reason(send(world, replace(submit, ticket=ticket))) is Reason.MALFORMED
+    assert not world.core.in_flight
 
 
 @pytest.mark.parametrize(
@@ -417,7 +446,7 @@ def test_an_impossible_job_is_rejected(job: Job) -> None:
             return poll
         terms = replace(poll.step.question.manifest.terms, job=job)
         keys = [world.volunteers[key].sealing_key for key in terms.committee.members]
-        holder, masked = person.request.credit.holder, bytes(min(masked_input_bytes(job), 2000))
+        holder, masked = person.credit.holder, bytes(min(masked_input_bytes(job), 2000))
         question = seal_question(terms, holder, keys, bytes(32), masked).question
         return replace(poll, step=replace(poll.step, question=question))
 
@@ -426,7 +455,7 @@ def test_an_impossible_job_is_rejected(job: Job) -> None:
     person.alter_poll = reseal
     world.finish()
     assert reason(person.replies[-1]) is Reason.MALFORMED
-    assert not world.ledger.meters
+    assert not world.ledger.records
 
 
 def test_a_committee_that_no_draw_could_give_is_rejected() -> None:
@@ -447,7 +476,7 @@ def test_a_poll_counts_only_from_its_holder_and_at_its_gateway() -> None:
     person = midway(world)
     (gateway, honest), stranger = person.said[-1], Signer.generate()
     fetch = Poll(Fetch(person.attempts[0].manifest, 0))
-    elsewhere = SignedPoll.signed(person.request.credit.holder, stranger.public, fetch)
+    elsewhere = SignedPoll.signed(person.credit.holder, stranger.public, fetch)
     for poll in (elsewhere, replace(honest, holder=stranger.public)):
         assert reason(world.say(poll)) is Reason.MALFORMED
     assert world.say(SignedPoll.signed(stranger, gateway, fetch)).stream is None
@@ -456,7 +485,8 @@ def test_a_poll_counts_only_from_its_holder_and_at_its_gateway() -> None:
 def test_a_stale_nonce_costs_no_attempt() -> None:
     def outdate(reply: Reply) -> Reply:
         is_first = len(person.replies) == 1
-        return replace(reply, decision=Offer((b"outdated",) * 4)) if is_first else reply
+        offer = Offer((b"outdated",) * 4, world.core.runs.current)
+        return replace(reply, decision=offer) if is_first else reply
 
     world = Rehearsal()
     person = world.ask()
@@ -464,7 +494,7 @@ def test_a_stale_nonce_costs_no_attempt() -> None:
     world.finish()
     assert Reason.STALE in map(reason, person.replies)
     assert person.is_answered
-    assert [len(each.entries) for each in world.ledger.meters.values()] == [1]
+    assert [len(each.entries) for each in world.ledger.records.values()] == [1]
 
 
 def test_a_past_epoch_serves_until_the_directory_forgets_it() -> None:
@@ -531,14 +561,16 @@ def test_a_machine_that_always_has_an_excuse_is_rested_for_a_while(excuse: Outco
 
 def test_memory_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(core_module, "MAX_IN_FLIGHT", 3)
-    monkeypatch.setattr(core_module, "MAX_REFUSALS", 5)
+    monkeypatch.setattr(submissions, "MAX_REFUSED", 5)
     world = Rehearsal()
     people = [world.ask() for _ in range(10)]
     world.finish()
     assert sum(person.is_answered for person in people) == 3
-    assert (len(world.core._earlier_refusals), len(world.core._refusals)) == (5, 2)
-    world.run(world.rules.deadline_s + core_module.KEPT_AFTER_DEADLINE_S)
-    assert not any((world.core.attempts, world.core._newest, world.core._queued))
+    assert (len(world.core.runs._refused_earlier), len(world.core.runs._refused)) == (5, 2)
+    world.run(core_module.KEPT_AFTER_END_S + world.rules.batch_s)
+    assert not any(
+        (world.core.attempts, world.core._latest, world.core._pending, world.core._with_evidence)
+    )
     assert not any(each.seats for each in world.core.health.volunteers.values())
 
 
@@ -567,3 +599,39 @@ def test_a_slow_network_still_takes_short_answers_if_it_reads_prompts_quickly() 
     newcomer = world.ask(16)
     world.finish()
     assert newcomer.is_answered
+
+
+@pytest.mark.parametrize(("pause_s", "tokens"), [(4, 300), (8, 50), (25, 16)])
+def test_an_idle_network_takes_questions_again_after_one_pause(pause_s: float, tokens: int) -> None:
+    """A pause near the end of some answers must not pass for the pace."""
+    world = Rehearsal(volunteers=8)
+    world.set_pace(0.1, round_trip_ms_for(0.1))
+    people = [world.ask(16) for _ in range(8)]
+    world.run_until(lambda: any(each.output.count for each in world.core.in_flight))
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(pause_s)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = True
+    world.run_until(lambda: all(person.is_answered for person in people))
+    world.run(15)
+    later = world.ask(tokens)
+    world.finish()
+    assert later.is_answered, later.request.error
+
+
+@pytest.mark.parametrize("tokens", [350, 500])
+def test_what_is_accepted_without_any_fault_is_answered(tokens: int) -> None:
+    """An idle gateway admits by a guess from the round trips, and the token is then charged."""
+    world = Rehearsal()
+    world.set_pace(0.25, round_trip_ms_for(0.06))
+    person = world.ask(tokens)
+    world.finish()
+    assert person.is_answered or not person.is_accepted, person.request.error
+
+
+@pytest.mark.parametrize("seed", [402209, 80347027])
+def test_nothing_fails_without_a_fault(seed: int) -> None:
+    [result] = simulate([seed], 1)
+    assert not any(name.startswith("fault") for name in result.tally)
+    assert not result.tally.get("failed"), [line for line in result.timeline if " ends: " in line]

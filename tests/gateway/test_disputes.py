@@ -5,7 +5,6 @@ from collections.abc import Callable
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.events import Accepted
 from blindpair.gateway.messages import verified
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript
@@ -110,7 +109,7 @@ def test_a_host_cannot_have_its_committee_flooded_with_disputes() -> None:
 
 def test_nor_can_a_client() -> None:
     scene = Scene()
-    holder, manifest = scene.person.request.credit.holder, scene.work.manifest
+    holder, manifest = scene.person.credit.holder, scene.work.manifest
     mismatch = TagMismatch.signed(holder, manifest, Side.A, 0, scene.work.sealed[Side.A][:6])
     for _ in range(20):
         scene.world.core.poll(holder.public, Poll(objection=mismatch), scene.world.now_s)
@@ -127,7 +126,7 @@ def test_a_host_that_only_crashed_is_shown_to_no_judge() -> None:
 
 def test_a_wrong_tag_reaches_its_asker_though_the_other_copy_came_after_the_loss() -> None:
     scene = Scene()
-    scene.world.run(3)  # so that the debits are ahead of the output
+    scene.world.run(3)
     signed = scene.send(Seat.HOST_A, lambda sealed: (flipped(sealed, 7), Transcript()))
     scene.report_loss()
     scene.send(Seat.HOST_B)
@@ -173,7 +172,7 @@ def test_a_wrong_tag_is_never_taken_and_a_persons_question_is_never_exposed() ->
 def test_a_wrong_tag_is_judged_even_if_it_is_read_after_the_committee_has_finished() -> None:
     world, person, committee = start(300)
     committee[0].garbles = True
-    world.run_until(lambda: Accepted() in person.events)
+    world.run_until(lambda: person.is_accepted)
     person.is_present = False
     world.run_until(lambda: not world.core.in_flight)
     world.run(6)

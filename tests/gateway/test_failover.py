@@ -6,8 +6,6 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.events import Accepted, Failed
-from blindpair.ledger.meter import SPARE_TOKENS
 from blindpair.protocol.assignment import MAX_COMMITTEES
 from blindpair.protocol.committee_messages import SILENCE_S
 from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Tokens
@@ -15,6 +13,7 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Reply
 from blindpair.protocol.roster import Removal
 from tests.support.known_bugs import known_bug
+from tests.support.mishaps import record_of
 from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
 from tests.support.stand_ins import Volunteer
 
@@ -39,7 +38,8 @@ def test_a_lost_member_costs_seconds(
     world.finish()
     assert person.is_answered
     assert person.took_s <= undisturbed_s() + limit_s
-    assert world.close() == [person.attempts[1].committee.members]
+    used = [entry.ticket.members for entry in record_of(world).entries]
+    assert used == [attempt.committee.members for attempt in person.attempts[:2]]
 
 
 def test_a_committee_that_is_cut_off_whole_is_replaced_though_nobody_reports_it() -> None:
@@ -92,7 +92,7 @@ def test_a_retry_finds_a_seat_when_newcomers_find_none() -> None:
     world = Rehearsal(seats=1)
     people = [world.ask() for _ in range(20)]
     world.run(4)
-    running = [person for person in people if Accepted() in person.events]
+    running = [person for person in people if person.is_accepted]
     world.kill(world.committee_of(running[0])[0])
     world.run(1.25)
     assert len(running[0].attempts) == 2
@@ -145,7 +145,7 @@ def test_an_ask_whose_pairs_are_all_gone_goes_on_in_the_next_epoch(hears_of_it: 
     world.finish()
     assert person.is_answered == hears_of_it
     assert person.is_punctual(world.rules)
-    assert world.close() == ([person.attempts[-1].committee.members] if hears_of_it else [])
+    assert world.ledger.charges == 1
 
 
 def test_without_the_rosters_word_a_question_goes_round_three_committees() -> None:
@@ -169,7 +169,7 @@ def test_a_pair_that_has_failed_gets_no_work_for_a_time_that_suits_the_fault(
         world.run(after_s)
         people = [world.ask(16) for _ in range(18)]
         world.run(6)
-        assert all(Accepted() in each.events for each in people)
+        assert all(each.is_accepted for each in people)
         return any(each.attempts[-1].committee.hosts == hosts for each in people)
 
     world = Rehearsal(seats=20)
@@ -308,15 +308,14 @@ def _ask_under_faults(
     # As the registries would. Without their word a client never gets past three committees.
     world.remove(*(each for each in volunteers if not each.is_awake))
     world.finish()
-    meters = {token.digest: meter for token, meter in world.ledger.meters.items()}
+    records = {token.digest: record for token, record in world.ledger.records.items()}
     for person in world.people:
-        meter = meters.get(person.request.credit.token.id)
+        record = records.get(person.credit.token.id)
         assert person.is_punctual(world.rules)
-        assert not (meter and person.is_refused)
-        if Accepted() in person.events:
-            assert person.is_answered or isinstance(person.request.error, Failed)
-            assert meter
-            assert len(person.text) <= meter.length + SPARE_TOKENS - meter.balance
+        assert not (record and person.is_refused)
+        if person.is_accepted:
+            assert person.is_answered or person.is_paused
+            assert record
 
 
 @known_bug("N-pace-4", "did not finish within")

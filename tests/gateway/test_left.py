@@ -1,18 +1,21 @@
-"""A gateway that its client has left must not use up the meter, nor cost a committee its pay."""
+"""A gateway that its client has left must not cost it the answer, nor a committee its pay."""
 
 import pytest
 
-from blindpair.client.events import Failed
-from blindpair.client.session import Route
-from blindpair.ledger.meter import SPARE_TOKENS, payouts
-from tests.support.known_bugs import known_bug
+from blindpair.gateway.attempt import Ending
+from blindpair.protocol.polls import Reason
+from tests.support.mishaps import record_of, send, submission
 from tests.support.rehearsal import Person, Rehearsal, midway
 
 
 def pay_of(world: Rehearsal, person: Person) -> set[int]:
     """What each member of its first committee has earned."""
-    shares = payouts(world.ledger.meters.values())
-    return {shares[key] for key in person.attempts[0].committee.members}
+    return {world.ledger.pay[key] for key in person.attempts[0].committee.members}
+
+
+def is_paid_once(world: Rehearsal, tokens: int = 300) -> bool:
+    """One charge, and one payout of each output token to each seat."""
+    return world.ledger.charges == 1 and world.ledger.pay.total() == 4 * tokens
 
 
 @pytest.mark.parametrize("busy_s", [6, 10, 25])
@@ -26,10 +29,11 @@ def test_a_gateway_that_was_left_drains_nothing_while_the_next_is_busy(
     world.unreachable.add(left := world.core_of(person))
     [other] = (core for core in world.cores.values() if core is not left)
     with monkeypatch.context() as busy:
-        busy.setattr(other.admission, "admits_retry", lambda *_: False)
+        busy.setattr(other.admission, "objection_to_retry", lambda *_: (Reason.BUSY, 0))
         world.run(busy_s)
     world.finish()
     assert person.is_answered
+    assert is_paid_once(world)
 
 
 @pytest.mark.parametrize("pace_s", [0.005, 0.01, 0.02, 0.03, 0.05])
@@ -40,6 +44,7 @@ def test_a_fast_committee_drains_nothing_while_its_client_moves(pace_s: float) -
     world.unreachable.add(world.core_of(person))
     world.finish()
     assert person.is_answered
+    assert is_paid_once(world)
 
 
 @pytest.mark.parametrize("tokens", [16, 100, 300])
@@ -51,7 +56,7 @@ def test_nor_does_one_whose_client_never_heard_that_it_was_accepted(tokens: int)
     world.unreachable.add(world.core_of(person))
     world.finish()
     assert person.is_answered
-    assert world.close() == [person.attempts[-1].committee.members]
+    assert is_paid_once(world, tokens)
 
 
 @pytest.mark.parametrize("away_s", [10, 20, 60])
@@ -68,11 +73,11 @@ def test_a_client_that_reached_no_gateway_for_a_while_continues_at_another(
     person.is_cut_off = False
     world.finish()
     assert person.is_answered
-    assert len(world.close()) == 1
-    [meter] = world.ledger.meters.values()
-    first, second = meter.entries
-    assert (first.debited, first.sent + first.waste) == (300, 300)
-    assert first.sent + second.sent == 300 == person.attempts[-1].start + second.debited
+    assert is_paid_once(world)
+    assert [it.ticket.length for it in record_of(world).entries] == [
+        300,
+        300 - person.attempts[-1].start,
+    ]
 
 
 def test_so_does_a_second_try_that_follows_the_deadline() -> None:
@@ -81,44 +86,30 @@ def test_so_does_a_second_try_that_follows_the_deadline() -> None:
     world.unreachable.add(world.core_of(person))
     person.is_cut_off = True
     world.run(100)
-    assert isinstance(person.request.error, Failed)
+    assert person.is_paused
     person.is_cut_off = False
-    person.request.resume(person.request.credit, world.now_s)
+    world.ask_again(person)
     world.finish()
     assert person.is_answered
-
-
-def ask_twice(gateway: int, tokens: int) -> tuple[Rehearsal, Person, Person]:
-    """Another question, on the token of one that has just been answered."""
-    world = Rehearsal(volunteers=24, gateways=2)
-    person = world.ask()
-    world.run_until(lambda: person.is_answered)
-    paid = set(person.attempts[0].committee.members)
-    others = iter(world.draw_committee, None)
-    accomplices = next(each for each in others if paid.isdisjoint(each.members))
-    again = world.ask(tokens, person.request.credit, committee=accomplices)
-    again.session.route = Route(again.session.route.relay, world.gateways[gateway])
-    world.close()
-    return world, person, again
+    assert is_paid_once(world)
 
 
 @pytest.mark.parametrize("gateway", range(2))
 @pytest.mark.parametrize("tokens", [16, 100, 300])
-def test_another_attempt_takes_no_pay_from_a_committee_whose_output_was_fetched(
+def test_a_holder_can_move_pay_to_accomplices_and_never_add_to_it(
     gateway: int, tokens: int
 ) -> None:
-    world, person, again = ask_twice(gateway, tokens)
-    assert len(again.text) <= SPARE_TOKENS
-    assert pay_of(world, person) == {300}
-
-
-@pytest.mark.parametrize("gateway", range(2))
-@pytest.mark.parametrize(
-    "tokens", [*(pytest.param(each, marks=known_bug("H2", "a second")) for each in (16, 100)), 300]
-)
-def test_a_token_whose_answer_was_fetched_buys_no_other(gateway: int, tokens: int) -> None:
-    _, _, again = ask_twice(gateway, tokens)
-    assert not again.text, "the spare bought a second answer"
+    """It asks another question, on the token of one that has just been answered."""
+    world = Rehearsal(volunteers=24, gateways=2)
+    person = world.ask()
+    world.run_until(lambda: person.is_answered)
+    paid = set(person.attempts[0].committee.members)
+    accomplices = next(it for it in iter(world.draw_committee, None) if paid.isdisjoint(it.members))
+    core = world.cores[world.gateways[gateway].key]
+    send(world, submission(world, person.credit, 1, accomplices, tokens=tokens, core=core), core)
+    world.close()
+    assert is_paid_once(world)
+    assert pay_of(world, person) == {300 - tokens}
 
 
 def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:
@@ -129,30 +120,30 @@ def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:
     assert pay_of(world, person) == {300}
 
 
-def test_an_answer_goes_on_if_the_gateway_died_before_it_could_give_anything_back() -> None:
+def test_an_answer_goes_on_if_the_gateway_that_it_left_then_dies() -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(0.005)
     person = midway(world)
     world.unreachable.add(left := world.core_of(person))
-    world.run_until(lambda: any(world.ledger.recalls.values()))
+    world.run_until(lambda: len(person.attempts) == 2)
     world.down.add(left)
     world.finish()
     assert person.is_answered
-    assert len(world.ledger.meters) == 1
+    assert is_paid_once(world)
     assert person.took_s < 40
 
 
-def test_a_first_debit_that_was_saved_unanswered_and_then_superseded_goes_back() -> None:
+def test_a_ticket_that_was_saved_unanswered_and_then_followed_by_another_starts_nothing() -> None:
     world = Rehearsal(gateways=2)
     person = world.ask()
     world.run_until(lambda: world.core_of(person).in_flight)
     world.ledger.loses_replies = True
-    world.run_until(lambda: world.ledger.meters)
+    world.run_until(lambda: world.ledger.records)
     world.ledger.loses_replies = False
     world.without_ledger.add(first := world.core_of(person))
     world.unreachable.add(first)
     world.run_until(lambda: person.is_answered)
     world.without_ledger.clear()
     world.finish()
-    [meter] = world.ledger.meters.values()
-    assert [entry.debited for entry in meter.entries] == [0, 300]
+    assert first.totals.endings == {Ending.REFUSED: 1}
+    assert is_paid_once(world)

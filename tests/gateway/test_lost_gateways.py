@@ -3,8 +3,8 @@
 import pytest
 
 from blindpair.client.events import Reconnecting
-from blindpair.gateway.attempt import Ending
 from blindpair.protocol.dispatch import Cancel
+from tests.support.mishaps import restart
 from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
 
 
@@ -13,18 +13,18 @@ def test_another_gateway_carries_on_for_a_dead_one(after_s: float) -> None:
     world = Rehearsal(gateways=3)
     person = world.ask()
     world.run(after_s)
-    was_unfinished = not person.request.is_whole
+    was_unfinished = not person.is_answered
     world.down.add(world.core_of(person))
     world.finish()
     assert person.is_answered
     assert (Reconnecting() in person.events) == was_unfinished
-    assert len(world.ledger.meters) == 1
+    assert world.ledger.charges == 1
     assert len({attempt.committee for attempt in person.attempts}) == 1
 
 
 @pytest.mark.parametrize("pace_s", [0.001, 0.02, 0.15])
 @pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75, 1, 1.25])
-def test_the_spare_balance_covers_a_lost_gateway_at_any_pace(pace_s: float, phase_s: float) -> None:
+def test_an_answer_outlives_a_lost_gateway_at_any_pace(pace_s: float, phase_s: float) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(pace_s)
     person = midway(world)
@@ -40,10 +40,10 @@ def test_a_gateway_that_restarts_is_asked_again(after_s: float) -> None:
     person = midway(world)
     world.down.add(world.core)
     world.run(after_s)
-    world.cores[world.gateways[0].key] = world.new_core()
+    restart(world)
     world.finish()
     assert person.is_answered
-    assert len(world.ledger.meters) == len(world.close()) == 1
+    assert world.ledger.charges == 1
 
 
 @pytest.mark.parametrize("relay", range(2))
@@ -65,7 +65,7 @@ def test_a_client_that_had_lost_every_relay_keeps_its_attempt() -> None:
     world.down = set()
     world.finish()
     assert person.is_answered
-    assert len(person.attempts) == len(world.close()) == 1
+    assert len(person.attempts) == world.ledger.charges == 1
 
 
 @pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75, 1, 1.25])
@@ -77,17 +77,6 @@ def test_a_silent_gateway_costs_a_few_polls(phase_s: float) -> None:
     world.finish()
     assert person.is_answered
     assert person.took_s - undisturbed_s() <= 8
-
-
-def test_a_gateway_that_was_left_stops_its_committee_and_drains_no_more_balance() -> None:
-    world = Rehearsal(gateways=2)
-    world.set_pace(0.15)
-    person = midway(world)
-    world.unreachable.add(left := world.core_of(person))
-    world.finish()
-    assert person.is_answered
-    assert left.totals.endings == {Ending.REPLACED: 1}
-    assert len(world.close()) == 1
 
 
 def test_clients_leave_a_gateway_that_alone_lacks_the_ledger() -> None:
@@ -106,7 +95,9 @@ def test_a_gateway_that_was_frozen_blames_nobody(after_s: float) -> None:
     person = world.ask()
     world.run(after_s)
     world.now_s += 10
-    world.core.tick(world.now_s)  # before it has read anything that came meanwhile
+    world.core.tick(
+        world.now_s, int(world.now_s)
+    )  # before it has read anything that came meanwhile
     world.finish()
     assert person.is_answered
     assert not any(isinstance(send.message, Cancel) for _, send in world.sent)

@@ -1,31 +1,12 @@
 """A second try after a change of model, with the client's real question and real gateways."""
 
-import os
-
 import pytest
 
-from blindpair.client.attempt import Query
+from blindpair.client.events import Paused, Unconfirmed
 from blindpair.client.question import Question
-from blindpair.client.request import State
-from blindpair.client.session import Route, Session
-from blindpair.client.shortlist import Shortlist
-from blindpair.model import tokenizer
-from blindpair_lab.simulation.sketch import continuation
-from tests.gateway.test_waste import change_the_model
-from tests.support.rehearsal import Person, Rehearsal, issuer_key
-from tests.support.tokens import mint
-
-
-def begin(world: Rehearsal, question: Question, gateway: int) -> list[Person]:
-    question.begin([mint(issuer_key()) for _ in range(question.credits_needed)], world.now_s)
-    tokens = question.query.max_tokens
-    expected = continuation(tokenizer.encode(question.query.prompt, tokens), tokens).decode()
-    world.people = []
-    for request in question.requests:
-        session = Session(world.roster, world.random, world.now_s)
-        session.route = Route(session.route.relay, world.gateways[gateway])
-        world.people.append(Person(request, session, expected, world.now_s))
-    return world.people
+from blindpair.model import catalogue
+from tests.support.mishaps import afresh, amend, begin, change_the_model, question_of, restart
+from tests.support.rehearsal import Rehearsal, midway
 
 
 @pytest.mark.parametrize("then", ["same gateway", "another", "it restarts", "it dies"])
@@ -34,36 +15,31 @@ def begin(world: Rehearsal, question: Question, gateway: int) -> list[Person]:
 def test_it_is_answered_on_its_first_token(then: str, cut: str, tokens: int) -> None:
     world = Rehearsal(volunteers=40, gateways=2)
     world.set_pace(2 / tokens)
-
-    def afresh() -> tuple[Query, Shortlist]:
-        return Query(world.model, "why", 1, tokens), Shortlist(world.roster, os.urandom(32))
-
-    query, shortlist = afresh()
-    question = Question(query, 2 if cut.startswith("one") else 1, shortlist, os.urandom)
+    question = question_of(world, 2 if cut.startswith("one") else 1, tokens)
     person = begin(world, question, 0)[0]
-    world.run_until(lambda: world.core_of(person).attempts if cut == "unheard of" else person.text)
+    world.run_until(lambda: world.core_of(person).in_flight if cut == "unheard of" else person.text)
     person.is_cut_off = True
     world.run_until(lambda: person.request.is_over)
-    state = State.UNCONFIRMED if cut == "unheard of" else State.FAILED
-    assert (person.request.state, question.stop()) == (state, [])
+    kind = Unconfirmed if cut == "unheard of" else Paused
+    assert (type(person.request.error), question.stop()) == (kind, [])
 
     change_the_model(world)
     if then == "it restarts":
-        world.cores[world.gateways[0].key] = world.new_core()
+        restart(world)
     elif then == "it dies":
         world.down.add(world.core_of(person))
-    question.change_model(*afresh())
+    question.change_model(*afresh(world, tokens))
     people = begin(world, question, int(then in ("another", "it dies")))
     world.finish()
     assert all(each.is_answered for each in people), person.request.error
-    assert [it.model for it in world.ledger.meters.values()] == [world.model.digest] * len(people)
+    assert world.ledger.charges == len(people)
 
 
 def test_the_three_committees_of_an_earlier_epoch_run_the_new_model() -> None:
     world = Rehearsal(volunteers=40)
-    shortlist = Shortlist(world.roster, bytes(32))
+    question = question_of(world)
+    shortlist = question.shortlist
     named = [shortlist.choose(place, set(), world.now_s) for place in range(3)]
-    question = Question(Query(world.model, "why", 1, 300), 1, shortlist, os.urandom)
     [person] = begin(world, question, 0)
     world.run_until(lambda: person.text)
     person.is_cut_off = True
@@ -71,9 +47,53 @@ def test_the_three_committees_of_an_earlier_epoch_run_the_new_model() -> None:
     question.stop()
 
     change_the_model(world)
-    question.change_model(Query(world.model, "why", 1, 300), shortlist)
+    query, _, replay = afresh(world)
+    question.change_model(query, shortlist, replay)
     [person] = begin(world, question, 0)
     world.finish()
     assert person.is_answered, person.request.error
     assert shortlist.named == named
-    assert [it.model for it in world.ledger.meters.values()] == [world.model.digest]
+    assert world.ledger.charges == 1
+
+
+def fail_after(world: Rehearsal, question: Question, tokens: int) -> None:
+    """Only the first opinion is cut off. Then the gateway forgets both."""
+    people = begin(world, question, 0)
+    world.run_until(lambda: len(people[0].text) >= tokens)
+    people[0].is_cut_off = True
+    world.close()
+    assert people[1].is_answered
+    question.stop()
+
+
+@pytest.mark.parametrize("model", ["the same", "a new one", "a new one, and back"])
+def test_a_second_try_is_free_once_the_finished_halfs_record_has_closed(model: str) -> None:
+    world = Rehearsal(volunteers=40)
+    question, first_model = question_of(world, opinions=2), world.model
+    fail_after(world, question, 30)
+    if model != "the same":
+        change_the_model(world)
+        question.change_model(*afresh(world))
+    if model.endswith("back"):
+        fail_after(world, question, 1)
+        world.model = first_model
+        question.change_model(*afresh(world))
+    people = begin(world, question, 0)
+    world.finish()
+    assert all(each.is_answered for each in people)
+    assert world.ledger.charges == 2
+
+
+@pytest.mark.parametrize("change", ["a rule", "the model"])
+def test_an_answer_outlives_every_pair_of_its_epoch(change: str) -> None:
+    """One host of each leaves at an amendment, and the rest are drawn into new pairs."""
+    world = Rehearsal(volunteers=40, min_operators=4)
+    person = midway(world)
+    gone = frozenset(host for host, _ in world.roster.pairs)
+    small = {"model_name": "small", "model_digest": catalogue.load("small").digest}
+    amend(world, gone, **(small if change == "the model" else {"min_operators": 5}))
+    assert world.roster.pairs
+    for key in gone:
+        world.kill(world.volunteers[key])
+    world.finish()
+    assert person.is_answered, person.request.error

@@ -6,7 +6,7 @@ from typing import Any
 import pytest
 
 from blindpair.gateway import admission
-from blindpair.gateway.attempt import Pace
+from blindpair.gateway.attempt import Ending, Pace
 from blindpair.protocol.polls import Offer, Reply
 from tests.support.rehearsal import Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for
@@ -25,7 +25,7 @@ def busy_world(pace_s: float = _USUAL_S, people: int = 12, **rules: Any) -> Rehe
 
 
 def moves(world: Rehearsal) -> int:
-    return sum(len(meter.entries) - 1 for meter in world.ledger.meters.values())
+    return sum(len(record.entries) - 1 for record in world.ledger.records.values())
 
 
 @pytest.mark.parametrize(("after_s", "pace_s"), [(0, _SLOW_S), (18, 0.28)])
@@ -36,7 +36,7 @@ def test_an_answer_that_falls_behind_is_moved_in_time(after_s: float, pace_s: fl
     world.finish()
     assert all(person.is_answered and person.took_s <= 60 for person in world.people)
     assert moves(world) == 1
-    assert len(world.close()) == len(world.people)
+    assert world.ledger.charges == len(world.people)
 
 
 def test_an_answer_that_slows_too_late_for_the_aim_is_still_saved_time() -> None:
@@ -72,13 +72,20 @@ def test_a_slow_answer_stays(usual_s: float, own_s: float, rules: dict[str, Any]
     assert not moves(world)
 
 
-def test_moves_leave_attempts_for_faults(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(admission, "MAX_ATTEMPTS", 4)
-    world = busy_world()
-    world.slow_down(world.people[0], _SLOW_S)
+@pytest.mark.parametrize(("faults", "is_moved"), [(1, True), (3, False)])
+def test_moves_leave_attempts_for_faults(faults: int, is_moved: bool) -> None:
+    """A move is offered only while two more tickets would be open after it."""
+    world = busy_world(0.1)
+    person = world.people[0]
+    for _ in range(faults):
+        attempt = world.core.attempts[person.attempts[-1].manifest]
+        world.core._fail(attempt, Ending.SET_ASIDE, world.now_s)
+        world.run_until(lambda: world.core._latest[person.holder] is not attempt)  # noqa: B023
+    world.slow_down(person, 0.3)
+    world.run_until(lambda: world.now_s - person.asked_at_s > 33)
+    assert moves(world) == faults + is_moved
     world.finish()
-    assert all(person.is_answered for person in world.people)
-    assert not moves(world)
+    assert person.is_answered
 
 
 def test_a_move_takes_no_seat_that_is_kept_for_faults() -> None:
@@ -144,7 +151,7 @@ def test_moves_are_a_small_share_of_the_attempts(
 
 def test_a_client_that_cannot_follow_a_move_keeps_its_committee() -> None:
     def without_offers(reply: Reply) -> Reply:
-        return Reply(reply.stream, None, reply.run) if isinstance(reply.decision, Offer) else reply
+        return Reply(reply.stream) if isinstance(reply.decision, Offer) else reply
 
     world = busy_world()
     world.slow_down(person := world.people[0], _SLOW_S)
@@ -178,3 +185,15 @@ def test_one_token_more_or_less_in_a_span_is_no_change_of_pace() -> None:
         pace.note(int(step * 0.25 / 0.24), step * 0.25)
         paces_s.append(pace.latest_s or 0)
     assert paces_s[60:] == pytest.approx([0.24] * len(paces_s[60:]), rel=0.02)
+
+
+def test_an_answer_that_would_be_in_time_is_not_moved_to_pairs_that_are_too_slow() -> None:
+    """Its first pair needs 60 s. The others are slower, though their round trips are short."""
+    world = Rehearsal(volunteers=8)
+    world.set_pace(0.3, round_trip_ms_for(0.1))
+    person = world.ask()
+    world.run_until(lambda: person.attempts)
+    for member in world.committee_of(person):
+        member.pace_s = 0.2
+    world.finish()
+    assert person.is_answered, person.request.error

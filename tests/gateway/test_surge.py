@@ -1,15 +1,19 @@
 """When many retries at once would overload the volunteers, and each overload cause more retries."""
 
+from random import Random
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.events import Accepted
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import FromGateway, Run, TagMismatch
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Poll, Refusal
+from blindpair_lab.trial.service import ADAPTED_AFTER_S
+from tests.support import rehearsal
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -51,8 +55,8 @@ def test_a_dead_gateways_answers_finish_on_volunteers_that_cannot_start_them_all
     late = world.ask(16)
     world.finish()
     assert all(person.is_answered for person in people)
-    attempts = {token.digest: len(meter.entries) for token, meter in world.ledger.meters.items()}
-    assert {attempts[person.request.credit.token.id] for person in people} == {2}
+    attempts = {token.digest: len(record.entries) for token, record in world.ledger.records.items()}
+    assert {attempts[person.credit.token.id] for person in people} == {2}
     assert set(survivor.totals.endings) == {Ending.FINISHED}
     assert survivor.queue.longest_wait_s <= 2
     assert late.is_refused or late.is_answered
@@ -73,7 +77,7 @@ def test_a_retry_that_comes_while_others_wait_for_a_place_is_not_refused() -> No
     world.run_until(lambda: len(straggler.attempts) == 2)
     world.run(2)
     assert survivor.queue._held_back
-    assert straggler.attempts[-1].manifest in survivor.attempts
+    assert straggler.attempts[-1].manifest in [each.manifest for each in survivor.in_flight]
     assert not any(isinstance(each.decision, Refusal) for each in straggler.replies[before:])
 
 
@@ -114,7 +118,7 @@ def test_when_most_pairs_are_too_slow_their_work_is_not_all_moved_to_the_rest() 
     fast = world.roster.pairs[:2]
     moved = [p for p in people if any(each.committee.hosts in fast for each in p.attempts[1:])]
     assert 0 < len(moved) < 20
-    assert sum(len(meter.entries) - 1 for meter in world.ledger.meters.values()) < len(people)
+    assert sum(len(record.entries) - 1 for record in world.ledger.records.values()) < len(people)
 
 
 class SharedProcessor(Rehearsal):
@@ -171,7 +175,9 @@ def test_when_most_pairs_fall_silent_their_work_does_not_all_start_again_on_the_
     newcomer = world.ask()
     world.run(12)
     assert newcomer.is_refused
-    assert sum(len(meter.entries) - 1 for meter in world.ledger.meters.values()) < len(held_up) / 4
+    assert (
+        sum(len(record.entries) - 1 for record in world.ledger.records.values()) < len(held_up) / 4
+    )
 
 
 def one_a_second(world: Rehearsal, count: int) -> list[Person]:
@@ -220,7 +226,7 @@ def test_nor_by_steering_their_retries_to_a_friend_that_sits_on_them() -> None:
     world.run(2)
     newcomers = one_a_second(world, 6)
     world.run(2)
-    assert all(Accepted() in person.events for person in newcomers)
+    assert all(person.is_accepted for person in newcomers)
 
 
 def test_friends_that_are_late_on_purpose_cannot_let_a_slow_host_keep_its_work() -> None:
@@ -264,14 +270,14 @@ def test_answers_outlive_a_gateway_that_is_cut_off_and_then_loses_the_ledger(sil
 
 
 def test_an_attempt_that_is_set_aside_is_not_let_in_again_just_to_be_set_aside() -> None:
-    """That used up a token's attempts, so that its answer could not even be continued."""
+    """Each round would use one of the token's tickets."""
     world = Rehearsal(volunteers=6, seats=4)
     world.measure()
     world.set_pace(0.25)
     people = [world.ask(tokens) for tokens in (350, 350, 400, 500)]
     world.finish()
-    assert all(Accepted() in person.events for person in people)
-    assert max(len(meter.entries) for meter in world.ledger.meters.values()) <= 3
+    assert all(person.is_accepted for person in people)
+    assert max(len(record.entries) for record in world.ledger.records.values()) <= 3
 
 
 def test_a_gateway_blames_no_pair_for_its_own_cut() -> None:
@@ -344,7 +350,7 @@ def test_a_network_that_is_starved_from_its_start_stops_taking_questions() -> No
         world.ask()
         world.ask()
         world.run(1)
-    later = [each for each in world.people if each.asked_at_s > 22 and Accepted() in each.events]
+    later = [each for each in world.people if each.asked_at_s > 22 and each.is_accepted]
     assert len(later) <= len(world.roster.pairs) + 1
     world.tokens_per_s = 1400
     world.finish()
@@ -360,10 +366,20 @@ def test_nobody_keeps_newcomers_waiting_by_asking_for_retries_where_some_pair_ca
     committee = world.draw_committee()
     for key in world.volunteers.keys() - committee.members:
         world.kill(world.volunteers[key])
-    pose = Poll(None, Ask(world.roster.epoch, 0, committee, 16, 88, is_retry=True))
+    pose = Poll(None, Ask(world.roster.epoch, 0, committee, 16, 88, 1))
     world.run(3)
     newcomer = world.ask(16, committee=committee)
     for _ in range(30):
         world.core.poll(bytes(32), pose, world.now_s)
         world.run(1)
     assert newcomer.is_answered
+
+
+def test_with_half_of_the_processor_taken_under_2_percent_of_later_asks_fail() -> None:
+    """Seeds 16, 23 and 38 of the first 42 showed it."""
+    with mock.patch.object(rehearsal, "Random", return_value=Random(16)):
+        accepted = starve(0.5)
+    later = [each for each in accepted if each.asked_at_s >= 41 + ADAPTED_AFTER_S]
+    assert len(later) > 100
+    failed = sum(not person.is_answered for person in later)
+    assert failed < 0.02 * len(later), f"{failed} of {len(later)} later asks failed"

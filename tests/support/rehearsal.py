@@ -18,7 +18,7 @@ from typing import Any
 from blindpair.base.errors import ClientFault, Refused
 from blindpair.base.signing import Signer
 from blindpair.client.book import Book
-from blindpair.client.events import Accepted, Attempting, Event, PartEnded
+from blindpair.client.events import Accepted, Attempting, Event, PartEnded, Paused
 from blindpair.client.query import Query
 from blindpair.client.replay import Replay
 from blindpair.client.request import Request
@@ -81,6 +81,15 @@ class Person:
     @property
     def credit(self) -> Credit:
         return self.request.book.credit
+
+    @property
+    def is_accepted(self) -> bool:
+        return any(isinstance(event, Accepted) for event in self.events)
+
+    @property
+    def is_paused(self) -> bool:
+        """It keeps its credit, and goes on if it is asked again."""
+        return isinstance(self.request.error, Paused)
 
     @property
     def is_refused(self) -> bool:

@@ -1,14 +1,14 @@
-"""N-check-19: the members of a question's committees reach the gateway, but not each other."""
+"""The members of a question's committees reach the gateway, but not each other."""
 
 from dataclasses import replace
 
 import pytest
 
-from blindpair.client.request import State
+from blindpair.client.shortlist import MEMORY_S
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
-from tests.support.known_bugs import known_bug
+from tests.support.mishaps import persist
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 
 SILENT_AFTER_S = 6
@@ -18,9 +18,9 @@ def ask_across_a_cut(world: Rehearsal, tries: int = 1) -> Person:
     """The first three committees make nothing, until host A says that host B is silent."""
     person, begun_at_s = world.ask(), dict[bytes, float]()
     cut = set[Committee]()
-    while not person.request.is_over or (tries := tries - 1):
-        if person.request.state is State.FAILED:
-            person.request.resume(person.request.credit, world.now_s)
+    while not person.request.is_over or (person.is_paused and (tries := tries - 1)):
+        if person.is_paused:
+            world.ask_again(person)
         for manifest, work in list(world.work[world.core].items()):
             committee = world.core.attempts[manifest].committee
             if len(cut) < 3:
@@ -38,21 +38,23 @@ def ask_across_a_cut(world: Rehearsal, tries: int = 1) -> Person:
 
 def test_a_token_outlasts_a_lasting_cut() -> None:
     person = ask_across_a_cut(Rehearsal(volunteers=40))
-    assert person.request.state is not State.SPENT, "its token is spent"
-    assert person.request.state is State.FAILED
+    assert person.is_paused
 
 
 @pytest.mark.parametrize("tries", [1, 2, 6])
 def test_a_try_after_the_cut_has_healed_is_answered(tries: int) -> None:
     world = Rehearsal(volunteers=40)
     person = ask_across_a_cut(world, tries)
-    assert person.request.state is not State.SPENT, "its token is spent"
-    person.request.resume(person.request.credit, world.now_s)
-    world.finish()
+    persist(world, person)
     assert person.is_answered, person.request.error
+    assert world.ledger.charges == 1
 
 
-@known_bug("N-check-19", "did not finish")
 def test_so_does_its_answer() -> None:
-    person = ask_across_a_cut(Rehearsal(volunteers=40))
+    """The cut never heals. Once the question may have other committees, one of those answers."""
+    world = Rehearsal(volunteers=40)
+    person = ask_across_a_cut(world, tries=12)
     assert person.is_answered, person.request.error
+    assert person.ended_at_s
+    assert person.ended_at_s < MEMORY_S + world.rules.deadline_s
+    assert world.ledger.charges == 1

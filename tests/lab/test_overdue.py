@@ -40,7 +40,7 @@ def a_node_that_is_stuck() -> None:
 async def test_an_overdue_run_shows_the_stacks_of_all_its_processes(
     tmp_path: Path, capfd: pytest.CaptureFixture[str], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     waits, stuck = tmp_path / "waits", tmp_path / "stuck"
     server = await Helper.start("blindpair_lab.local.fork_server")
     try:

@@ -1,46 +1,53 @@
 """One client must not be able to close a gateway to everyone, or honest machines to their work."""
 
-import os
-from itertools import count
-
 from msgspec.structs import replace
 
-from blindpair.client.attempt import Attempt, Query
-from blindpair.client.shortlist import Choice
+from blindpair.gateway.attempt import Ending
 from blindpair.protocol.assignment import Committee
-from blindpair.protocol.polls import Offer, Poll, Submit
+from blindpair.protocol.privacy_pass import Credit
+from tests.support.mishaps import send, submission
 from tests.support.rehearsal import STEP_S, Rehearsal, issuer_key
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
 
 
+def spoil(world: Rehearsal, credit: Credit, committee: Committee) -> None:
+    """The token's next ticket, with an envelope that host A cannot open."""
+    used = (len(it.entries) for it in world.ledger.records.values() if it.token == credit.token)
+    sound = submission(world, credit, sum(used), committee)
+    question = replace(sound.question, envelopes=(bytes(112), *sound.question.envelopes[1:]))
+    send(world, replace(sound, question=question))
+
+
+def test_one_token_cannot_have_an_honest_host_rested() -> None:
+    world, credit = Rehearsal(), mint(issuer_key())
+    committee = world.draw_committee()
+    for _ in range(25):
+        spoil(world, credit, committee)
+        for _ in range(24):
+            world.run(STEP_S)
+            assert world.core.health.members(committee, world.now_s, world.roster.epoch)
+    assert world.core.totals.endings[Ending.BAD_ENVELOPE] == 8
+
+
 def test_unsound_envelopes_do_not_open_the_circuits_of_honest_hosts() -> None:
-    """A client can make a member report `BAD_ENVELOPE`, and a token has eight attempts.
+    """A client can make a member report `BAD_ENVELOPE`, and a token has 16 tickets.
 
     The client spoils one host's envelope whenever that host's circuit is closed.
     """
-    world, numbers = Rehearsal(), count(1)
+    world = Rehearsal()
     targets = {a for a, _ in world.roster.pairs}
     drawn = (world.draw_committee() for _ in range(300))
     committees = {it.hosts: it for it in drawn if targets.isdisjoint(it.dealers)}.values()
     tokens = {committee: mint(issuer_key()) for committee in committees}
     due_at_s = dict.fromkeys(committees, 0.0)
-    offer, query = Offer((bytes(8),) * 4), Query(world.model, "x", 1, 16)
-
-    def spoil(committee: Committee) -> None:
-        credit, choice = tokens[committee], Choice(0, committee, world.roster, world.now_s)
-        sound = Attempt(query, "", choice, offer, credit.holder, os.urandom(32)).question
-        question = replace(sound, envelopes=(bytes(112), *sound.envelopes[1:]))
-        step = Submit(credit.token, next(numbers), question, 88, False)
-        world.core.poll(credit.holder.public, Poll(step=step), world.now_s)
-        due_at_s[committee] = world.now_s + 6
-
     people = []
     for step in range(1, 2160):
         for each in committees:  # An ask, which is free, shows whether a circuit is closed.
             is_closed = world.core.health.members(each, world.now_s, world.roster.epoch)
             if world.now_s >= due_at_s[each] and is_closed:
-                spoil(each)
+                spoil(world, tokens[each], each)
+                due_at_s[each] = world.now_s + 6
         world.run(STEP_S)
         if world.now_s > 60 and step % 60 == 0:
             people.append(world.ask(16))

@@ -4,9 +4,8 @@ from random import Random
 
 import pytest
 
-from blindpair.client.request import State
 from blindpair.client.session import Route
-from tests.support.known_bugs import known_bug
+from tests.support.mishaps import persist
 from tests.support.rehearsal import Person, Rehearsal
 
 
@@ -24,8 +23,11 @@ def test_a_token_outlasts_relays_that_all_spoil_one_poll_in_two() -> None:
     world._reaches = is_lucky  # type: ignore[method-assign]
     people = [world.ask() for _ in range(40)]
     world.finish()
-    spent = sum(each.request.state is State.SPENT for each in people)
-    assert not spent, f"{spent} of 40 tokens were used up"
+    world._reaches = reaches  # type: ignore[method-assign]
+    for person in people:
+        persist(world, person)
+    assert all(each.is_answered or each.is_refused for each in people)
+    assert world.ledger.charges == sum(each.is_answered for each in people)
 
 
 def driven(world: Rehearsal, bad: int) -> Person:
@@ -50,7 +52,7 @@ def driven(world: Rehearsal, bad: int) -> Person:
 
 @pytest.mark.parametrize(
     ("bad", "pace_s"),
-    [(1, 0.15), (2, 0.15), pytest.param(2, 0.03, marks=known_bug("N-credit-5", "buys no more"))],
+    [(1, 0.15), (2, 0.15), (2, 0.03)],
 )
 def test_a_token_outlasts_relays_that_drive_its_client_from_each_gateway(
     bad: int, pace_s: float
@@ -58,7 +60,9 @@ def test_a_token_outlasts_relays_that_drive_its_client_from_each_gateway(
     world = Rehearsal(volunteers=24, seats=8, gateways=2)
     world.set_pace(pace_s)
     person = driven(world, bad)
-    assert person.is_answered or person.request.state is State.FAILED, person.request.error
+    persist(world, person)
+    assert person.is_answered, person.request.error
+    assert world.ledger.charges == 1
 
 
 @pytest.mark.parametrize("gateways", [2, 4])
@@ -66,7 +70,7 @@ def test_a_second_try_finishes_though_the_relays_go_on(gateways: int) -> None:
     world = Rehearsal(volunteers=24, seats=8, gateways=gateways)
     world.set_pace(0.15)
     person = driven(world, 2)
-    if person.request.state is State.FAILED:
-        person.request.resume(person.request.credit, world.now_s)
+    if person.is_paused:
+        world.ask_again(person)
         world.finish()
     assert person.is_answered, person.request.error

@@ -14,14 +14,16 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.gateway.core import Core
 from blindpair.ledger import records
-from blindpair.ledger.meter import Meter
+from blindpair.protocol.tickets import Record
 from blindpair_lab.simulation.etcd import Etcd
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.trial.violations import Kind
 from blindpair_lab.workloads.workload import Ask
+from tests.support.rehearsal import issuer_key
 from tests.support.staged import _with_one_ask
+from tests.support.tokens import mint
 
 
 def _with_record(schedule: Schedule, value: bytes) -> Schedule:
@@ -43,7 +45,7 @@ def _with_record(schedule: Schedule, value: bytes) -> Schedule:
 
 
 def no_entries(schedule: Schedule) -> Schedule:
-    return _with_record(schedule, encode(Meter(16, ())))
+    return _with_record(schedule, encode(Record(mint(issuer_key()).token, bytes(32), 0, ())))
 
 
 def nonsense(schedule: Schedule) -> Schedule:

@@ -1,25 +1,23 @@
 """Answers that fail, and refusals that are charged, although the network could have served them."""
 
-import os
 from collections import Counter
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.attempt import Attempt, Query
-from blindpair.client.events import Accepted
 from blindpair.client.session import Session
-from blindpair.client.shortlist import Choice
-from blindpair.gateway import core as core_module
-from blindpair.gateway.core import Core, Send
+from blindpair.gateway import submissions
+from blindpair.gateway.core import Core
+from blindpair.ledger.reports import HourlyReport
+from blindpair.ops.status import Status, assess_answers
 from blindpair.protocol.assignment import in_order, open_count
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Run
-from blindpair.protocol.polls import Offer, Poll, Submit
+from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Roster
 from tests.support.amending import amended, roster_under
-from tests.support.rehearsal import Rehearsal, issuer_key, midway
+from tests.support.mishaps import send, submission
+from tests.support.rehearsal import Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
 
@@ -88,7 +86,7 @@ def test_a_refusal_stays_free_however_many_others_follow(
 
     One token will do for that. The table is made smaller here only to save time.
     """
-    monkeypatch.setattr(core_module, "MAX_REFUSALS", 50)
+    monkeypatch.setattr(submissions, "MAX_REFUSED", 50)
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: person.replies)
@@ -98,16 +96,13 @@ def test_a_refusal_stays_free_however_many_others_follow(
             world.tell(world.core, volunteer, volunteer.advertise())
         world.finish()
     assert person.is_refused
-    credit, choice = mint(issuer_key()), Choice(0, world.draw_committee(), world.roster, 0)
-    query, stale = Query(world.model, "x", 1, 16), Offer((b"obsolete",) * 4)
+    credit = mint(IssuerKey.generate())
     for _ in range(others):
-        question = Attempt(query, "", choice, stale, credit.holder, os.urandom(32)).question
-        step = Submit(credit.token, 1, question, 88, False)
-        world.core.poll(credit.holder.public, Poll(step=step), world.now_s)
+        assert send(world, submission(world, credit, 0)).decision
     for _, poll in person.said:
         world.say(poll)
     world.finish()
-    assert not world.ledger.meters, "the client was told that it was refused, and is charged"
+    assert not world.ledger.records, "the client was told that it was refused, and is charged"
 
 
 def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() -> None:
@@ -119,7 +114,7 @@ def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() 
     world.ledger.is_up = False
     world.run(41)
     world.ledger.is_up = True
-    world.run_until(lambda: Accepted() in person.events)
+    world.run_until(lambda: person.is_accepted)
     accepted_at_s = world.now_s
     world.finish()
     had_s = person.ended_at_s - accepted_at_s  # type: ignore[operator]
@@ -157,28 +152,11 @@ def test_a_long_answer_is_not_admitted_on_a_guess_that_was_just_seen_to_be_wrong
     assert person.is_answered or person.is_refused, person.request.error
 
 
-@pytest.mark.parametrize("write_s", [0.75, 1.75])
-def test_the_reported_wait_for_a_batch_is_the_wait_until_the_committee_starts(
-    write_s: float,
-) -> None:
-    """Trials judge "at most 2 s" by a gauge that stops at the first boundary, and so cannot fail.
+def test_one_gateways_figures_do_not_hide_that_another_fails_every_question() -> None:
+    def problems(*reports: HourlyReport) -> dict[str, str]:
+        assess_answers(status := Status("test"), reports)
+        return status.problems
 
-    The attempt then waits for its debit, and for another boundary if a write is still under way.
-    """
-    world = Rehearsal(seats=20)
-    save, slow = world._save, []
-    world._save = lambda core, batch: slow.append((world.now_s + write_s, core, batch))  # type: ignore[assignment, method-assign]
-    waits_s = {}
-    for step in range(200):
-        if step % 5 == 0 and step < 150:
-            world.ask(16)
-        world.run(0.25)
-        while slow and slow[0][0] <= world.now_s:
-            save(*slow.pop(0)[1:])
-            world.carry_out(world.core)
-    for at_s, sent in world.sent:
-        if isinstance(sent, Send) and isinstance(sent.message, Run):
-            attempt = world.core.attempts[sent.message.part.manifest.id()]
-            waits_s[attempt] = at_s - attempt.queued_at_s
-    longest_s, reported_s = max(waits_s.values()), world.core.queue.longest_wait_s
-    assert reported_s == pytest.approx(longest_s)
+    failing, made_up = HourlyReport(0, 0, 0, 1000, {}), HourlyReport(0, 10**9, 0, 0, {})
+    assert "failed" in problems(failing)
+    assert "failed" in problems(failing, made_up), "made-up figures hid the failures"

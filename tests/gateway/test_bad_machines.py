@@ -1,34 +1,44 @@
-"""One bad machine cannot use up a credit token, even while its other committees are away."""
+"""Bad volunteers, or a gateway that alters output, cost an asker time and never its credit."""
 
 from collections.abc import Callable
+from itertools import pairwise
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.request import State
-from blindpair.client.shortlist import Choice
-from blindpair.gateway import core as core_module
-from blindpair.gateway import disputes, setbacks
+from blindpair.client.shortlist import FAILED_REST_S, Choice
+from blindpair.gateway.attempt import Ending
+from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Report
-from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, Outcome, Tokens
+from blindpair.protocol import tickets
+from blindpair.protocol.dispatch import (
+    TOKENS_PER_REPORT,
+    AdvertisedCapacity,
+    Ended,
+    FromVolunteer,
+    Outcome,
+    Tokens,
+)
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.protocol.polls import Poll, Reply
 from blindpair_lab.cheating.cheaters import flipped
-from tests.support.known_bugs import known_bug
+from tests.support.mishaps import (
+    begin,
+    go_on_until,
+    persist,
+    question_of,
+    restart,
+    sign_junk_and_quit,
+    wrong_tags,
+)
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
-from tests.support.stand_ins import Volunteer
+from tests.support.stand_ins import Volunteer, Work
 
 Trick = Callable[[Rehearsal, Volunteer], None]  # played at every step
 
 
-def wrong_tags(_: Rehearsal, host: Volunteer) -> None:
-    host.alter = lambda it: Tokens.signed(host.signer, it.manifest, it.index, flipped(it.sealed, 1))
-
-
 def junk_and(outcome: Outcome) -> Trick:
-    """Too little junk to open the pair's circuit."""
-
     def trick(world: Rehearsal, host: Volunteer) -> None:
         for manifest, work in list(world.work[world.core].items()):
             if host in work.committee[:2]:
@@ -86,25 +96,38 @@ def test_an_answer_outlasts_one_bad_machine(trick: str, tokens: int) -> None:
 
 @pytest.mark.parametrize("trick", TRICKS)
 def test_a_token_outlasts_a_try_that_finds_no_other_committee(trick: str) -> None:
-    assert meet(Rehearsal(volunteers=24), 16, trick, away_s=999).request.state is State.FAILED
+    world = Rehearsal(volunteers=24)
+    person = meet(world, 16, trick, away_s=999)
+    assert person.is_paused
+    for each in world.volunteers.values():
+        each.is_leaving = False
+    persist(world, person)
+    assert person.is_answered, person.request.error
+    assert world.ledger.charges == 1
+
+
+def go_to_an_honest_committee(world: Rehearsal, person: Person, liar: Volunteer) -> None:
+    honest = next(it for it in iter(world.draw_committee, None) if liar.key not in it.members)
+    choice = Choice(1, honest, world.roster, world.now_s)
+    with mock.patch.object(person.request._shortlist, "choose", return_value=choice):
+        persist(world, person)
+    assert person.is_answered, person.request.error
+    assert world.ledger.charges == 1
 
 
 @pytest.mark.parametrize("gateways", [1, 2])
-def test_a_token_with_one_committee_returns_to_a_liar_only_once(gateways: int) -> None:
-    """With two gateways the first is lost, so that only the ledger knows of the wrong tag."""
+def test_a_token_outlasts_a_liar_in_its_only_committee(gateways: int) -> None:
+    """Its client returns there without a rest, and so uses every ticket that opens."""
     world = Rehearsal(volunteers=24, gateways=gateways)
     committee = world.draw_committee()
-    wrong_tags(world, world.volunteers[committee.hosts[0]])
+    wrong_tags(world, liar := world.volunteers[committee.hosts[0]])
     person = world.ask(16, committee=committee)
     world.run(12)
-    [record] = world.ledger.meters.values()
-    assert len(record.entries) == 1
     if gateways > 1:
         world.down.add(world.core_of(person))
     world.finish()
-    [record] = world.ledger.meters.values()
-    assert len(record.entries) == 2
-    assert person.request.state is State.FAILED
+    assert world.ledger.writes == tickets.open_by(world.rules.deadline_s)
+    go_to_an_honest_committee(world, person, liar)
 
 
 def hold_back(world: Rehearsal, host: Volunteer, left_s: float) -> None:
@@ -125,47 +148,19 @@ def hold_back(world: Rehearsal, host: Volunteer, left_s: float) -> None:
         hear(host.key, report, world.now_s)
 
 
-@pytest.mark.parametrize("left_s", [8, 6, 4])
+@pytest.mark.parametrize("left_s", [23, 20, 8, 4])
 @pytest.mark.parametrize("tokens", [16, 50, 300])
-def test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry(
+def test_a_liar_cannot_use_the_token_up_by_waiting_for_the_hurry(
     tokens: int, left_s: float
 ) -> None:
-    """It holds its second wrong tags back until replies grow to meet the deadline."""
     world = Rehearsal(volunteers=24)
     committee = world.draw_committee()
     wrong_tags(world, liar := world.volunteers[committee.hosts[0]])
     person = world.ask(tokens, committee=committee)
-    world.run(12)
     hold_back(world, liar, left_s)
     world.finish()
-    world.run(3)
-    [record] = world.ledger.meters.values()
-    assert record.entries[1].sent
     assert not person.text
-    assert record.longest_retry >= tokens
-
-
-@pytest.mark.parametrize("left_s", [23, 22, 21, 20])
-@pytest.mark.parametrize("tokens", [16, 50])
-def test_nor_by_lying_so_late_that_the_token_returns_to_it_at_the_last_moment(
-    tokens: int, left_s: float
-) -> None:
-    world = Rehearsal(volunteers=24)
-    world.set_pace(0.005)
-    committee = world.draw_committee()
-    wrong_tags(world, liar := world.volunteers[committee.hosts[0]])
-    person = world.ask(tokens, committee=committee)
-    hold_back(world, liar, left_s)
-    world.finish()
-    [record] = world.ledger.meters.values()
-    assert len(record.entries) == 2
-    others = (world.draw_committee() for _ in range(100))
-    honest = next(each for each in others if liar.key not in each.members)
-    choice = Choice(1, honest, world.roster, world.now_s)
-    with mock.patch.object(person.request._shortlist, "choose", return_value=choice):
-        person.request.resume(person.request.credit, world.now_s)
-        world.finish()
-    assert person.is_answered, person.request.error
+    go_to_an_honest_committee(world, person, liar)
 
 
 def test_a_claim_against_a_host_costs_nobody_else_that_host() -> None:
@@ -175,14 +170,6 @@ def test_a_claim_against_a_host_costs_nobody_else_that_host() -> None:
     other = world.ask(16, committee=committee)
     world.finish()
     assert other.is_answered
-
-
-def test_setbacks_are_forgotten_with_the_attempts() -> None:
-    world = Rehearsal(volunteers=24)
-    meet(world, 16, "wrong tags", away_s=5)
-    assert world.core._setbacks._points
-    world.run(world.rules.deadline_s + core_module.KEPT_AFTER_DEADLINE_S + 1)
-    assert not world.core._setbacks._points
 
 
 def test_a_short_answer_outlasts_two_hosts_that_each_give_a_wrong_tag() -> None:
@@ -195,9 +182,7 @@ def test_a_short_answer_outlasts_two_hosts_that_each_give_a_wrong_tag() -> None:
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize(
-    "lies", [1, 3, pytest.param(4, marks=known_bug("N-check-15", "the token was used up"))]
-)
+@pytest.mark.parametrize("lies", [1, 3, 4, 6])
 def test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while(lies: int) -> None:
     """It spoils one tag in each of the first attempts. Every volunteer is honest."""
     world = Rehearsal(volunteers=24)
@@ -215,9 +200,8 @@ def test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while(lies: int) 
     with mock.patch.object(world.core, "poll", poll):
         person = world.ask(100)
         world.finish()
-    [record] = world.ledger.meters.values()
+    [record] = world.ledger.records.values()
     assert len(spoilt) == lies
-    assert person.is_answered or record.longest_retry >= 100, "the token was used up"
     assert person.is_answered, f"no committee was left after {len(record.entries)} attempts"
 
 
@@ -242,15 +226,14 @@ def test_altered_output_is_not_held_against_the_hosts(tokens: int, then: str) ->
     world = Rehearsal(volunteers=24, gateways=2 if then == "another gateway" else 1)
     alter_output(person := world.ask(tokens), lies=3)
     world.run(16)
-    [record] = world.ledger.meters.values()
-    assert len(record.entries) == 3, "it did not wait for the fault to pass"
+    assert world.ledger.writes == 3, "it did not wait for the fault to pass"
     if then == "a restart":
-        world.cores[world.gateways[0].key] = world.new_core()
+        restart(world)
     elif then == "another gateway":
         world.down.add(world.core_of(person))
     elif then == "a second try":
         person.request.stop("it was interrupted")
-        person.request.resume(person.request.credit, world.now_s)
+        world.ask_again(person)
     world.finish()
     assert person.is_answered, person.request.error
 
@@ -258,9 +241,7 @@ def test_altered_output_is_not_held_against_the_hosts(tokens: int, then: str) ->
 @pytest.mark.parametrize("lies", [2, 3])
 def test_half_of_a_second_opinion_outlasts_altered_output(lies: int) -> None:
     world = Rehearsal(volunteers=40)
-    one, other = world.ask(100), world.ask(100)
-    one.request.other, other.request.other = other.request, one.request
-    other.request._shortlist = one.request._shortlist
+    one, other = begin(world, question_of(world, opinions=2, tokens=100), 0)
     alter_output(other, lies)
     world.finish()
     assert one.is_answered
@@ -281,44 +262,142 @@ def test_a_committee_that_takes_no_work_does_not_keep_a_token_from_the_altered_o
 
 def test_a_token_waits_anew_after_each_alteration() -> None:
     world = Rehearsal(volunteers=24)
-    person = world.ask(16, committee=world.draw_committee())
-    alter_output(person, lies=8)
-    world.run(35)
-    assert len(person.attempts) == 2
+    alter_output(person := world.ask(16), lies=8)
+    world.finish()
+    for committee in {each.committee for each in person.attempts}:
+        uses = [(at_s, use) for at_s, save in world.ledger.batches for use in save.uses.values()]
+        met = {
+            it.entry.ticket.number: s
+            for s, it in uses
+            if it.entry.ticket.members == committee.members
+        }
+        assert all(b - a > FAILED_REST_S for a, b in pairwise(met.values()))
+    persist(world, person)
+    assert person.is_answered, person.request.error
 
 
-def test_altered_output_does_not_send_a_token_back_to_a_host_that_lied() -> None:
+@pytest.mark.parametrize("hosts", [1, 2, 3, 4, 6])
+@pytest.mark.parametrize("tokens", [16, 300])
+@pytest.mark.parametrize("lie", ["junk", "wrong tags"])
+def test_a_token_outlasts_more_liars_than_a_question_has_committees(
+    hosts: int, tokens: int, lie: str
+) -> None:
+    world = Rehearsal(volunteers=40)
+    person = world.ask(tokens)
+    for count in range(1, hosts + 1):
+        go_on_until(world, person, lambda: world.ledger.writes == count)  # noqa: B023
+        if lie == "junk":
+            sign_junk_and_quit(world, person.attempts[-1].manifest)
+        else:
+            wrong_tags(world, world.committee_of(person)[0])
+    persist(world, person)
+    assert person.is_answered, person.request.error
+    assert world.ledger.charges == 1
+
+
+@pytest.mark.parametrize("loss", ["a host", "the gateway", "the gateway, unseen"])
+def test_an_answer_outlives_a_host_that_signs_junk_and_then_an_ordinary_loss(loss: str) -> None:
     world = Rehearsal(volunteers=24)
-    alter_output(person := world.ask(16), lies=2)
-    world.run_until(lambda: len(person.attempts) == 3)
-    wrong_tags(world, world.committee_of(person)[0])
-    world.run(10)
-    liars = Choice(2, person.attempts[-1].committee, world.roster, world.now_s)
-    with mock.patch.object(person.request._shortlist, "choose", return_value=liars):
-        world.run(30)
-    assert len(person.attempts) == 3
+    world.set_pace(0.05)
+    person = world.ask()
+    world.run_until(lambda: world.work[world.core])
+    sign_junk_and_quit(world, person.attempts[0].manifest)
+    world.run_until(lambda: len(person.text) > 50)
+    if loss == "a host":
+        world.kill(world.committee_of(person)[0])
+    else:
+        person.is_cut_off = loss.endswith("unseen")
+        world.run(15 * person.is_cut_off)
+        restart(world)
+        person.is_cut_off = False
+    world.finish()
+    assert person.is_answered
+
+
+def after_junk(world: Rehearsal) -> Person:
+    """Its second attempt has just begun."""
+    person = world.ask()
+    world.run_until(lambda: world.work[world.core])
+    sign_junk_and_quit(world, person.attempts[0].manifest)
+    world.run_until(lambda: world.work[world.core])
+    return person
+
+
+def all_reports(work: Work) -> list[tuple[Volunteer, FromVolunteer]]:
+    """Of each host in turn, at a pace of 0.01 s."""
+    reports = list[tuple[Volunteer, FromVolunteer]]()
+    while not work.is_done:
+        reports += work.run(0.01 * TOKENS_PER_REPORT)
+    return reports
+
+
+def test_a_frozen_worker_rests_no_pair() -> None:
+    """It has host B of every pair, so all four look as if host A had signed junk."""
+    world = Rehearsal(volunteers=8, seats=8)
+    world.set_pace(0.05)
+    people = [world.ask(200) for _ in range(12)]
+    world.run_until(lambda: all(each.text for each in people))
+    hosts = {manifest: work.committee[1].key for manifest, work in world.work[world.core].items()}
+    unheard, tell = set(hosts.values()), world.tell
+    assert len(unheard) == 4
+
+    def lose_reports(core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:
+        if not (isinstance(message, Tokens) and hosts.get(message.manifest) == volunteer.key):
+            tell(core, volunteer, message)
+
+    world.tell = lose_reports  # type: ignore[method-assign]
+    world.run(5)
+    for key in sorted(unheard):
+        world.core.lose(key, world.now_s)
+    world.finish()
+    assert [each.request.error for each in people if not each.is_answered] == []
+
+
+@pytest.mark.parametrize("has_met_junk", [False, True])
+def test_an_honest_pair_is_not_rested_for_reports_that_miss_one_batch(has_met_junk: bool) -> None:
+    """Host B's link is held up."""
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.01)
+    _ = after_junk(world) if has_met_junk else world.ask()
+    world.run_until(lambda: world.work[world.core])
+    _, work = world.work[world.core].popitem()
+    [attempt], reports = world.core.in_flight, all_reports(work)
+    for of_one_host in (reports[::2], reports[1::2]):
+        for host, tokens in of_one_host:
+            world.tell(world.core, host, tokens)
+        world.run(2)
+    assert attempt.ending is Ending.FINISHED
+    members = world.core.health.members(attempt.committee, world.now_s, attempt.epoch)
+    assert members, "the honest pair is rested"
+
+
+def test_an_answer_outlives_two_hosts_that_each_sign_a_whole_answer_of_junk() -> None:
+    """To a gateway, each is an honest host whose partner passes the output to the client."""
+    world = Rehearsal(volunteers=24)
+    person = world.ask()
+    for _ in range(2):
+        world.run_until(lambda: world.work[world.core])
+        sign_junk_and_quit(world, person.attempts[-1].manifest)
     world.finish()
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize("seat", [Seat.HOST_A, Seat.HOST_B])
-def test_a_wrong_tag_that_either_host_signed_late_in_the_answer_is_recorded(seat: Seat) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_token_outlasts_one_bad_host_whatever_its_gateway_remembers(restarts: bool) -> None:
+    """The question's other two committees are away for a minute."""
     world = Rehearsal(volunteers=24)
-    committee = world.draw_committee()
-    person = world.ask(100, committee=committee)
-    world.run_until(lambda: person.text)
-    wrong_tags(world, world.volunteers[committee.members[seat]])
-    world.run(12)
-    [record] = world.ledger.meters.values()
-    [entry] = record.entries
-    assert entry.setback
-    assert entry.setback.points == setbacks.WRONG_TAG
-
-
-@known_bug("N-check-15", "did not finish within")
-def test_an_answer_outlasts_a_gateway_that_also_blames_the_hosts() -> None:
-    world = Rehearsal(volunteers=24)
-    alter_output(person := world.ask(100), lies=3)
-    with mock.patch.object(disputes, "names_what_was_signed", return_value=True):
-        world.finish()
+    person = world.ask(16)
+    world.run_until(lambda: person.attempts)
+    committee = world.committee_of(person)
+    others = [each for each in world.volunteers.values() if each not in committee]
+    wrong_tags(world, committee[0])
+    for each in others:
+        each.is_leaving = True
+    world.run(20)
+    if restarts:
+        restart(world)
+    world.run(40)
+    for each in others:
+        each.is_leaving = False
+    world.finish()
     assert person.is_answered, person.request.error
