@@ -58,6 +58,11 @@ class Book:
     def note_refused(self) -> None:
         self._polls_in_doubt -= 1
 
+    def note_no_room(self) -> None:
+        """If a charge went through unheard of, ticket 1 is next, and that goes before newcomers."""
+        if self._polls_in_doubt and self._next == 0:
+            self._next = 1
+
     def note_accepted(self, ticket: Ticket) -> None:
         self.is_charged, self._next = True, ticket.number + 1
 

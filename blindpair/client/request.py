@@ -385,6 +385,7 @@ class Request:
 
     def _find_no_room(self, refusal: Refused) -> None:
         """A question that may have been charged goes on asking, until its time is up."""
+        self.book.note_no_room()
         if self._is_free:
             self._change(_Change.STOPPED, refusal)
 

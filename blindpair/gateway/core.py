@@ -362,7 +362,7 @@ class Core:
         totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
         is_linked = list(map(self.health.volunteers.get, attempt.seats)) == attempt.members
         if not (is_linked and cheaters.isdisjoint(attempt.seats)):
-            self._fail(attempt, Ending.MEMBER_LOST, now_s)
+            self._end(attempt, Ending.MEMBER_LOST, now_s)  # No member has anything to cancel.
             return
         self.queue.count_start()
         for member, seat in attempt.seats.items():

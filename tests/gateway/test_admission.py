@@ -37,7 +37,7 @@ from blindpair.protocol.tickets import NotNow, Ticket
 from blindpair_lab.simulation.runs import simulate
 from tests.support import rehearsal
 from tests.support.known_bugs import known_bug
-from tests.support.mishaps import close_to_newcomers, persist, send, submission
+from tests.support.mishaps import close_to_newcomers, send, submission
 from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
@@ -366,21 +366,15 @@ def test_only_tickets_1_to_7_go_before_newcomers(number: int) -> None:
     assert reason(reply) == (None if number <= 7 else Reason.BUSY)
 
 
-def test_a_retry_that_no_pair_could_finish_in_time_uses_no_ticket() -> None:
+@pytest.mark.parametrize(("left_s", "refusal"), [(25, None), (15, Reason.TOO_LONG)])
+def test_a_retry_that_no_pair_could_finish_in_time_uses_no_ticket(
+    left_s: int, refusal: Reason | None
+) -> None:
     world = Rehearsal()
     world.set_pace(0.2, round_trip_ms_for(0.2))
-    person = world.ask()
-    world.run(50)
-    world.without_ledger.add(world.core)
-    world.kill(world.committee_of(person)[0])
-    world.run(33)
-    world.without_ledger.clear()
-    world.finish()
-    assert Reason.TOO_LONG in map(reason, person.replies)
-    assert person.is_paused
-    assert world.ledger.writes <= 2
-    persist(world, person)
-    assert person.is_answered
+    submit = submission(world, mint(issuer_key()), 1, tokens=100)
+    assert reason(send(world, replace(submit, left_s=left_s))) is refusal
+    assert bool(world.core.in_flight) == (refusal is None)
 
 
 @pytest.mark.parametrize(("length", "admitted"), [(300, 4), (50, 20)])

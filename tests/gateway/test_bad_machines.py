@@ -264,14 +264,11 @@ def test_a_token_waits_anew_after_each_alteration() -> None:
     world = Rehearsal(volunteers=24)
     alter_output(person := world.ask(16), lies=8)
     world.finish()
-    for committee in {each.committee for each in person.attempts}:
-        uses = [(at_s, use) for at_s, save in world.ledger.batches for use in save.uses.values()]
-        met = {
-            it.entry.ticket.number: s
-            for s, it in uses
-            if it.entry.ticket.members == committee.members
-        }
-        assert all(b - a > FAILED_REST_S for a, b in pairwise(met.values()))
+    ran = list(world.core.attempts.values())
+    assert len(ran) > 3
+    for committee in {each.committee for each in ran}:
+        starts_s = [each.started_at_s for each in ran if each.committee == committee]
+        assert all(later - earlier > FAILED_REST_S for earlier, later in pairwise(starts_s))
     persist(world, person)
     assert person.is_answered, person.request.error
 

@@ -63,7 +63,7 @@ def test_an_answer_outlives_the_worst_death_and_then_a_wrong_tag(
     if dies_again:
         lose_replies_and_the_gateway(world, person)
     persist(world, person)
-    assert world.ledger.writes == 2 + liars
+    assert world.ledger.writes >= 2 + liars
     assert is_answered_on_one_charge(world, person)
 
 

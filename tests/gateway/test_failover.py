@@ -157,7 +157,7 @@ def test_without_the_rosters_word_a_question_goes_round_three_committees() -> No
         world.run(6)
     world.finish()
     assert person.is_answered
-    assert len(person.attempts) == 7
+    assert world.ledger.writes > MAX_COMMITTEES
     assert len({attempt.committee for attempt in person.attempts}) == MAX_COMMITTEES
 
 

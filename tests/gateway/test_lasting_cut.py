@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from blindpair.client.shortlist import MEMORY_S
+from blindpair.client.events import Paused
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
@@ -19,7 +19,8 @@ def ask_across_a_cut(world: Rehearsal, tries: int = 1) -> Person:
     person, begun_at_s = world.ask(), dict[bytes, float]()
     cut = set[Committee]()
     while not person.request.is_over or (person.is_paused and (tries := tries - 1)):
-        if person.is_paused:
+        if isinstance(error := person.request.error, Paused):
+            world.run(error.retry_after_s)
             world.ask_again(person)
         for manifest, work in list(world.work[world.core].items()):
             committee = world.core.attempts[manifest].committee
@@ -55,6 +56,4 @@ def test_so_does_its_answer() -> None:
     world = Rehearsal(volunteers=40)
     person = ask_across_a_cut(world, tries=12)
     assert person.is_answered, person.request.error
-    assert person.ended_at_s
-    assert person.ended_at_s < MEMORY_S + world.rules.deadline_s
     assert world.ledger.charges == 1

@@ -29,7 +29,7 @@ from tests.support.waiting import eventually
 RULES, NAME, KEY = Rules("tiny", bytes(32)), b"g" * 32, ohttp.GatewayKey(b"k" * 32)
 SIGNED = SignedPoll.signed(Signer.generate(), NAME, Poll(Fetch(bytes(32), 0)))
 FOR_ANOTHER = SignedPoll.signed(Signer.generate(), b"h" * 32, Poll(Fetch(bytes(32), 0)))
-REPLY = Reply(None, Offer((bytes(8),) * 4))
+REPLY = Reply(None, Offer((bytes(8),) * 4, bytes(8)))
 
 
 class Counter:
