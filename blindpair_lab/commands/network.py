@@ -8,8 +8,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from blindpair.ops.commands.arguments import ModelName
-
 if TYPE_CHECKING:
     from blindpair_lab.local.control import NetworkStatus
     from blindpair_lab.local.plan import Plan
@@ -18,7 +16,8 @@ Folder = Annotated[Path, typer.Option("--dir", help="Where the network keeps its
 Volunteers = Annotated[int | None, typer.Option(help="By default, to suit this machine.")]
 # A delay makes the links more like real ones: 20 ms gave a median of 20.7. No reason is recorded
 # for the default of none. Set it whenever times matter. See journal/local-network.md.
-RoundTrip = Annotated[float, typer.Option(help="Delay on the links between volunteers.")]
+_ROUND_TRIP_HELP = "Delay on the links between volunteers."
+RoundTrip = Annotated[float, typer.Option(help=_ROUND_TRIP_HELP)]
 CoverFloor = Annotated[
     float | None,
     typer.Option(help="Questions a batch at each gateway. By default, to suit this machine."),
@@ -69,23 +68,70 @@ def locate_model(name: str) -> str:
 def up(
     folder: Folder,
     volunteers: Volunteers = None,
-    round_trip_ms: RoundTrip = 0.0,
+    round_trip_ms: Annotated[float | None, typer.Option(help=_ROUND_TRIP_HELP)] = None,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     workers: Workers = None,
-    model: ModelName = "tiny",
+    model: Annotated[
+        str | None, typer.Option(help="tiny (the default), small, dictionary, or a file.")
+    ] = None,
     # It gives the terminal back; there is no gain to measure. Off, the network ends with the
     # command, and leaves nothing running. Turn it on in a script, and end with `down`. Its time to
     # start is in journal/local-network.md.
     detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
 ) -> None:
-    """Found a new federation on this machine, and start every node as its own process."""
-    plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover, workers)
-    plan = dataclasses.replace(plan, model=locate_model(model))
+    """Start a federation on this machine, with every node as its own process.
+
+    A folder that already has one keeps its keys and accounts, and is upgraded if need be.
+    """
+    from blindpair_lab.local.layout import Layout
+
+    if Layout(folder).is_founded:
+        plan = _plan_again(folder, volunteers, cover_floor, full_cover, workers, model)
+        if round_trip_ms is not None:
+            plan = dataclasses.replace(plan, round_trip_ms=round_trip_ms)
+    else:
+        plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers)
+        plan = dataclasses.replace(plan, model=locate_model(model or "tiny"), signed_in=True)
     if detach:
         _up_in_background(folder, plan)
     else:
         _up_until_signalled(folder, plan)
+
+
+def _plan_again(
+    folder: Path,
+    volunteers: int | None,
+    cover_floor: float | None,
+    full_cover: bool,
+    workers: int | None,
+    model: str | None,
+) -> "Plan":
+    """An option that was fixed at the founding may be repeated, but not changed."""
+    from blindpair.base.errors import BadInput
+    from blindpair.model import catalogue
+    from blindpair_lab.local.layout import Layout
+    from blindpair_lab.local.plan import FULL_COVER_FLOOR
+    from blindpair_lab.local.saved import saved_plan
+
+    plan = saved_plan(Layout(folder.resolve()))
+    if cover_floor is None and full_cover:
+        cover_floor = FULL_COVER_FLOOR
+    if model and catalogue.load(model).digest == catalogue.load(plan.model).digest:
+        model = plan.model
+    given = {
+        "volunteers": volunteers,
+        "cover_floor": cover_floor,
+        "workers": workers,
+        "model": model,
+    }
+    for name, value in given.items():
+        if value not in (None, saved := getattr(plan, name)):
+            raise BadInput(
+                f"the network in {folder} has --{name.replace('_', '-')} {saved}. Leave that "
+                "option out to start it again, or choose another folder for a new network"
+            )
+    return plan
 
 
 def _up_in_background(folder: Path, plan: "Plan") -> None:
@@ -102,10 +148,12 @@ def _up_until_signalled(folder: Path, plan: "Plan") -> None:
     import asyncio
 
     from blindpair.ops.roles import until_signalled
+    from blindpair_lab.local.layout import Layout
     from blindpair_lab.local.network import launch
+    from blindpair_lab.local.restarting import relaunch
 
     async def serve() -> None:
-        async with launch(folder, dataclasses.replace(plan, signed_in=True)):
+        async with (relaunch if Layout(folder).is_founded else launch)(folder, plan):
             _say_ready(folder, plan)
             await asyncio.Event().wait()
 
@@ -166,6 +214,8 @@ def status(
     page: Annotated[Path | None, typer.Option(help="Also write a web page here.")] = None,
 ) -> None:
     """Say what is working, and exit with 0 only if everything is. List a local network's nodes."""
+    import asyncio
+
     import msgspec
 
     from blindpair.ops import group, office
@@ -179,6 +229,7 @@ def status(
         machine.status(folder, as_json, page)
     found = control.status(layout.Layout(folder.resolve()))
     if as_json:
+        found.accounts = asyncio.run(control.accounts(layout.Layout(folder.resolve())))
         sys.stdout.write(msgspec.json.format(msgspec.json.encode(found).decode()) + "\n")
     else:
         _print_table(found)

@@ -14,9 +14,8 @@ from blindpair.net.member import read_config, read_status
 from blindpair.ops import amendments
 from blindpair.ops.amendments import Amendment
 from blindpair.ops.sites import CONFIG_FILE
-from blindpair.protocol.amendments import decode_chain, sign
+from blindpair.protocol.amendments import Chain, open_to_amend, sign
 from blindpair.protocol.config import Config
-from blindpair.registry.amendments import CHAIN_FILE
 from blindpair.registry.node import PREPARATION_S
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.office import group_signer
@@ -30,6 +29,8 @@ _STRAGGLERS_S = 10.0
 
 async def amend(layout: Layout, changes: Sequence[str]) -> Config:
     """Returns once the amendment is in force."""
+    if not _running(layout, "registry"):
+        raise Unavailable("no registry is running")
     config = publish(layout, signed(layout, changes))
     await until_in_force(layout, config)
     return config
@@ -37,9 +38,8 @@ async def amend(layout: Layout, changes: Sequence[str]) -> Config:
 
 def signed(layout: Layout, changes: Sequence[str], edit: Edit = lambda config: config) -> Amendment:
     """`edit` changes groups and machines, which have no applications here."""
-    registry = _latest_registry(layout)
-    known, chain = read_config(registry / CONFIG_FILE), (registry / CHAIN_FILE).read_bytes()
-    amendment = amendments.propose(known, decode_chain(chain), changes)
+    known, chain, registry = latest(layout)
+    amendment = amendments.propose(known, chain, changes, registry)
     config = edit(amendment.config)
     signatures: dict[str, str] = {}
     for name in {group.name for group in (*known.groups, *config.groups)}:
@@ -48,8 +48,8 @@ def signed(layout: Layout, changes: Sequence[str], edit: Edit = lambda config: c
 
 
 def publish(layout: Layout, amendment: Amendment) -> Config:
-    registry = _latest_registry(layout)
-    config = amendments.publish([amendment], read_config(registry / CONFIG_FILE), registry)
+    known, _, registry = latest(layout)
+    config = amendments.publish([amendment], known, registry)
     write_atomically(layout.office / CONFIG_FILE, encode(config))  # for machines that join later
     return config
 
@@ -77,7 +77,13 @@ def _running(layout: Layout, role: str = "") -> list[Path]:
     return [layout.nodes / node.name for node in nodes if node.process.state == "running"]
 
 
-def _latest_registry(layout: Layout) -> Path:
-    if not (registries := _running(layout, "registry")):
-        raise Unavailable("no registry is running")
-    return max(registries, key=lambda folder: read_config(folder / CONFIG_FILE).version)
+def latest(layout: Layout) -> tuple[Config, Chain, Path]:
+    """With the folder of a registry that has it. That is a running one, unless all are stopped."""
+    every = [layout.nodes / node.name for node in layout.census().nodes if node.role == "registry"]
+    held = []
+    for folder in _running(layout, "registry") or every:
+        if chain := amendments.stored_chain(folder):
+            held.append((open_to_amend(read_config(folder / CONFIG_FILE), chain), chain, folder))
+    if not held:
+        raise Unavailable("no registry has the chain of amendments")
+    return max(held, key=lambda each: each[0].version)

@@ -1,5 +1,6 @@
 """A local network from the outside: starting it in the background, its status, and stopping it."""
 
+import asyncio
 import contextlib
 import signal
 import subprocess
@@ -10,10 +11,12 @@ from pathlib import Path
 
 import msgspec
 
-from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client import settings as client_settings
 from blindpair.client.agent_socket import stop_in
+from blindpair.ledger.backup import Tally, tally
 from blindpair.net.member import State, read_status
+from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
@@ -22,6 +25,7 @@ from blindpair_lab.local.processes import Process
 
 _LOOK_EVERY_S = 0.05
 _STOP_WITHIN_S = 10.0
+_LEDGER_WITHIN_S = 3.0
 _EXIT_BAD_INPUT = 2
 
 
@@ -41,6 +45,7 @@ class NetworkStatus(msgspec.Struct):
     member_code: str | None  # to enter there
     nodes: list[NodeStatus]
     config_version: int = 0  # the latest in force at any registry
+    accounts: Tally | None = None  # summed over all groups; None while the ledger does not answer
 
 
 def status(layout: Layout) -> NetworkStatus:
@@ -56,6 +61,14 @@ def status(layout: Layout) -> NetworkStatus:
     return NetworkStatus(
         str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes, version
     )
+
+
+async def accounts(layout: Layout) -> Tally | None:
+    if any(node.role == "ledger" and node.process.alive for node in layout.census().nodes):
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(_LEDGER_WITHIN_S), Office(layout.office).store() as store:
+                return await tally(store)
+    return None
 
 
 def _node_status(layout: Layout, node: NodeEntry) -> NodeStatus:

@@ -23,6 +23,8 @@ class Census(msgspec.Struct):
     helpers: list[Process]
     nodes: list[NodeEntry]
     is_ready: bool
+    was_ready: bool = False  # in an earlier run
+    round_trip_ms: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -66,6 +68,12 @@ class Layout:
 
     def log(self, node: str) -> Path:
         return self.nodes / node / "node.log"
+
+    @property
+    def is_founded(self) -> bool:
+        """Whether its network has ever been ready, and so may hold what somebody wants kept."""
+        census = self.census() if self.census_file.exists() else None
+        return census is not None and (census.is_ready or census.was_ready)
 
     def census(self) -> Census:
         try:

@@ -7,7 +7,7 @@ import itertools
 import math
 import shutil
 import signal
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,7 +25,7 @@ from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.files import Files
 from blindpair.net.folder import write_atomically
-from blindpair.net.member import State, read_status
+from blindpair.net.member import STATUS_FILE, State, read_status
 from blindpair.ops.roles import allow_many_files
 from blindpair.ops.sites import PORTS, Site
 from blindpair.protocol.config import Rules, with_model
@@ -39,6 +39,7 @@ from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.processes import Process
 from blindpair_lab.local.program import Program
+from blindpair_lab.local.saved import addresses_of, saved_site
 from blindpair_lab.local.scrape import scrape
 from blindpair_lab.local.wiring import Wiring
 
@@ -95,7 +96,7 @@ class Network:
         self.wiring = Wiring(wires, ports)
         self.operator_numbers = itertools.count(plan.volunteers)  # for those who join later
         self._numbers = {role: itertools.count() for role in PORTS}
-        self._is_ready = False
+        self._is_ready = self._was_ready = False
         self._group_by_code: dict[str, str] = {}
 
     @property
@@ -106,13 +107,13 @@ class Network:
         return [node for node in self.nodes if node.role == role]
 
     async def found(self) -> None:
-        self._write_census()
+        self.write_census()
         if self.plan.audited:
             await self.wiring.capture(self.layout)
         if self.plan.uplink_mbit_s:
             await self.wiring.cap_uplinks(self.layout, self.plan.uplink_mbit_s)
         for role, operator in self.plan.machines():
-            await self._place(role, operator)
+            await self.place(role, operator)
         # One person runs all of its groups, so it protects nobody, however many of them lend.
         rules = Rules("", bytes(32), cover_floor=self.plan.cover_floor, is_pilot=True)
         rules = with_model(rules, catalogue.load(self.plan.model))
@@ -122,6 +123,21 @@ class Network:
         for node in self.nodes:
             self._keep_kit(node)
 
+    async def recall(self) -> None:
+        """In place of `found`, for a network that was stopped. Every node keeps its ports."""
+        self._was_ready = True
+        self.office = LocalOffice(self.layout.office)
+        for entry in self.layout.census().nodes:
+            site = saved_site(entry.role, entry.operator, self.layout.nodes / entry.name)
+            for address in addresses_of(site):
+                self.wiring.keep(address)
+            for name, port in site.ports.items():
+                await self.wiring.forward(entry.name, name, port, self._round_trip_ms(entry.role))
+            (site.folder / STATUS_FILE).unlink(missing_ok=True)  # It is stale.
+            self.nodes.append(Node(entry.name, site))
+        self._numbers = {role: itertools.count(len(self.of_role(role))) for role in PORTS}
+        self.write_census()
+
     def _keep_kit(self, node: Node) -> None:
         if self.plan.model not in catalogue.SHIPPED:
             Files(node.site.folder).add(catalogue.read(self.plan.model))
@@ -129,7 +145,7 @@ class Network:
 
     async def add(self, role: str, operator: str) -> Node:
         """A new machine of an operator who is already invited. It is not started."""
-        node = await self._place(role, operator)
+        node = await self.place(role, operator)
         self.office.equip(node.site)
         if role == "issuer":
             add_members(node.site.folder, self._group_by_code)
@@ -147,7 +163,7 @@ class Network:
         model = self.plan.model if node.role == "volunteer" else None
         birth = Birth(self.program_of(node), self.layout.log(node.name), model)
         node.process = await self._fork_server.call(birth)
-        self._write_census()
+        self.write_census()
 
     def program_of(self, node: Node) -> Callable[[], None]:
         return Program(self.layout.root, node.name, node.role, self.plan)
@@ -169,18 +185,31 @@ class Network:
 
     async def become_ready(self) -> None:
         """Ready means that an ask would be accepted, at either gateway and by any committee."""
+        await self.until(self._is_serving)
+        async with self._patience():
+            await self.grant_credit()
+            if self.plan.signed_in:
+                await self._fill_wallet()
+        self.declare_ready()
+
+    def declare_ready(self) -> None:
+        self._is_ready = True
+        self.write_census()
+
+    async def until(self, holds: Callable[[], Awaitable[bool]]) -> None:
+        """While the network starts. It fails at once if a node that was started has stopped."""
+        async with self._patience():
+            while not await holds():
+                self._require_all_alive()
+                await asyncio.sleep(_LOOK_EVERY_S)
+
+    @contextlib.asynccontextmanager
+    async def _patience(self) -> AsyncIterator[None]:
         try:
             async with asyncio.timeout(_READY_WITHIN_S):
-                while not await self._is_serving():
-                    self._require_all_alive()
-                    await asyncio.sleep(_LOOK_EVERY_S)
-                await self.grant_credit()
-                if self.plan.signed_in:
-                    await self._fill_wallet()
+                yield
         except TimeoutError:
             raise Unavailable(f"the network did not start: see {self.layout.nodes}") from None
-        self._is_ready = True
-        self._write_census()
 
     async def grant_credit(self) -> None:
         while True:
@@ -200,29 +229,39 @@ class Network:
                 await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _is_serving(self) -> bool:
-        members = [node for node in self.nodes if node.role not in ("ledger", "registry", "cover")]
+        return await self.is_served_by(self.of_role("volunteer"))
+
+    async def is_served_by(self, volunteers: Sequence[Node]) -> bool:
+        """Whether they and all the servers are on one roster, and known to the gateways."""
+        unlisted = ("ledger", "registry", "cover", "volunteer")
+        members = [*volunteers, *(node for node in self.nodes if node.role not in unlisted)]
         statuses = [read_status(node.site.folder) for node in members]
         if not all(s and s.state is State.SERVING and s.serving == len(members) for s in statuses):
             return False
         adverts = [await self.gauge(node, "gateway_volunteers") for node in self.of_role("gateway")]
-        return all(count == self.plan.volunteers for count in adverts)
+        return all(count == len(volunteers) for count in adverts)
 
     def _require_all_alive(self) -> None:
-        if dead := next((node for node in self.nodes if not node.alive), None):
+        started = (node for node in self.nodes if node.process != NOT_STARTED)
+        if dead := next((node for node in started if not node.alive), None):
             raise BlindpairError(f"{dead.name} stopped at once: see {self.layout.log(dead.name)}")
 
-    async def _place(self, role: str, operator: str) -> Node:
+    async def place(self, role: str, operator: str) -> Node:
+        """A new machine with its ports, whose folder is still to be filled."""
         name = f"{role}-{next(self._numbers[role])}"
-        # Only partners, dealers and the registries' probes dial a volunteer.
-        round_trip_ms = self.plan.round_trip_ms if role == "volunteer" else 0
+        round_trip_ms = self._round_trip_ms(role)
         ports = {port: await self.wiring.port(name, port, round_trip_ms) for port in PORTS[role]}
         options = self._options(role)
         if role != "ledger" and (self.plan.audited or role in ("gateway", "cover")):
             options["metrics_listen"] = self.wiring.unwired_port()
         site = Site(role, operator, self.layout.nodes / name, ports, options)
-        (self.layout.notes / name).mkdir(parents=True)
+        (self.layout.notes / name).mkdir(parents=True, exist_ok=True)
         self.nodes.append(Node(name, site))
         return self.nodes[-1]
+
+    def _round_trip_ms(self, role: str) -> float:
+        """Only partners, dealers and the registries' probes dial a volunteer."""
+        return self.plan.round_trip_ms if role == "volunteer" else 0
 
     def _options(self, role: str) -> dict[str, object]:
         if role == "cover":
@@ -233,20 +272,39 @@ class Network:
             return {"workers": self.plan.workers}
         return {}
 
-    def _write_census(self) -> None:
+    def write_census(self) -> None:
         entries = [
             NodeEntry(node.name, node.role, node.site.operator, node.process)
             for node in self.nodes
-            if node.process != NOT_STARTED
+            if node.process != NOT_STARTED or self._was_ready
         ]
         helpers = [helper.process for helper in self._helpers]
-        census = Census(Process.this(), helpers, entries, self._is_ready)
+        census = Census(
+            Process.this(),
+            helpers,
+            entries,
+            self._is_ready,
+            self._was_ready,
+            self.plan.round_trip_ms,
+        )
         write_atomically(self.layout.census_file, msgspec.json.encode(census), durable=False)
 
 
 @contextlib.asynccontextmanager
 async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     """A newly founded network that is ready. Nothing of it outlives the block, or this process."""
+    async with empty_network(folder, plan) as network:
+        _clear(network.layout)
+        await network.found()
+        for node in network.nodes:
+            await network.start(node)
+        await network.become_ready()
+        yield network
+
+
+@contextlib.asynccontextmanager
+async def empty_network(folder: Path, plan: Plan) -> AsyncIterator[Network]:
+    """It holds the folder and has its helpers, but no node yet."""
     layout = Layout(await asyncio.to_thread(folder.resolve))
     find_etcd()
     allow_many_files()
@@ -254,12 +312,7 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
         stack.enter_context(_claim(layout))
         stack.callback(stop_in, layout.wallet)
         ports = stack.enter_context(contextlib.closing(Ports()))
-        network = Network(layout, plan, await _start_helpers(stack, plan), ports)
-        await network.found()
-        for node in network.nodes:
-            await network.start(node)
-        await network.become_ready()
-        yield network
+        yield Network(layout, plan, await _start_helpers(stack, plan), ports)
 
 
 async def _start_helpers(stack: contextlib.AsyncExitStack, plan: Plan) -> list[Helper]:
@@ -285,7 +338,6 @@ def _claim(layout: Layout) -> Iterator[None]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BadInput(f"a network is already running in {layout.root}") from None
-        _clear(layout)
         yield
 
 

@@ -2,6 +2,8 @@
 
 import socket
 
+from blindpair.base.errors import Unavailable
+
 LOOPBACK = "127.0.0.1"
 
 
@@ -15,11 +17,15 @@ class Ports:
     def __init__(self) -> None:
         self._held: list[socket.socket] = []
 
-    def reserve(self) -> int:
+    def reserve(self, wanted: int = 0) -> int:
+        """Any port, or else that one."""
         held = socket.socket()
         self._held.append(held)
         held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        held.bind((LOOPBACK, 0))
+        try:
+            held.bind((LOOPBACK, wanted))
+        except OSError as error:
+            raise Unavailable(f"the network needs port {wanted}: {error.strerror}") from None
         port: int = held.getsockname()[1]
         return port
 

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from collections.abc import Mapping
 
+from blindpair.net.links import split_address
 from blindpair.ops.sites import Port
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.layout import Layout
@@ -22,9 +23,17 @@ class Wiring:
         return f"{LOOPBACK}:{self._ports.reserve()}"
 
     async def port(self, node: str, name: str, round_trip_ms: float) -> Port:
-        public, private = self._ports.reserve(), self._ports.reserve()
+        port = Port(listen=self.unwired_port(), address=self.unwired_port())
+        await self.forward(node, name, port, round_trip_ms)
+        return port
+
+    def keep(self, address: str) -> None:
+        """A port from before the network was stopped. Keep them all before taking any new one."""
+        self._ports.reserve(split_address(address)[1])
+
+    async def forward(self, node: str, name: str, port: Port, round_trip_ms: float) -> None:
+        public, private = (split_address(each)[1] for each in (port.address, port.listen))
         await next(self._in_turn).call(Forward(node, public, private, round_trip_ms / 2000, name))
-        return Port(listen=f"{LOOPBACK}:{private}", address=f"{LOOPBACK}:{public}")
 
     async def cut_off(self, nodes: Mapping[str, Process]) -> None:
         """Exactly these: any others are healed."""

@@ -14,14 +14,17 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.signing import Signer
+from blindpair.model import sight
+from blindpair.net.files import Files
 from blindpair.net.folder import Folder
 from blindpair.ops import amendments, review
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from blindpair.ops.sign_in import read_card
 from blindpair.protocol.amendments import extend, open_chain
-from blindpair.protocol.config import Config, Registry, Role
+from blindpair.protocol.config import Config, Registry, Replica, Role, with_model
 from blindpair.protocol.heartbeat import MAX_FILE_BYTES
+from tests.support import models
 from tests.support.amending import amended
 from tests.support.apart import GROUPS, Apart, command
 
@@ -73,6 +76,15 @@ def with_strangers(config: Config) -> Config:
     return replace(config, registries=(*config.registries, *added))
 
 
+def seats_for(*names: str) -> Edit:
+    added = (
+        Replica(name, f"{name}.test:1", f"{name}.test:2", (f"{name}.test:3", f"{name}.test:4"))
+        for name in names
+    )
+    seats = tuple(added)
+    return lambda config: replace(config, replicas=(*config.replicas, *seats))
+
+
 ALWAYS_UNSOUND: dict[str, tuple[Edit, str]] = {
     "a batch that is too long": (rules(batch_s=5.0), "batch_s"),
     "a rule that is no number": (rules(epoch_s=math.nan), "epoch_s"),
@@ -81,6 +93,8 @@ ALWAYS_UNSOUND: dict[str, tuple[Edit, str]] = {
     "a renamed model": (rules(model_name="tiny-2"), "misdescribe"),
     "a model's temperature": (rules(has_temperature=True), "misdescribe"),
     "a model's exchanges": (rules(exchanges_per_token=1), "misdescribe"),
+    "a model's replay": (rules(is_replayed=False), "misdescribe"),
+    "a model's reach": (rules(reach_tokens=5), "misdescribe"),
     "a model without its file": (rules(model_digest=bytes(32)), "lacks the file"),
     "no expiry": (changed(expires_at_s=2**32 - 1), "two years"),
     "three registries": (lambda c: replace(c, registries=c.registries[:3]), "fork"),
@@ -103,6 +117,14 @@ UNSOUND_AMENDMENTS = ALWAYS_UNSOUND | {
     "another size of poll": (rules(poll_request_bytes=8192), "fixed at founding"),
     "issuers without a token key": (group("dunes", key=bytes(32)), "token_key_after_s"),
     "replicas that change seats": (lambda c: replace(c, replicas=c.replicas[::-1]), "one of the"),
+    "two new seats at once": (seats_for("olive", "pines"), "one of the"),
+    "a new seat before the others": (
+        both(seats_for("olive"), lambda c: replace(c, replicas=(c.replicas[-1], *c.replicas[:-1]))),
+        "one of the",
+    ),
+    "a seat less": (lambda c: replace(c, replicas=c.replicas[:-1]), "one of the"),
+    "a second seat for one group": (seats_for("alder"), "two of the"),
+    "the last release's protocol": (rules(protocol_version=5), "protocol"),
     "the model as the page": (lambda c: replace(c, page=c.rules.model_digest), "lacks the file"),
 }
 UNSOUND_GENESES = ALWAYS_UNSOUND | {
@@ -139,6 +161,48 @@ def edited(apart: Apart, edit: Edit) -> amendments.Amendment:
 def test_a_group_signs_a_sound_amendment(apart: Apart, tmp_path: Path) -> None:
     changes = ("batch_s=1", "model=small", "page=release", "relays=dunes=https://dunes.test")
     sign(apart, proposal(apart, *changes), tmp_path)
+
+
+def test_a_group_signs_for_one_more_seat(apart: Apart, tmp_path: Path) -> None:
+    sign(apart, edited(apart, seats_for("olive")), tmp_path)
+
+
+@pytest.fixture
+def upgrade(apart: Apart, tmp_path: Path) -> tuple[Config, amendments.Amendment]:
+    """From protocol 5, with a model of the federation's own, of which 0.4.0 said less."""
+    model, genesis = models.model("one layer"), GroupFolder(apart.root / "birch").config
+    Files(tmp_path).add(model.file)
+    unsaid = {"protocol_version": 5, "is_pilot": False, "reach_tokens": 1024}
+    old = replace(genesis, rules=replace(with_model(genesis.rules, model), **unsaid), page=b"old")
+    chain = extend(None, old, {})
+    return old, amendments.propose(old, chain, ["protocol_version=6"], tmp_path)
+
+
+def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
+    upgrade: tuple[Config, amendments.Amendment],
+) -> None:
+    old, amendment = upgrade
+    shown = "\n".join(amendments.examine(old, amendment))
+    assert f"reach_tokens: 1024 -> {sight.reach(models.model('one layer'))}" in shown
+    assert "is_pilot: False -> True" in shown
+
+
+@pytest.mark.parametrize(
+    ("edit", "complaint"),
+    [
+        (changed(page=b"old"), "must change too"),
+        (seats_for("olive"), "later amendment"),
+        (rules(reach_tokens=1024), "misdescribe"),
+        (rules(is_pilot=False), "pilot"),
+        (rules(protocol_version=5), "protocol_version=6"),
+    ],
+)
+def test_no_group_signs_an_unsound_upgrade(
+    upgrade: tuple[Config, amendments.Amendment], edit: Edit, complaint: str
+) -> None:
+    old, amendment = upgrade
+    with pytest.raises(BadInput, match=complaint):
+        amendments.examine(old, replace(amendment, config=edit(amendment.config)))
 
 
 @pytest.mark.parametrize("case", UNSOUND_AMENDMENTS)

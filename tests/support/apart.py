@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -47,6 +48,7 @@ class Apart:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.program: Sequence[str] = COMMAND  # that machines are started with
         self._inviters: dict[str, str] = {}
         # The ports are fixed, so tests that run at once keep apart by address.
         self._subnet, self._hosts = f"127.{random.randint(200, 250)}.{random.randint(0, 255)}", 0
@@ -86,7 +88,7 @@ class Apart:
 
     def supervise(self, *groups: str) -> None:
         for group in groups:
-            self._spawn(group, "run", "--dir", self.root / group)
+            self.spawn(group, "run", "--dir", self.root / group)
 
     def pid(self, node: str) -> int:
         return int((self.root / node / "pid").read_text() or 0)
@@ -116,7 +118,7 @@ class Apart:
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
-            self._spawn(node, node.partition("/")[2], self.root / node / "settings.toml")
+            self.spawn(node, node.partition("/")[2], self.root / node / "settings.toml")
 
     def inviter(self, person: str) -> str:
         """The `LENDERS` take turns, so the first four people make a committee."""
@@ -127,7 +129,7 @@ class Apart:
         return self.root / self.inviter(person) / "invitations" / f"{person}.invitation"
 
     def join(self, person: str, *options: object) -> None:
-        self._spawn(person, "join", self.invite(person), "--dir", self.root / person, *options)
+        self.spawn(person, "join", self.invite(person), "--dir", self.root / person, *options)
 
     def said(self, name: str) -> str:
         return self._output(name).read_text()
@@ -148,11 +150,11 @@ class Apart:
     def _output(self, name: str) -> Path:
         return self.root / f"{name.replace('/', '-')}.out"
 
-    def _spawn(self, name: str, *arguments: object) -> None:
+    def spawn(self, name: str, *arguments: object) -> None:
         tests_pid = os.getpid()
         with self._output(name).open("ab") as output:
             self.running[name] = subprocess.Popen(
-                [*COMMAND, *map(str, arguments)],
+                [*self.program, *map(str, arguments)],
                 stdout=output,
                 stderr=output,
                 preexec_fn=lambda: die_with(tests_pid),

@@ -1,0 +1,131 @@
+"""`up` on a folder that `down` stopped, of this release and of 0.4.0."""
+
+import contextlib
+import json
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from blindpair.client.wallet import Purse
+from blindpair.model import catalogue, reference
+from blindpair.net.links import split_address
+from blindpair.net.member import State, read_config, read_status
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.ports import Ports
+from blindpair_lab.local.saved import addresses_of, saved_site
+from tests.support.earlier_release import EarlierRelease
+from tests.support.network import LocalNetwork, blindpair
+from tests.support.waiting import wait_until
+
+QUESTION = ("--seed=1", "--max-tokens=30", "Hello?")
+ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 30)
+
+
+def output(*arguments: object) -> str:
+    done = blindpair(*arguments)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def status(root: Path) -> Any:
+    return json.loads(output("status", "--json", "--dir", root))
+
+
+def tokens_in(layout: Layout) -> set[bytes]:
+    return {credit.token.id for credit in Purse(layout.wallet / "wallet").read().credits}
+
+
+@contextlib.contextmanager
+def ports_kept(layout: Layout) -> Iterator[None]:
+    """From the other tests, which take free ports by the thousand."""
+    with contextlib.closing(Ports()) as ports:
+        for node in layout.census().nodes:
+            site = saved_site(node.role, node.operator, layout.nodes / node.name)
+            for address in addresses_of(site):
+                ports.reserve(split_address(address)[1])
+        yield
+
+
+def test_a_stopped_network_starts_again_with_its_accounts_and_keys(tmp_path: Path) -> None:
+    layout = Layout(tmp_path)
+    with contextlib.closing(LocalNetwork(tmp_path, "--volunteers=4", "--round-trip-ms=2")):
+        assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
+        before = status(tmp_path)
+    with ports_kept(layout):
+        assert before["accounts"] == {"granted": 61_000_000, "drawn": 256, "charged": 1}
+        assert status(tmp_path)["accounts"] is None
+        tokens = tokens_in(layout)
+
+        other_size = blindpair("up", "--dir", tmp_path, "--volunteers=6")
+        assert (other_size.returncode, "has --volunteers 4" in other_size.stderr) == (2, True)
+        address = split_address(read_config(layout.office / "config").replicas[-1].client)
+        with socket.create_server(address):
+            taken = blindpair("up", "--dir", tmp_path, "--detach")
+        assert (taken.returncode, f"needs port {address[1]}" in taken.stderr) == (1, True)
+
+        with contextlib.closing(LocalNetwork(tmp_path)):
+            after = status(tmp_path)
+            for name in ("accounts", "member_code", "page_url", "config_version"):
+                assert after[name] == before[name]
+            assert layout.census().round_trip_ms == 2
+            assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
+            assert status(tmp_path)["accounts"] == before["accounts"] | {"charged": 2}
+    assert tokens_in(layout) < tokens
+
+
+@pytest.fixture
+def old(tmp_path: Path, earlier: EarlierRelease) -> Iterator[Layout]:
+    earlier.output("up", "--dir", tmp_path, "--volunteers=12", "--cover-floor=0", "--detach")
+    yield Layout(tmp_path)
+    output("down", "--dir", tmp_path)
+
+
+def state_of(layout: Layout, name: str) -> State | None:
+    own_word = read_status(layout.nodes / name)
+    return own_word.state if own_word else None
+
+
+def evict(layout: Layout, earlier: EarlierRelease, name: str) -> None:
+    def is_caught() -> bool:
+        assert earlier.run("ask", "--dir", layout.root, *QUESTION).stdout in (ANSWER, "")
+        return state_of(layout, name) is State.EVICTED
+
+    Notes(layout, name).cheats_one_in = 1
+    wait_until(is_caught)
+    Notes(layout, name).cheats_one_in = 0
+
+
+def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons(
+    old: Layout, earlier: EarlierRelease
+) -> None:
+    office, (convict, pardoned) = old.office, ("volunteer-4", "volunteer-5")  # operators of one
+    for name in (convict, pardoned):
+        evict(old, earlier, name)
+    own_word = read_status(old.nodes / pardoned)
+    assert own_word
+    earlier.output("amend", "--dir", old.root, f"pardon={own_word.key}")
+    shown = {
+        name: earlier.output("office", name, "--dir", office) for name in ("evictions", "balances")
+    }
+    earlier.output("down", "--dir", old.root)
+    tokens = tokens_in(old)
+    # A pardon admits the operator's new machines. The other operator's new machine stays out.
+    for name in (convict, pardoned):
+        (old.nodes / name / "signing.key").unlink()
+
+    with ports_kept(old):
+        output("up", "--dir", old.root, "--detach")
+    after = status(old.root)
+    assert [node["role"] for node in after["nodes"]].count("ledger") == 5
+    assert (after["config_version"], len(read_config(office / "config").replicas)) == (5, 5)
+    assert {name: output("office", name, "--dir", office) for name in shown} == shown
+    assert shown["evictions"].count("yes") == 1
+    assert (state_of(old, convict), state_of(old, pardoned)) == (State.EVICTED, State.SERVING)
+    assert output("ask", "--dir", old.root, *QUESTION) == ANSWER
+    charged = after["accounts"]["charged"]
+    assert status(old.root)["accounts"] == after["accounts"] | {"charged": charged + 1}
+    assert len(tokens - tokens_in(old)) == 1

@@ -1,0 +1,328 @@
+"""A federation that the real release 0.4.0 founded is used, upgraded and grown, by the guides.
+
+The tests share that federation, and follow its life in order.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import re
+import shutil
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.errors import BadInput, NotUpgraded, Refused, Unavailable
+from blindpair.client.client import Client
+from blindpair.client.mirror import follow
+from blindpair.client.wallet import Purse, Wallet
+from blindpair.ledger.audit import Audit, take_audit
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.model import catalogue, reference
+from blindpair.net.calls import Caller
+from blindpair.net.member import State, background, read_status
+from blindpair.ops.group import GroupFolder
+from blindpair.ops.office import Office
+from blindpair.ops.sign_in import read_card
+from blindpair.protocol.roster import Publication
+from tests.support.apart import LENDERS, Apart, command
+from tests.support.drivers import chromium
+from tests.support.earlier_release import EarlierRelease
+from tests.support.network import COMMAND, blindpair
+from tests.support.waiting import PATIENCE_S, eventually, wait_until
+
+GUIDE = (Path(__file__).parents[2] / "docs/guides/upgrading.md").read_text()
+SERVERS = ("alder", "birch", "cedar", "dunes", "gorse", "hazel", "larch", "holly")
+PEOPLE = ("ana", "ben", "cy", "di")
+RULES = ("--rule=epoch_s=5", "--rule=cover_floor=0")  # Cover would spoil the counts of answers.
+TINY = catalogue.load("tiny")
+QUESTION = ("--seed=1", "--max-tokens=8", "Hello?")
+ANSWER = reference.answer(TINY, "Hello?", 1, 8)
+
+
+@dataclass
+class Before:
+    """What the federation held when it last ran 0.4.0. `saved` has what members were given."""
+
+    saved: Path
+    unused_code: str
+    revoked_code: str
+    publication: Publication
+    unspent: set[bytes]  # the tokens in the member's wallet
+    balances: str
+    payouts: str
+    fingerprint: str
+
+
+def commands_in(guide: str, first: str, last: str) -> list[list[str]]:
+    text = guide.partition(first)[2].partition(last)[0]
+    return [line.split()[1:] for line in text.splitlines() if line.startswith("    blindpair ")]
+
+
+def for_group(words: list[str], group: str) -> list[str]:
+    return [group if word == "alder" else word for word in words]
+
+
+def run_here(apart: Apart, words: list[str]) -> str:
+    with contextlib.chdir(apart.root):
+        return command(*words, *["--yes"] * (words[1] == "sign"))
+
+
+@pytest.fixture(scope="module")
+def apart(tmp_path_factory: pytest.TempPathFactory, earlier: EarlierRelease) -> Iterator[Apart]:
+    """Founded by the commands of 0.4.0's own guide, and running that release."""
+    with contextlib.closing(Apart(tmp_path_factory.mktemp("upgrade"))) as apart:
+        apart.program = earlier.command
+        *applying, found, accept, _run = commands_in(
+            (earlier.guides / "founding.md").read_text(), "## 2.", "## 5."
+        )
+        for words in applying:
+            hosted = (apart.new_host() if each.endswith(".org") else each for each in words)
+            earlier.output(*hosted, within=apart.root)
+        earlier.output(*found[:-1], *sorted(apart.root.glob(found[-1])), *RULES, within=apart.root)
+        for group in (*SERVERS, *LENDERS):
+            earlier.output(*for_group(accept, group), within=apart.root)
+        apart.supervise(*SERVERS)
+        yield apart
+
+
+@pytest.fixture(scope="module")
+def before(apart: Apart, earlier: EarlierRelease) -> Before:
+    def run(*arguments: object) -> str:
+        return earlier.output(*arguments, within=apart.root)
+
+    def succeeds(*arguments: object) -> bool:
+        return earlier.run(*arguments, within=apart.root).returncode == 0
+
+    for person in (*PEOPLE, "late"):
+        run("group", "invite", person, "--dir", apart.inviter(person))
+    for person in PEOPLE:
+        folder, host = apart.root / person, apart.new_host()
+        apart.spawn(person, "join", invitation(apart, person), "--dir", folder, "--address", host)
+    wait_until(lambda: succeeds("office", "grant", "alder", 1000, "--reference=1", "--dir=office"))
+    wait_until(lambda: succeeds("status", "--dir=office"))
+    code, unused, revoked = run("office", "codes", "alder", "--count=3", "--dir=office").split()
+    run("office", "revoke", revoked, "--dir=office")
+    wait_until(lambda: succeeds("sign-in", "alder/federation.card", "--dir=member", "--code", code))
+    wait_until(
+        lambda: earlier.run("ask", "--dir", apart.root / "member", *QUESTION).stdout == ANSWER
+    )
+    wait_until(lambda: not list(apart.root.glob("member/polling/*")))  # Its session has ended.
+    (saved := apart.root / "saved").mkdir()
+    for name in ("federation.card", "launcher.html"):
+        shutil.copy(apart.root / "alder" / name, saved)
+    said = run("group", "accept", "office/federation.bundle", "--dir", LENDERS[0])
+    (fingerprint,) = re.findall("fingerprint: (.*)", said)
+    # Only 0.4.0 can open the roster, but the registry's newest copy of it is easy to decode.
+    newest = max(
+        apart.root.glob("alder/registry/rosters/*.roster"), key=lambda path: int(path.stem)
+    )
+    listing = msgspec.msgpack.decode(msgspec.msgpack.decode(newest.read_bytes())[0])
+    return Before(
+        saved,
+        unused,
+        revoked,
+        Publication(tuple(listing[4][0]), *listing[4][1:]),
+        tokens_in(apart.root / "member"),
+        run("office", "balances", "--dir=office"),
+        run("office", "payouts", "--dir=office"),
+        fingerprint,
+    )
+
+
+def invitation(apart: Apart, person: str) -> Path:
+    return apart.root / apart.inviter(person) / "invitations" / f"{person}.invitation"
+
+
+def tokens_in(member: Path) -> set[bytes]:
+    return {credit.token.id for credit in Purse(member / "wallet").read().credits}
+
+
+async def audit(apart: Apart) -> Audit:
+    async with Office(apart.root / "office").store() as store:
+        return await take_audit(store)
+
+
+def ask(member: Path) -> None:
+    """Until the volunteers have reached the gateway, an ask is refused."""
+
+    def is_answered() -> bool:
+        result = blindpair("ask", "--dir", member, "--now", *QUESTION)
+        assert result.returncode == 75 or result.stdout == ANSWER, result.stderr
+        return result.returncode == 0
+
+    wait_until(is_answered)
+
+
+def test_before_the_upgrade_the_new_release_says_what_to_do(apart: Apart, before: Before) -> None:
+    advice = "protocol_version=6"
+    with pytest.raises(NotUpgraded, match=advice):
+        command("sign-in", before.saved / "federation.card", "--dir", apart.root / "early",
+                "--code", before.unused_code)  # fmt: skip
+    with pytest.raises(BadInput, match=advice):
+        run_here(apart, ["amendment", "propose", "--dir=alder", "--out=unused", "epoch_s=6"])
+    assert advice in str(apart.status().problems)
+    shutil.copytree(apart.root / "alder/gateway", apart.root / "copy")
+    refused = blindpair("gateway", apart.root / "copy/settings.toml")
+    assert (refused.returncode, advice in refused.stderr) == (1, True)
+
+    apart.stop("di")
+    apart.program = COMMAND
+    apart.spawn("di", "join", "--dir", apart.root / "di")
+    wait_until(lambda: advice in apart.said("di"))
+
+
+def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: EarlierRelease) -> None:
+    backup, propose, sign, publish, run, join, status = commands_in(GUIDE, "## From", "## Grow")
+    earlier.output(*backup, within=apart.root)
+    apart.stop("alder")
+    apart.stop(*SERVERS[1:])
+
+    apart.program = COMMAND
+    apart.supervise("holly")  # too early, and it will never publish
+    wait_until(lambda: "AwaitingUpgrade" in apart.said("holly"))
+    shown = run_here(apart, propose)
+    assert "protocol_version: 5 -> 6" in shown
+    assert "The page is the one in your release" in shown
+    assert "pilot" in shown
+    with pytest.raises(BadInput, match="groups must sign"):
+        run_here(apart, publish)
+    for group in (*SERVERS, *LENDERS)[-7:]:
+        run_here(apart, for_group(sign, group))
+    for group in (*SERVERS[:-1], *LENDERS):
+        run_here(apart, for_group(publish, group))
+    for group in SERVERS[:-1]:
+        apart.spawn(group, *run[:-1], apart.root / group)
+
+    for person in ("ana", "ben", "cy"):
+        assert apart.running.pop(person).wait(PATIENCE_S) == 1
+        assert "install blindpair 0.5.0" in apart.said(person)
+        apart.spawn(person, *join[:-1], apart.root / person)
+    wait_until(lambda: apart.status(status[-1]).problems.keys() == {"ledger_seats"})
+
+
+def test_the_accounts_and_token_keys_are_as_they_were(apart: Apart, before: Before) -> None:
+    assert apart.office("balances") == before.balances
+    assert apart.office("payouts") == before.payouts
+    assert re.search(r"/ana +\w{8} +[1-9]", before.payouts)
+    assert before.fingerprint in apart.accept(LENDERS[0])
+    now = asyncio.run(Office(apart.root / "office").roster()).listing.publication
+    assert now.page_hash != before.publication.page_hash
+    assert replace(now, page_hash=b"") == replace(before.publication, page_hash=b"")
+    assert "HandoverUnreadable" not in "".join(map(apart.said, SERVERS))
+
+
+def test_an_old_client_says_what_to_install(apart: Apart, earlier: EarlierRelease) -> None:
+    refused = earlier.run("ask", "--dir", apart.root / "member", *QUESTION)
+    assert (refused.returncode, "install blindpair 0.5.0" in refused.stderr) == (1, True)
+
+
+def test_old_cards_codes_and_invitations_work(apart: Apart, before: Before) -> None:
+    card = before.saved / "federation.card"
+    command("sign-in", card, "--dir", apart.root / "newcomer", "--code", before.unused_code)
+    ask(apart.root / "newcomer")
+    with pytest.raises(BadInput, match="code is not known"):
+        command("sign-in", card, "--dir", apart.root / "thief", "--code", before.revoked_code)
+    late = apart.root / "late"
+    apart.spawn(
+        "late", "join", invitation(apart, "late"), "--dir", late, "--address", apart.new_host()
+    )
+    wait_until(lambda: (status := read_status(late)) and status.state is State.SERVING)
+
+
+async def test_a_saved_launcher_runs_the_new_page(apart: Apart, before: Before) -> None:
+    async with chromium(before.saved) as driver:
+        await driver.open((before.saved / "launcher.html").as_uri())
+        await driver.until("$('welcome')?.hidden === false")
+        await driver.evaluate(f"$('code').value = '{before.unused_code}', $('enter').click()")
+        await driver.until("!$('compose').hidden")
+        await driver.evaluate("$('question').value = 'Hello?', $('ask').click()")
+        await driver.evaluate("Date.now = ((now) => () => now() + 150_000)(Date.now), null")
+        assert await driver.until("$('status').dataset.mood?.match(/done|failed/)") == ["done"]
+
+
+async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None:
+    charged, answers = (await audit(apart)).charged, list[bool]()
+    config = read_card(before.saved / "federation.card").config
+    async with Caller() as caller, follow(config, caller) as mirror, asyncio.TaskGroup() as asks:
+        wallet = Wallet(before.unused_code, caller)
+
+        async def ask_once(seed: int) -> None:
+            async with Client(mirror, wallet, caller) as client:
+                with contextlib.suppress(Refused):  # while the only gateway restarts
+                    pieces = client.ask("Why?", seed=seed, max_tokens=30)
+                    text = "".join([piece.text async for piece in pieces])
+                    answers.append(text == reference.answer(TINY, "Why?", seed, 30))
+                client.hang_up()
+
+        async def arrive() -> None:
+            for seed in itertools.count():
+                asks.create_task(ask_once(seed))
+                await asyncio.sleep(1)
+
+        async with background(arrive()):
+            for group, roles in (("gorse", "ledger,registry,judge"), ("hazel", "ledger,judge")):
+                so_far = len(answers)
+                await asyncio.to_thread(add_seat, apart, group, roles)
+                await eventually(lambda: len(answers) > so_far + 3)  # noqa: B023
+    found = await audit(apart)
+    assert all(answers)
+    assert (found.charged, list(found.violations())) == (charged + len(answers), [])
+
+
+def add_seat(apart: Apart, group: str, roles: str) -> None:
+    own = {"ledger,registry,judge": roles, "gorse.example.org": host_of(apart, group)}
+    for line in commands_in(GUIDE, "## Grow", "## On a local"):
+        words = [own.get(word, word.replace("gorse", group)) for word in line]
+        signers = (group, *LENDERS, "alder", "birch") if words[1] == "sign" else ("alder",)
+        for each in signers:
+            # Not in this process, whose working directory the askers share.
+            arguments = (*for_group(words, each), *["--yes"] * (words[1] == "sign"))
+            done = subprocess.run([*COMMAND, *arguments], cwd=apart.root, capture_output=True)
+            assert done.returncode == 0, done.stderr
+    wait_until(lambda: asyncio.run(commits(apart, group)))
+
+
+def host_of(apart: Apart, group: str) -> str:
+    return GroupFolder(apart.root / group).application.host
+
+
+async def commits(apart: Apart, group: str) -> bool:
+    address = GroupFolder(apart.root / group).application.addresses("ledger")["client"]
+    with contextlib.suppress(Unavailable):
+        async with Store(StoreSettings((address,), str(apart.root / "office"))) as store:
+            return bool(await store.revision())
+    return False
+
+
+def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(
+    apart: Apart, before: Before
+) -> None:
+    def knows_five(role: str) -> bool:
+        return (apart.root / role / "settings.toml").read_text().count(":7400") == 5
+
+    wait_until(lambda: all(map(knows_five, ("alder/gateway", "dunes/issuer"))))
+    wait_until(lambda: not apart.status().problems)
+    earlier = asyncio.run(audit(apart))
+    apart.stop("birch", "cedar")
+    ask(apart.root / "member")
+    now = asyncio.run(audit(apart))
+    (spent,) = now.tokens.keys() - earlier.tokens.keys()
+    assert spent.digest in before.unspent
+    assert (now.charged, len(now.old_tokens)) == (earlier.charged + 1, 1)
+    apart.supervise("birch", "cedar")
+
+
+def test_a_group_that_joins_later_starts_from_the_old_genesis(apart: Apart) -> None:
+    apart.apply("maple", "judge")
+    apart.office("admit", apart.root / "maple/maple.application")
+    apart.accept("maple")
+    apart.supervise("maple")
+    apart.amend(f"join={apart.root / 'maple/maple.application'}")
+    judge = apart.root / "maple/judge"
+    wait_until(lambda: (status := read_status(judge)) and status.state is State.SERVING)

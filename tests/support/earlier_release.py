@@ -1,0 +1,52 @@
+"""The real release 0.4.0, built from this repository's history, for tests of the upgrade.
+
+It runs on the present release's libraries. A copy of the source that has no history skips them.
+"""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+COMMIT = "81686506fc5f57698ead3a73f2c554987a5acbde"
+_ROOT = Path(__file__).parents[2]
+_PARTS = ("blindpair", "blindpair_lab", "docs/guides", "pyproject.toml", "README.md", "LICENSE")
+
+
+class EarlierRelease:
+    def __init__(self, folder: Path) -> None:
+        source, installed = folder / "source", folder / "installed"
+        source.mkdir()
+        archive = _run("git", "-C", _ROOT, "archive", COMMIT, *_PARTS)
+        subprocess.run(["tar", "-xC", source], input=archive, check=True)
+        pip = (sys.executable, "-m", "pip", "install", "--no-deps", "--no-index")
+        _run(*pip, "--no-build-isolation", "--target", installed, source, source / "blindpair_lab")
+        self.guides = source / "docs/guides"
+        # Its child processes must find it too, and never the source in the working directory.
+        paths = ("env", f"PYTHONPATH={installed}", "PYTHONSAFEPATH=1")
+        self.command = (*paths, sys.executable, "-m", "blindpair")
+        assert _run(*self.command, "--version").startswith(b"blindpair 0.4.0 (protocol 5,")
+
+    def run(self, *arguments: object, within: Path = _ROOT) -> subprocess.CompletedProcess[str]:
+        command = [*self.command, *map(str, arguments)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=400, cwd=within)
+
+    def output(self, *arguments: object, within: Path = _ROOT) -> str:
+        done = self.run(*arguments, within=within)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+
+@pytest.fixture(scope="session")
+def earlier(tmp_path_factory: pytest.TempPathFactory) -> EarlierRelease:
+    look = f"git cat-file -e {COMMIT}"
+    if subprocess.run(look, shell=True, cwd=_ROOT, capture_output=True).returncode:
+        pytest.skip("release 0.4.0 is not in this copy's history; try `git fetch --unshallow`")
+    return EarlierRelease(tmp_path_factory.mktemp("earlier"))
+
+
+def _run(*command: object) -> bytes:
+    done = subprocess.run(list(map(str, command)), capture_output=True)
+    assert done.returncode == 0, done.stderr.decode()
+    return done.stdout
