@@ -215,7 +215,8 @@ async def _keep_prepared(member: Member, prepare: Prepare | None) -> None:
     begun: dict[Config, asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
-            wanted = (directory.latest, *(each.config for each in directory.rosters.values()))
+            known = (directory.latest, *(each.config for each in directory.rosters.values()))
+            wanted = [each for each in known if not each.awaits_upgrade]
             for config in (each for each in wanted if each not in begun):
                 begun[config] = tasks.create_task(_prepare_for(member, config, prepare))
             for config in [each for each in begun if each not in wanted and not begun[each].done()]:

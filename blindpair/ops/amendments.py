@@ -106,12 +106,8 @@ def propose(
     return Amendment(earlier, _dated(config), tuple(enclosed))
 
 
-def is_before_upgrade(config: Config) -> bool:
-    return config.rules.protocol_version not in PROTOCOLS
-
-
 def is_upgrade(known: Config, amendment: Amendment) -> bool:
-    return is_before_upgrade(_open(known, amendment.earlier))
+    return _open(known, amendment.earlier).awaits_upgrade
 
 
 def examine(
@@ -155,7 +151,7 @@ def _remarks(present: Config, config: Config) -> Iterator[str]:
     if config.page != present.page:
         is_ours = config.page == hashlib.sha256(_own_page()).digest()
         yield f"The page is {'' if is_ours else 'NOT '}the one in your release of Blindpair."
-    if is_before_upgrade(present):
+    if present.awaits_upgrade:
         yield "Once it is published, no node of the earlier release can serve again."
     if config.rules.is_pilot and not present.rules.is_pilot:
         yield "It marks the federation as a pilot, with few lending groups. Every asker is told."
@@ -189,7 +185,7 @@ def ratify(copies: Sequence[Amendment], known: Config) -> tuple[Config, Chain]:
         signatures |= copy.signatures
     chain = amendments.extend(first.earlier, first.config, signatures)
     config = _open(known, chain)
-    if is_before_upgrade(config):
+    if config.awaits_upgrade:
         raise BadInput(HOW_TO_UPGRADE)
     if config.version <= known.version:
         raise BadInput(f"the federation already has version {known.version} of its configuration")
@@ -215,7 +211,7 @@ def _successor(
     name, since nobody can run the earlier release afterwards.
     """
     config = replace(present, previous=amendments.lineage(present))
-    if not is_before_upgrade(present):
+    if not present.awaits_upgrade:
         return config, []
     if f"protocol_version={max(PROTOCOLS)}" not in changes:
         raise BadInput(HOW_TO_UPGRADE)

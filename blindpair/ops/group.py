@@ -135,7 +135,7 @@ class GroupFolder(Anchored):
         """That of the latest configuration. A roster is fetched only if no copy is stored."""
         if stored := amendments.stored_chain(self.path / "registry"):
             return stored
-        if not amendments.is_before_upgrade(self.config):
+        if not self.config.awaits_upgrade:
             return (await self.roster()).signed.chain
         raise BadInput("a group that runs a registry must propose the upgrade")
 

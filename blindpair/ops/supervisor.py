@@ -27,7 +27,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
-from blindpair.ops import amendments, founding, status
+from blindpair.ops import founding, status
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.sites import PORTS, SETTINGS_FILE, module_of, read_settings
 from blindpair.protocol.config import HOW_TO_UPGRADE
@@ -71,7 +71,7 @@ class Supervisor:
 
     async def run(self) -> None:
         """Until cancelled, and then until every role has drained."""
-        if amendments.is_before_upgrade(self._group.config):
+        if self._group.config.awaits_upgrade:
             log(AwaitingUpgrade(HOW_TO_UPGRADE))
         async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
             mirror = self._group.mirror(caller)
@@ -180,7 +180,7 @@ class Supervisor:
 
 
 def _duties_now(group: GroupFolder) -> list[str]:
-    return [] if amendments.is_before_upgrade(group.config) else group.duties()
+    return [] if group.config.awaits_upgrade else group.duties()
 
 
 def _own_seat(file: Path) -> bytes:

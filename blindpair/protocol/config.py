@@ -279,6 +279,11 @@ class Config(Message, cache_hash=True, dict=True):
         return len(self.previous) + 1
 
     @property
+    def awaits_upgrade(self) -> bool:
+        """Then it is only a place from which to follow the amendments."""
+        return self.rules.protocol_version == UPGRADABLE_PROTOCOL
+
+    @property
     def epochs(self) -> range:
         return range((self.version - 1) * EPOCHS_PER_CONFIG + 1, self.version * EPOCHS_PER_CONFIG)
 

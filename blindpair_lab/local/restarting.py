@@ -21,7 +21,7 @@ from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.net.member import State, read_config, read_status
-from blindpair.ops import amendments, page, sites
+from blindpair.ops import page, sites
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE
 from blindpair.protocol.config import PROTOCOLS, Config, Replica
 from blindpair_lab.local import amending
@@ -56,13 +56,13 @@ def _upgrade(network: Network) -> Config:
     """Returns the latest configuration, which is then of this release's protocol."""
     layout = network.layout
     config, _, _ = amending.latest(layout)
-    if amendments.is_before_upgrade(config):
+    if config.awaits_upgrade:
         amendment = amending.signed(layout, [f"protocol_version={max(PROTOCOLS)}"])
         config = amending.publish(layout, amendment)
     # As `amendment publish` does in each group's folder. Volunteers hear of it by themselves.
     servers = (node.site.folder for node in network.nodes if node.role != "volunteer")
     for folder in (layout.office, *servers):
-        if amendments.is_before_upgrade(read_config(folder / CONFIG_FILE)):
+        if read_config(folder / CONFIG_FILE).awaits_upgrade:
             write_atomically(folder / CONFIG_FILE, encode(config))
     launcher = page.render_launcher(config, config.mirrors)
     write_atomically(layout.office / page.LAUNCHER_FILE, launcher)
