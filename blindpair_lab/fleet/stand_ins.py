@@ -11,8 +11,10 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from blindpair.model import reference, tokenizer
-from blindpair.model.model import Model
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
+from blindpair.client.replays import Worker
+from blindpair.model import tokenizer
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.mpc.transcript import ROUND_HASH_BYTES, Transcript
@@ -26,7 +28,7 @@ from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.channels import Watch
 from blindpair_lab import clock
 from blindpair_lab.local.program import Program
-from blindpair_lab.simulation.sketch import Likeness, continuation, sketch_engine
+from blindpair_lab.simulation.sketch import Likeness, continuation, replay, sketch_engine
 from blindpair_lab.trial.references import is_valid
 from blindpair_lab.workloads.workload import Ask
 
@@ -98,13 +100,13 @@ class SketchCover:
     program: Program
 
     def __call__(self) -> None:
-        real = reference.generate
+        real = Worker.__call__
 
-        def generate(model: Model, prompt: str, seed: int, max_tokens: int, _: float) -> str | None:
-            list(real(model, prompt, seed, max_tokens))
-            return reference_answer(Ask(prompt, max_tokens, seed, 0), max_tokens)
+        async def replay_both(worker: Worker, model_file: bytes, query: Query) -> Replay:
+            await real(worker, model_file, query)
+            return await replay(model_file, query)
 
-        with patch.object(reference, "generate", generate):
+        with patch.object(Worker, "__call__", replay_both):
             self.program()
 
 

@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import events
 from blindpair.client.client import Client
 from blindpair.client.mirror import Mirror
-from blindpair.client.query import Query
-from blindpair.client.replay import Replay
+from blindpair.client.replays import ReplayBy
 from blindpair.client.wallet import Wallet
 from blindpair.model.tokenizer import Alphabet
 from blindpair.net.calls import Caller
@@ -26,8 +25,6 @@ from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import spell
 from blindpair_lab.trial.thief import Thief, attempt_in
 from blindpair_lab.workloads.workload import Ask
-
-ReplayBy = Callable[[bytes, Query], Awaitable[Replay]]
 
 DRAW_AHEAD_S = 3.0
 _GIVE_UP_S = 2 * DEADLINE_S  # after the ask, or after the last of its parts to be accepted

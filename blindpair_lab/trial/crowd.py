@@ -20,7 +20,7 @@ from blindpair_lab.audit.plants import plant_leaks
 from blindpair_lab.audit.wiretaps import ASK, CLIENTS, ClientTaps
 from blindpair_lab.local import helper
 from blindpair_lab.local.layout import Layout
-from blindpair_lab.trial.asker import Asker, ReplayBy
+from blindpair_lab.trial.asker import Asker
 from blindpair_lab.trial.history import Record
 from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import reference_answer
@@ -36,7 +36,7 @@ class Gather:
     client_file: Path
     audited: Layout | None = None
     leaky: bool = False
-    replay_by: ReplayBy | None = None  # if the volunteers run something other than the model
+    replay_by: replays.ReplayBy | None = None  # if the volunteers run something other than the model
 
 
 @dataclass(frozen=True)
@@ -60,7 +60,7 @@ class _Crowd:
     def __init__(self, stack: contextlib.AsyncExitStack) -> None:
         self._stack = stack
         self._mirror: Mirror
-        self._replay_by: ReplayBy
+        self._replay_by: replays.ReplayBy
         self._is_audited = False
         self._playing: list[asyncio.Task[None]] = []
 
