@@ -10,7 +10,6 @@ get by refusing.
 """
 
 import copy
-import math
 from collections.abc import Set
 from dataclasses import dataclass
 
@@ -46,6 +45,8 @@ class Shortlist:
         self.secret = secret
         self.named = list[Choice]()
         self._avoided_until_s = dict[int, float]()  # by place
+        # By members, since a small network can draw the same four for another place.
+        self._forgers = set[tuple[bytes, ...]]()
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
 
@@ -63,6 +64,7 @@ class Shortlist:
             choice
             for choice in counted
             if avoided.isdisjoint(choice.operators)
+            and not self._has_forged(choice)
             and now_s >= self._avoided_until_s.get(choice.place, now_s)
         ]
         chosen = next((choice for choice in usable if choice.place >= place), None)
@@ -72,12 +74,11 @@ class Shortlist:
 
     def note_failure(self, choice: Choice, now_s: float) -> None:
         """Every attempt uses a ticket, so a committee that has just failed is given a rest."""
-        if not self._has_forged(choice):
-            self._avoided_until_s[choice.place] = now_s + FAILED_REST_S
+        self._avoided_until_s[choice.place] = now_s + FAILED_REST_S
 
     def note_forgery(self, choice: Choice) -> None:
         """It is never used again. It goes on counting, or colluders could leave to make room."""
-        self._avoided_until_s[choice.place] = math.inf
+        self._forgers.add(choice.committee.members)
 
     def wait_for_honest_s(self, now_s: float) -> float:
         """If all three have forged output, the time until another can be drawn. Otherwise 0."""
@@ -93,7 +94,7 @@ class Shortlist:
         ]
 
     def _has_forged(self, choice: Choice) -> bool:
-        return self._avoided_until_s.get(choice.place) == math.inf
+        return choice.committee.members in self._forgers
 
     def _draw(self, counted: list[Choice], avoided: Set[str], now_s: float) -> Choice | None:
         place, roster = len(self.named), self.roster
@@ -107,7 +108,7 @@ class Shortlist:
         except Unavailable:
             return None
         self.named.append(Choice(place, committee, roster, now_s))
-        return self.named[-1]
+        return None if self._has_forged(self.named[-1]) else self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:
         members = choice.committee.members

@@ -7,7 +7,7 @@ import pytest
 from blindpair.client.events import Paused, Stopped
 from blindpair.client.query import Query
 from blindpair.client.replay import replay
-from blindpair.client.shortlist import MEMORY_S
+from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.model import catalogue, reference
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.polls import Poll, Reply, Submit
@@ -80,6 +80,18 @@ def test_the_device_supplies_nothing_and_names_no_fourth_committee(world: World)
     person.now_s += int(again.retry_after_s)
     assert person.ask() is None
     assert person.honest.charges == 1
+
+
+@pytest.mark.parametrize("secret", range(8))
+def test_forgers_are_not_asked_again_when_a_small_network_draws_them_twice(secret: int) -> None:
+    shortlist = Shortlist(World(volunteers=4, operators=4).roster, bytes([secret]))
+    asked = []
+    for place in range(6):
+        if choice := shortlist.choose(place, set(), 0):
+            asked.append(choice.committee.members)
+            shortlist.note_forgery(choice)
+    assert len(set(asked)) == len(asked) > 0
+    assert shortlist.wait_for_honest_s(0) == MEMORY_S
 
 
 def test_only_a_canary_exposes_its_forgers_and_it_exposes_the_third_too(world: World) -> None:
