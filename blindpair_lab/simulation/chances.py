@@ -24,6 +24,7 @@ RECOVERY_S = 15.0
 """To notice a loss, find another way, and read the prompt again. A silence alone takes 8 s."""
 
 _START_S = 6.0  # a batch, the prompt, and the polls at either end
+_ACCEPTED_WITHIN_S = 45.0
 _STEP_S = 0.25
 _FOR_GOOD = (Harm.KILL, Harm.LEAVE, Harm.MEDDLE, Harm.FRAME, Harm.CHEAT)
 _OF_THE_WHOLE_ROLE = (Harm.MEDDLE, Harm.SWINDLE, Harm.ABORT, Harm.FRAME)
@@ -67,10 +68,11 @@ class Chances:
                     yield from self._needless_failure(first, record, ask)
 
     def _needless_failure(self, first: Record, record: Record, ask: Ask) -> Iterator[Violation]:
-        forgers = {tuple(stop.committee) for each in first.tries for stop in each.stops}
-        if len(forgers) >= MAX_COMMITTEES:
+        if self._has_only_forgers(first):
             return
-        needed_s = _START_S + lengths.round_up(ask.max_tokens) * self._pace_s()
+        needed_s = _START_S
+        if record.accepted_at is not None:
+            needed_s += lengths.round_up(ask.max_tokens) * self._pace_s()
         had_s = self._served_s(record)
         # Admission must not take what would not finish even if nothing were to go wrong.
         if had_s < min(needed_s, DEADLINE_S):
@@ -80,6 +82,16 @@ class Chances:
         else:
             said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
             yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
+
+    def _has_only_forgers(self, record: Record) -> bool:
+        forgers = [stop.committee for each in record.tries for stop in each.stops]
+        places = {
+            choice.place
+            for _, client, choice in self._named
+            if client == f"client-{record.ask}"
+            and [key.hex() for key in choice.committee.members] in forgers
+        }
+        return len(places) >= MAX_COMMITTEES
 
     def _pace_s(self) -> float:
         steps = (step for record in self._history.records for step in pairwise(record.pieces))
@@ -101,7 +113,8 @@ class Chances:
     def _served_at(self, record: Record, needed: Set[str] = frozenset()) -> Iterator[float]:
         """The steps of its time in which it had a way, less `RECOVERY_S` after each loss of one."""
         resumes_at_s = since_s = record.spans[-1][0] if record.spans else record.sent_at
-        for step in range(round(DEADLINE_S / _STEP_S)):
+        allowed_s = _ACCEPTED_WITHIN_S if record.accepted_at is None else DEADLINE_S
+        for step in range(round(allowed_s / _STEP_S)):
             at_s = since_s + step * _STEP_S
             if self._is_struck(record, at_s) or not self._has_way(record, at_s, needed):
                 resumes_at_s = at_s + RECOVERY_S

@@ -176,9 +176,12 @@ class World:
             self.machines[self.scheduler.current.name].gateway = core = Core(*parts)
             return core
 
-        def note_choice(*terms: Any) -> Choice | None:
-            if choice := choose(*terms):
-                self.named.append((self.now_s, self.scheduler.current.name, choice))
+        def note_choice(shortlist: Shortlist, *terms: Any) -> Choice | None:
+            known = len(shortlist.named)
+            choice = choose(shortlist, *terms)
+            # One that is drawn, and turns out to be of known forgers, takes a place too.
+            for each in [choice] if choice else shortlist.named[known:]:
+                self.named.append((self.now_s, self.scheduler.current.name, each))
             return choice
 
         def note_wait(*times_s: float) -> None:

@@ -140,12 +140,11 @@ def test_an_ask_may_fail_only_if_it_had_no_way_for_long_enough(
         ([], False),
         ([fault(Harm.KILL, "gateway-0")], False),
         ([fault(Harm.NO_MAJORITY, "ledger", 10)], False),
-        ([fault(Harm.NO_MAJORITY, "ledger", 30)], False),
-        ([fault(Harm.NO_MAJORITY, "ledger", 80)], True),
+        ([fault(Harm.NO_MAJORITY, "ledger", 30)], True),
         ([(40, ScheduledFault(40, Harm.PAUSE, "volunteer", 3), "volunteer-0")], False),
     ],
 )
-def test_the_same_holds_of_an_ask_that_never_heard_a_decision(
+def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
     played: list[Played], may_fail: bool
 ) -> None:
     machines = ["gateway-0", "gateway-1", "relay-0", *(f"volunteer-{it}" for it in range(4))]
