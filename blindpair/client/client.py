@@ -188,7 +188,7 @@ class Client:
             model = model_card(self.mirror.config.rules)
             return Query(model, prompt, drawn_seed, max_tokens, temperature, canary is not None)
 
-        query = await fresh_query()
+        began_at_s, query = time.monotonic(), await fresh_query()
         async with contextlib.AsyncExitStack() as stack:
             poller = stack.enter_context(self._reserve()) if min_crowd or not now else None
             if poller:
@@ -196,7 +196,7 @@ class Client:
                     await self._wait_until_hidden(poller, on_progress)
                 if min_crowd:
                     await self._wait_for_crowd(poller, min_crowd, on_progress, patience_s)
-                query = await fresh_query()
+                began_at_s, query = time.monotonic(), await fresh_query()
             if second_opinion is None:
                 second_opinion = not self.mirror.config.rules.is_replayed
             with _as_refusal():
@@ -207,7 +207,9 @@ class Client:
             given = 0
             while not question.is_answered:
                 hiding_in = None if now else poller
-                taken, began_at_s = await self._credits(question, hiding_in, on_progress)
+                taken, began_at_s = await self._credits(
+                    question, began_at_s, hiding_in, on_progress
+                )
                 question.begin(taken, began_at_s, in_parts, given)
                 # Only proof makes a token bad, so a copied wallet is gone through just once.
                 with contextlib.suppress(BadToken):
@@ -215,6 +217,7 @@ class Client:
                     async for piece in await stack.enter_async_context(contextlib.aclosing(pieces)):
                         given = piece.stop
                         yield piece
+                began_at_s = time.monotonic()
 
     async def _question_for(
         self, query: Query, opinions: int, any_seed: bool, canary: Replay | None
@@ -248,10 +251,10 @@ class Client:
         return await self._replay_by(await self.mirror.model_file(query.model.digest), query)
 
     async def _credits(
-        self, question: Question, hiding_in: Poller | None, on_progress: Listener
+        self, question: Question, began_at_s: float, hiding_in: Poller | None, on_progress: Listener
     ) -> tuple[list[Credit], float]:
         """The credit tokens that it lacks, and when its try begins: a wait is no part of that."""
-        began_at_s, taken = time.monotonic(), list[Credit]()
+        taken = list[Credit]()
         async with contextlib.AsyncExitStack() as undo:
             # A lying gateway may have charged a token that it refused, so it is used again here.
             for request in question.requests:
