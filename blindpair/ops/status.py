@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.codec import Count, Decoder
-from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
+from blindpair.base.errors import BadInput, BlindpairError, NotUpgraded, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.credentials import Credentials, holder_of
@@ -28,9 +28,19 @@ from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
-from blindpair.ops import accounts, founding, group, odds, office, page, roles, volunteering
+from blindpair.ops import (
+    accounts,
+    amendments,
+    founding,
+    group,
+    odds,
+    office,
+    page,
+    roles,
+    volunteering,
+)
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
-from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role
+from blindpair.protocol.config import HOW_TO_UPGRADE, LISTED_ROLES, Config, Registry, Role
 from blindpair.protocol.launching import PROOF_PATH
 from blindpair.protocol.privacy_pass import DIRECTORY_PATH
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, Machine, Removal, Roster
@@ -305,13 +315,13 @@ async def ledger_bytes(replica: Store) -> int:
 
 async def _roster(status: Status, ours: office.Anchored) -> tuple[Roster | None, Config]:
     """With the latest configuration that is known."""
-    try:
+    roster = None
+    with contextlib.suppress(Unavailable, NotUpgraded):
         roster = await ours.roster()
-    except Unavailable:
-        roster, status.problems["roster"] = (
-            None,
-            "No relay has a current roster, so nobody can ask.",
-        )
+    if not roster:
+        status.problems["roster"] = "No relay has a current roster, so nobody can ask."
+    if not roster and amendments.is_before_upgrade(ours.config):
+        status.problems["upgrade"] = f"As far as this folder knows, {HOW_TO_UPGRADE}."
     config = roster.config if roster else ours.config
     if (days := (config.expires_at_s - status.at_s) // 86400) < _EXPIRY_WARNING_DAYS:
         status.problems["expiry"] = f"The configuration has {days} days left. Amend it to renew it."
