@@ -20,7 +20,7 @@ from blindpair_lab.linking.clues import Clue, batch_due, batches, find_clues, ma
 from blindpair_lab.linking.odds import log_density, log_odds
 from blindpair_lab.linking.view import Floats, Indices, Stint, View
 
-_CLUES = ("length", "end", "stall", "failover", "draw", "order", "ledger", "mark")
+_CLUES = ("length", "end", "stall", "failover", "draw", "order", "ledger", "mark", "ticket")
 ATTACKS = {
     "start": ("start",),
     **{clue: ("start", clue) for clue in _CLUES},
@@ -99,9 +99,13 @@ def _batch_sizes(view: View) -> list[int]:
     return [sizes[view.stints[own]] for own in view.truth]
 
 
-def attack(view: View, attacks: dict[str, tuple[str, ...]] = ATTACKS) -> Hits:
+def attack(
+    view: View, attacks: dict[str, tuple[str, ...]] = ATTACKS, among: Indices | None = None
+) -> Hits:
+    """With `among`, only those visits are scored. It is not told which they are."""
     clues, hits = find_clues(view), Hits()
-    for known, scored in _halves(view):
+    for known, half in _halves(view):
+        scored = half if among is None else np.intersect1d(half, among)
         board = _Board(view, clues["start"], known)
         names = {name for used in attacks.values() for name in used}
         evidence = {name: np.sum([board.weigh(c) for c in clues[name]], 0) for name in names}

@@ -22,6 +22,7 @@ _RULES = Rules("", bytes(32))
 _PERIOD_S = _RULES.poll_period_s
 _WRITES_FOLLOWED = 12
 _HEARD_FOLLOWED = 100
+_TOGETHER_S = 0.05  # Polls that pass within this were made before either had its reply.
 _APART_S = 1e5  # longer than any trial
 
 
@@ -52,9 +53,11 @@ def find_clues(view: View) -> dict[str, list[Clue]]:
             gap(_written_at_s(0), _second_at_s),
             gap(_written_at_s(-1), _last_at_s),
         ],
-        "mark": [
-            *_marks(view, lambda stint: [packet.at_s for packet in stint.writes]),
-            *_marks(view, lambda stint: stint.changes_s),
+        "mark": _marks(view, lambda stint: [packet.at_s for packet in stint.writes]),
+        "ticket": [
+            _next_ticket(view, number, is_part)
+            for number in range(RETRIES_FOLLOWED)
+            for is_part in (False, True)
         ],
         "habit": [gap(_answer_tokens, lambda visit: visit.habit or math.nan)],
     }
@@ -171,6 +174,36 @@ def _retry_phase(view: View, number: int) -> Clue:
     def clue(visits: Indices, stints: Indices) -> Floats:
         until_poll_s = (poll_at_s[visits] - lost_at_s[stints]) % _PERIOD_S
         return again_at_s[stints] - lost_at_s[stints] - until_poll_s
+
+    return clue
+
+
+def _next_ticket(view: View, number: int, is_part: bool) -> Clue:
+    """By how many batches a later attempt left after the one that this client's polls would meet.
+
+    A client needs one poll to ask for it and one to submit it, and before a next part, one more to
+    fetch the last output. A relay that held any of those up knows what it did to the batch.
+    """
+    couples = [_chain(stint)[number : number + 2] for stint in view.stints]
+    ended_s = _each(lambda two: two[0].ended_at_s if two[1:] else math.nan, couples)
+    again_s = _each(lambda two: _started_at_s(two[1]) if two[1:] else math.nan, couples)
+    # The gateway makes no offer until the batch that an unhindered client is sure to reach is near.
+    reached_s = ended_s + (2 + is_part) * _PERIOD_S + _TOGETHER_S
+    due_s = again_s + np.ceil((reached_s - again_s) / view.batch_s) * view.batch_s
+    offered_s = due_s - view.batch_s - _PERIOD_S
+    passed_s = np.append(_time_line(view), math.inf)
+
+    def following(at_s: Floats) -> Floats:
+        return passed_s[np.minimum(np.searchsorted(passed_s, at_s), len(passed_s) - 1)]
+
+    def clue(visits: Indices, stints: Indices) -> Floats:
+        lane_s = visits * _APART_S
+        ready_s = offered_s[stints] + lane_s
+        if is_part:
+            ready_s = np.maximum(ready_s, following(ended_s[stints] + lane_s) + _TOGETHER_S)
+        submitted_s = following(following(ready_s) + _TOGETHER_S) - lane_s
+        batches = np.floor((again_s[stints] - submitted_s) / view.batch_s)
+        return np.where(submitted_s < again_s[stints] + _APART_S / 2, batches, math.nan)
 
     return clue
 

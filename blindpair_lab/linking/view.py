@@ -44,12 +44,9 @@ class Stint:
     question: Packet
     epoch: int = 0
     tokens: list[Packet] = field(default_factory=list)
-    retry: "Stint | None" = None
+    retry: "Stint | None" = None  # the attempt on the next ticket, which may be a next part
     holder: bytes = b""  # its token's key
-    writes: list[Packet] = field(
-        default_factory=list
-    )  # of its token's record, sized by their order
-    changes_s: list[float] = field(default_factory=list)  # the writes of more than a new receipt
+    writes: list[Packet] = field(default_factory=list)  # of its token's record, sized by order
     heard_s: list[float] = field(default_factory=list)  # when a dealer or a judge heard of it
     is_ruled_out: bool = False  # as cover
 

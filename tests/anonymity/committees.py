@@ -11,7 +11,7 @@ from pathlib import Path
 from random import Random
 from unittest import mock
 
-from blindpair.client.attempt import Attempt
+from blindpair.client import attempt
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import verified
 from blindpair.protocol.dispatch import Cancel, FromGateway, Run, Tokens
@@ -32,10 +32,17 @@ def blank_tokens() -> Iterator[None]:
     def blank(*_: object) -> str:
         return " "
 
+    def unsealed(*_: object) -> list[int]:
+        return [0]
+
     def trust(*_: object) -> bool:
         return True
 
-    with mock.patch.object(Attempt, "_open", blank), mock.patch.object(Tokens, "is_from", trust):
+    with (
+        mock.patch.object(attempt, "open_tokens", unsealed),
+        mock.patch.object(attempt.Attempt, "_unmask", blank),
+        mock.patch.object(Tokens, "is_from", trust),
+    ):
         yield
 
 
@@ -62,9 +69,10 @@ class Committees:
         cores: dict[bytes, Core],
         random: Random,
         jitter_s: Callable[[], float],
+        at: Callable[[float, Callable[[], object]], None],
     ) -> None:
         self._volunteers, self._cores = volunteers, cores
-        self._random, self._jitter_s = random, jitter_s
+        self._random, self._jitter_s, self._at = random, jitter_s, at
         for volunteer in volunteers.values():
             volunteer.round_trip_ms = _ROUND_TRIP_MS
         self._adverts = {key: volunteer.advertise() for key, volunteer in volunteers.items()}
@@ -117,6 +125,7 @@ class Committees:
         for holder in self._at_work(hosts, now_s):
             due = self._running[holder].due
             self._running[holder].due = deque(Packet(at_s + _PAUSE_S, size) for at_s, size in due)
+            self._end_on_time(holder)
 
     def cut(self, hosts: tuple[bytes, bytes], now_s: float) -> None:
         """Host A's links drop, and are back with its next advert."""
@@ -145,6 +154,12 @@ class Committees:
         self._latest[holder], self._running[holder] = stint, _Running(manifest, hosts, stint, due)
         self._holders[manifest] = holder
         self.started_at_s[manifest] = at_s
+        self._end_on_time(holder)
+
+    def _end_on_time(self, holder: bytes) -> None:
+        """The gateway times a next part by the last token, so that must not wait for a poll."""
+        at_s = self._running[holder].due[-1].at_s
+        self._at(at_s, functools.partial(self.catch_up, holder, at_s))
 
     def _replay(self, at_s: float, tokens: int, stretch: float) -> Iterator[Packet]:
         first, *rest = self._random.choice(_recordings())

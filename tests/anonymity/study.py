@@ -9,11 +9,12 @@ from pathlib import Path
 from statistics import fmean
 from typing import Annotated
 
+import numpy as np
 import typer
 
 from blindpair_lab.linking.attacker import ATTACKS, INFORMED, Hits, Linking, assess, attack, best
 from blindpair_lab.linking.hosts import read_stints
-from blindpair_lab.linking.view import Stint
+from blindpair_lab.linking.view import Indices, Stint, View
 from blindpair_lab.local.layout import Layout
 from tests.anonymity.committees import TIMINGS_FILE
 from tests.anonymity.town import Scenario, Town
@@ -21,6 +22,8 @@ from tests.anonymity.town import Scenario, Town
 # At the peak more than half of all seats are taken, and so no cover is sent.
 PEAK = Scenario(300, 18, cover=False)
 QUIET = Scenario(0.3, 1200, gateways=1)
+# One ask in eight comes in two parts, and only those are scored. Every session outlasts them.
+IN_PARTS = replace(PEAK, long_share=0.125, stays_s=100)
 _STRIKE_EVERY_S = 30
 _ANSWERS_RECORDED = 24
 
@@ -39,6 +42,9 @@ STUDIES = {  # with the number of runs
     "peak-four-gateways": (replace(PEAK, gateways=4), 2),
     "peak-four-gateways-longer-batch": (replace(PEAK, gateways=4, batch_s=1.75), 4),
     "peak-struck": (struck(PEAK), 2),
+    "parts": (IN_PARTS, 2),
+    "parts-unmarked": (replace(IN_PARTS, marks=False), 2),
+    "parts-short-sessions": (replace(IN_PARTS, marks=False, stays_s=0), 2),
     "peak-unshuffled": (replace(PEAK, shuffled=False), 1),
     "peak-polled-writes": (replace(PEAK, steady_writes=False), 1),
     "peak-no-tick": (replace(PEAK, tick=False), 1),
@@ -60,10 +66,18 @@ class Outcome:
     wait_s: float
 
 
+def scored(scenario: Scenario, view: View) -> Indices:
+    """Those whose answers come in parts, if there are any. Otherwise everybody."""
+    is_long = [visit.habit == scenario.long_tokens for visit in view.visits]
+    return np.flatnonzero(is_long) if scenario.long_share else np.arange(len(is_long))
+
+
 def play(scenario: Scenario, seed: int) -> Outcome:
     view = (town := Town(scenario, seed)).run()
-    hits, cover_per_s = attack(view, ATTACKS | INFORMED), town.cover_questions / scenario.seconds
-    linking = assess(view, hits=hits)
+    among = scored(scenario, view)
+    hits = attack(view, ATTACKS | INFORMED, among)
+    linking = assess(replace(view, truth=[view.truth[at] for at in among]), hits=hits)
+    cover_per_s = town.cover_questions / scenario.seconds
     return Outcome(hits, linking, town.unanswered, cover_per_s, town.longest_batch_wait_s)
 
 

@@ -9,12 +9,12 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from blindpair.client.offered import Offered
 
 from blindpair.client import wallet as wallets
 from blindpair.client.client import Client
 from blindpair.client.completions import Completion
 from blindpair.client.endpoint import Endpoint
-from blindpair.client.offered import Offered
 from blindpair.model import catalogue, reference
 from blindpair.protocol.config import Rules
 from tests.support.issuers import Issuers

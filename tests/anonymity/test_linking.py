@@ -9,8 +9,9 @@ import pytest
 
 from blindpair_lab.linking.attacker import ATTACKS, Hits, Score, attack, best
 from blindpair_lab.linking.view import Packet, Stint, View, Visit
-from tests.anonymity.study import PEAK, QUIET, struck, undefended
+from tests.anonymity.study import IN_PARTS, PEAK, QUIET, play, struck, undefended
 from tests.anonymity.town import Scenario, Town
+from tests.support.known_bugs import known_bug
 from tests.support.scale import AtScale
 
 # A tenth of the peak, on a tenth of its pairs. docs/RESULTS.md has the full size.
@@ -51,7 +52,12 @@ def test_a_relay_can_mark_a_record_whose_writes_follow_polls() -> None:
 
 @pytest.mark.parametrize("scenario", [LONGER, struck(LONGER)])
 def test_with_defences_the_attacker_does_little_better_than_guessing(scenario: Scenario) -> None:
+    """The batch that a retry leaves in has a test of its own, below."""
     view, hits = played(scenario)
+    if scenario.strike_every_s:
+        ways = {name: used for name, used in ATTACKS.items() if name != "ticket"}
+        ways["all"] = tuple(clue for clue in ways["all"] if clue != "ticket")
+        hits = attack(view, ways)
     assert best(hits, len(view.visits)).interval[0] < 2 / scenario.pairs
     # Nobody chooses committees, so some pair gets several of a batch. Naming it needs no clue.
     # The bound is what that would get from fair dice, so a lopsided draw cannot raise it.
@@ -60,6 +66,32 @@ def test_with_defences_the_attacker_does_little_better_than_guessing(scenario: S
     draws = (dice.choices(range(scenario.pairs), k=size) for size in 100 * [*batches.values()])
     busiest = sum(max(Counter(draw).values()) for draw in draws) / 100 / len(view.visits)
     assert best(hits, len(view.visits), named="pair").interval[0] < busiest
+
+
+@known_bug("N-link-1", "marked by their retries")
+def test_a_relay_cannot_mark_an_answer_whose_pair_is_lost() -> None:
+    """It holds a poll up, so that the retry leaves a batch later."""
+    view, hits = played(struck(LONGER))
+    linked = best(hits, len(view.visits))
+    assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their retries"
+
+
+@pytest.mark.parametrize(
+    "marks", [False, pytest.param(True, marks=known_bug("N-parts-1", "marked by their parts"))]
+)
+def test_a_relay_cannot_mark_an_answer_in_parts(marks: bool) -> None:
+    outcome = play(replace(LONGER, long_share=1, stays_s=IN_PARTS.stays_s, marks=marks), seed=0)
+    linked = outcome.linking.request
+    assert outcome.unanswered < linked.askers / 100
+    assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their parts"
+
+
+@known_bug("N-parts-2", "given away by their sessions")
+def test_a_session_does_not_show_whose_answer_came_in_parts() -> None:
+    """These sessions would have ended before the second part, and go on for its sake."""
+    scenario = replace(LONGER, seconds=60, long_share=IN_PARTS.long_share, marks=False)
+    linked = play(scenario, seed=0).linking.request
+    assert linked.interval[0] < 2 / scenario.pairs, f"{linked} were given away by their sessions"
 
 
 @pytest.mark.parametrize("rate_per_s", [0.3, 30, 300])

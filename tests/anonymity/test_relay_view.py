@@ -13,13 +13,15 @@ from typing import Any
 import pytest
 from scipy.stats import wilcoxon
 
-from blindpair.base.errors import BlindpairError, PeerFault
+from blindpair.base.errors import BlindpairError
+from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.attempt import Attempt
 from blindpair.client.client import Client
 from blindpair.client.events import Attempting, Event
 from blindpair.client.mirror import Mirror, follow
 from blindpair.client.poller import Poller
+from blindpair.client.replay import Replay
 from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
@@ -85,8 +87,12 @@ class Audience:
 
     async def play(self) -> None:
         config = decode_config(read_file(self._settings.config))
-        async with Caller() as caller, follow(config, caller) as mirror:
-            people = [asyncio.create_task(self._be(n, mirror)) for n in range(IDLERS + ASKERS)]
+        async with contextlib.AsyncExitStack() as stack:
+            replay_by = stack.enter_context(replays.Worker())
+            caller = await stack.enter_async_context(Caller())
+            mirror = await stack.enter_async_context(follow(config, caller))
+            numbers = range(IDLERS + ASKERS)
+            people = [asyncio.create_task(self._be(n, mirror, replay_by)) for n in numbers]
             await eventually(lambda: min(map(self.count, KINDS)) >= self._least, within_s=600)
             for person in people:
                 person.cancel()
@@ -97,7 +103,7 @@ class Audience:
             e.manifest == attempt.manifest and e.number == 1 for e in self._attempts.values()
         )
 
-    async def _be(self, number: int, mirror: Mirror) -> None:
+    async def _be(self, number: int, mirror: Mirror, replay_by: replays.Worker) -> None:
         address = address_of(number)
 
         def hear(event: Event) -> None:
@@ -107,7 +113,8 @@ class Audience:
         await asyncio.sleep(number * 0.618 % 1)
         async with Caller(address) as caller:
             self._addresses[caller] = address
-            async with Client(mirror, Wallet(self._settings.code, caller), caller) as client:
+            wallet = Wallet(self._settings.code, caller)
+            async with Client(mirror, wallet, caller, replay_by=replay_by) as client:
                 while True:
                     client.idle()
                     await asyncio.sleep(1.5)  # so the poll that opens the connection only idles
@@ -150,7 +157,7 @@ def is_telling(differences_s: list[float]) -> bool:
 async def test_polls_of_every_kind_look_alike(
     workers: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, at_scale: AtScale
 ) -> None:
-    post, open_token = Poller._post, Attempt._open
+    post, read = Poller._post, Attempt.read
 
     async def noted(
         poller: Poller, route: Any, poll: polls.SignedPoll | None, at_s: float
@@ -158,14 +165,16 @@ async def test_polls_of_every_kind_look_alike(
         audience.tell(poller, at_s, poll, reply := await post(poller, route, poll, at_s))
         return reply
 
-    def garbled(attempt: Attempt, stream: polls.Stream, index: int) -> str:
+    def garbled(attempt: Attempt, stream: polls.Stream, have: int, replay: Replay | None) -> str:
         """Every first attempt goes wrong halfway, so that there are as many retries as askers."""
-        if index == TOKENS // 2 and audience.is_first(attempt):
-            raise PeerFault("the hosts sealed different tokens")
-        return open_token(attempt, stream, index)
+        text, sound = read(attempt, stream, have, replay), TOKENS // 2 - have
+        if len(text) > sound and audience.is_first(attempt):
+            attempt.is_spoilt = True  # as when the hosts have sealed different tokens
+            return text[:sound]
+        return text
 
     monkeypatch.setattr(Poller, "_post", noted)
-    monkeypatch.setattr(Attempt, "_open", garbled)
+    monkeypatch.setattr(Attempt, "read", garbled)
     async with launch(tmp_path, Plan(8, seats=2, workers=workers, audited=True)) as network:
         audience = Audience(network, at_scale(LEAST_OF_EACH, 150))
         await audience.play()

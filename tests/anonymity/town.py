@@ -15,8 +15,9 @@ from functools import partial
 from random import Random
 
 from blindpair.base.codec import encode
-from blindpair.client.attempt import Query
-from blindpair.client.request import Request
+from blindpair.client.book import Book
+from blindpair.client.query import Query
+from blindpair.client.request import Request, Sent
 from blindpair.client.session import Session
 from blindpair.client.shortlist import Shortlist
 from blindpair.cover.pacing import Pacer, next_window_s, quotas
@@ -25,7 +26,6 @@ from blindpair.gateway.admission import Admission
 from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.core import Core
 from blindpair.gateway.server import REPLY_AFTER_S
-from blindpair.ledger.meter import Write
 from blindpair.protocol import polls
 from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
@@ -52,6 +52,8 @@ _MARGIN_S = 1.5  # of unwatched askers at each end, since a tick that is cut sho
 _OPENS_AT_S = 102.5  # so that the first watched asker is the first to share a boundary of polls
 _QUESTIONS_COMPOSED = 300
 _SKIPPED_POLLS = 4
+_LONGEST_PART = 400  # so that no usual answer is split
+_LONG_PROMPT_BYTES = 200
 
 
 @dataclass(frozen=True)
@@ -72,7 +74,11 @@ class Scenario:
     cover_floor: float = _RULES.cover_floor
     knows_cover: bool = True  # the attacker can tell it from people's questions
     shuffled: bool = True  # or each batch leaves in the order of its arrival
-    steady_writes: bool = True  # or output is debited only once its client has polled
+    steady_writes: bool = True  # or a record is also written after each fetch, as a meter would
+    long_share: float = 0.0  # of the askers, who want more tokens than fit, and so get parts
+    long_tokens: int = 750
+    stays_s: float = 0.0  # online after asking, as an agent does; or only for as long as it must
+    marks: bool = True  # whether the relays hold polls up, or only watch
 
 
 class _InOrder(Random):
@@ -89,7 +95,7 @@ class _Lenient(Admission):
     """The recorded pace is the same at any load, so there is nothing for a limit to protect."""
 
     def longest_answer(self, left_s: float, load: int = 0) -> float:
-        return math.inf
+        return _LONGEST_PART
 
     def bearable_load(self, running: list[Attempt], now_s: float) -> float:
         return math.inf
@@ -136,8 +142,10 @@ class Town:
         for core in self._cores.values():
             core.admission = _Lenient(self._rules)
             if not scenario.shuffled:
-                core.queue._random = core.accounts._random = _InOrder()
-        self._committees = Committees(world.volunteers, self._cores, self._random, self._jitter_s)
+                core.queue._random = core._random = _InOrder()
+        self._committees = Committees(
+            world.volunteers, self._cores, self._random, self._jitter_s, world.at
+        )
         pairs = world.roster.pairs
         self._committees.slow = set(pairs[: round(scenario.slow_share * len(pairs))])
         self._order = itertools.count()
@@ -146,7 +154,7 @@ class Town:
         self._watched: list[_Caller] = []
         self._submitted_at_s: dict[bytes, float] = {}  # by manifest, as the observer first saw it
         self._writes: dict[bytes, list[Packet]] = defaultdict(list)  # by token
-        self._changes: dict[bytes, dict[Write, float]] = defaultdict(dict)  # and when each came
+        self._fetched: dict[bytes, dict[bytes, None]] = defaultdict(dict)  # tokens, by gateway
         self._credits: list[Credit] = []
         self._covers: set[bytes] = set()  # by holder
         self._unfinished = 0
@@ -185,10 +193,9 @@ class Town:
         for credit in self._credits:
             if stint := firsts.get(holder := credit.holder.public):
                 stint.writes = self._writes[credit.token.id]
-                stint.changes_s = list(self._changes[credit.token.id].values())
                 stint.is_ruled_out = self.scenario.knows_cover and holder in self._covers
         for caller in self._watched:
-            if caller.visit and (holder := caller.request._holder.public) in positions:
+            if caller.visit and (holder := caller.request.book.holder.public) in positions:
                 view.visits.append(caller.visit)
                 view.truth.append(positions[holder])
         return view
@@ -238,13 +245,15 @@ class Town:
         kind = Query if scenario.rounding else _Unrounded
         typing_s = self._random.uniform(*_TYPING_S) if scenario.is_typed else 0
         session = Session(self._world.roster, self._random, at_s - typing_s)
-        session.prolong(at_s)
-        caller = _Caller(
-            kind(self._world.model, ask.prompt, ask.seed, ask.max_tokens), session, None
-        )
+        session.prolong(at_s + scenario.stays_s)
+        prompt, tokens = ask.prompt, ask.max_tokens
+        if scenario.long_share and self._random.random() < scenario.long_share:
+            prompt, tokens = prompt[:_LONG_PROMPT_BYTES], scenario.long_tokens
+        caller = _Caller(kind(self._world.model, prompt, ask.seed, tokens), session, None)
         if _MARGIN_S <= at_s - _OPENS_AT_S < scenario.seconds - _MARGIN_S:
-            caller.visit = Visit(caller.gateway, habit=ask.max_tokens)
-            if scenario.equal_polls:  # or its marks would only blur what the link shows anyway
+            caller.visit = Visit(caller.gateway, habit=tokens)
+            # Without equal polls, its marks would only blur what the link shows anyway.
+            if scenario.equal_polls and scenario.marks:
                 caller.marked_from_s = at_s + FIRST_MARK_AFTER_S
             self._watched.append(caller)
             self._unfinished += 1
@@ -258,23 +267,30 @@ class Town:
         if is_cover:
             self._covers.add(credit.holder.public)
         shortlist = Shortlist(roster, self._random.randbytes(32))
-        caller.request = Request(caller.query, credit, shortlist, self._now_s, os.urandom)
+        caller.request = Request(caller.query, Book(credit), shortlist, os.urandom, None)
+        caller.request.begin(self._now_s)
         set_up_s = 0 if self.scenario.is_typed else self._random.uniform(*_SET_UP_S)
         self._schedule_poll(caller, set_up_s)
 
     def _schedule_poll(self, caller: _Caller, late_s: float = 0.0) -> None:
         seen_at_s = caller.session.next_at_s + late_s
-        at_s = max(self._now_s, caller.passed_at_s(seen_at_s) + self._jitter_s())
+        at_s = max(self._now_s, seen_at_s + self._jitter_s())
         self._world.at(at_s, partial(self._poll, caller, seen_at_s))
 
     def _poll(self, caller: _Caller, seen_at_s: float) -> None:
         request = caller.request
         self._depart(caller)
-        if self._may_skip(caller):
+        if self._may_skip(caller) or not (
+            sent := request.poll(caller.gateway, self._world.roster, self._now_s)
+        ):
             self._note(caller, seen_at_s, None, None)
-        elif poll := request.poll(caller.gateway, self._world.roster, self._now_s):
-            self._note(caller, seen_at_s, poll, self._exchange(caller, poll, seen_at_s))
+        elif held_s := caller.passed_at_s(seen_at_s) - seen_at_s:
+            self._world.at(self._now_s + held_s, partial(self._exchange, caller, sent, seen_at_s))
+        else:
+            self._exchange(caller, sent, seen_at_s)
         if not request.is_over:
+            if caller.session.is_over:
+                caller.session.prolong(self._now_s)  # as a poller does, for an answer in parts
             self._schedule_poll(caller)
         elif caller.visit:
             self._idle(caller, caller.session.ends_at_s)
@@ -289,11 +305,13 @@ class Town:
         """A poll only idles, to save time. Not if that shows, nor where retries are many: they
         would start late."""
         is_hidden = (self.scenario.equal_polls and self.scenario.steady_writes) or not caller.visit
-        is_unseen = is_hidden and not (self.scenario.strike_every_s or self.scenario.slow_share)
-        is_quiet = is_unseen and self._committees.is_working(caller.request._holder.public)
+        has_later_tickets = self.scenario.strike_every_s or self.scenario.slow_share
+        is_unseen = is_hidden and not has_later_tickets and caller.query.length <= _LONGEST_PART
+        is_quiet = is_unseen and self._committees.is_working(caller.request.book.holder.public)
         return is_quiet and int(caller.session.next_at_s) % _SKIPPED_POLLS != 0
 
-    def _exchange(self, caller: _Caller, signed: SignedPoll, seen_at_s: float) -> Reply:
+    def _exchange(self, caller: _Caller, sent: Sent, seen_at_s: float) -> None:
+        signed = sent.poll
         core, poll = self._cores[caller.gateway], polls.decode_poll(signed.poll)
         if isinstance(poll.step, Submit):
             self._submitted_at_s.setdefault(
@@ -305,12 +323,21 @@ class Town:
         if caller.visit and is_first and isinstance(reply.decision, Refusal):
             self.turned_down.add(signed.holder)
         self._carry_out(caller.gateway)
-        caller.request.hear(caller.request.turn, reply, self._now_s)
+        caller.request.hear(sent, reply, self._now_s)
+        if reply.stream and not self.scenario.steady_writes:
+            self._fetched[caller.gateway][caller.request.book.credit.token.id] = None
         if isinstance(poll.step, Submit) and not self.scenario.tick:
-            core.queue.gather(self._now_s)
-            core._write_batch()
+            self._leave_at_once(core)
             self._carry_out(caller.gateway, _UNBATCHED_S)
-        return reply
+        self._note(caller, seen_at_s, signed, reply)
+
+    def _leave_at_once(self, core: Core) -> None:
+        core.queue.gather(self._now_s)
+        for attempt in core.queue.release(len(core.health.volunteers)):
+            attempt.leave(self._now_s)
+            core.writer.add(attempt)
+        if save := core.writer.next_batch(0, int(self._now_s)):
+            core._effects.append(save)
 
     def _idle(self, caller: _Caller, until_s: float) -> None:
         while (at_s := caller.session.next_at_s) < until_s:
@@ -325,9 +352,9 @@ class Town:
             return
         bisect.insort(visit.passed_s, caller.passed_at_s(at_s))
         if self.scenario.equal_polls:
-            visit.sent.append(Packet(at_s, len(polls.pack_poll(self._rules, poll))))
+            bisect.insort(visit.sent, Packet(at_s, len(polls.pack_poll(self._rules, poll))))
             size = len(polls.pack_reply(self._rules, reply))
-            visit.received.append(Packet(at_s + REPLY_AFTER_S, size))
+            bisect.insort(visit.received, Packet(at_s + REPLY_AFTER_S, size))
             return
         said = polls.decode_poll(poll.poll) if poll else None
         if said and (isinstance(said.step, Submit) or not said.fetch):
@@ -343,20 +370,20 @@ class Town:
         self._world.at(self._now_s + gap_s, self._strike)
 
     def _tick(self, gateway: bytes) -> None:
-        if self.scenario.steady_writes:
-            self._committees.catch_up_at(gateway, self._now_s)
-        self._cores[gateway].tick(self._now_s)
+        self._committees.catch_up_at(gateway, self._now_s)
+        self._cores[gateway].tick(self._now_s, int(self._now_s))
         self._carry_out(gateway, _SAVE_S)
+        for token in sorted(self._fetched.pop(gateway, {})):
+            self._writes[token].append(Packet(self._now_s + _SAVE_S, next(self._order)))
 
     def _carry_out(self, gateway: bytes, delay_s: float = 0.0) -> None:
         world, at_s = self._world, self._now_s + delay_s
         world.deliver = lambda _, message: self._committees.deliver(gateway, message, at_s)
         world.carry_out(self._cores[gateway])
-        for _, writes in world.ledger.batches:
-            for write in writes:
-                self._writes[write.token.digest].append(Packet(at_s, next(self._order)))
-                change = write._replace(receipt=b"", kept=b"")
-                self._changes[write.token.digest].setdefault(change, at_s)
+        for _, save in world.ledger.batches:
+            # `write_batch` sends them in the order of their hashes.
+            for token in sorted(save.uses) if self.scenario.shuffled else save.uses:
+                self._writes[token.digest].append(Packet(at_s, next(self._order)))
         world.ledger.batches.clear()
 
     def _jitter_s(self) -> float:
