@@ -3,7 +3,7 @@
 from collections import Counter
 from random import Random
 
-from blindpair.client.attempt import Query
+from blindpair.client.query import Query
 from blindpair.cover.phrases import sentences_of
 from blindpair.cover.questions import Composer
 from blindpair.model import catalogue, tokenizer

@@ -11,7 +11,8 @@ import pytest
 from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
-from blindpair.client.attempt import Query
+from blindpair.client.book import Book
+from blindpair.client.query import Query
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.ops import odds
@@ -96,14 +97,16 @@ def is_fished(
 ) -> bool:
     """A gateway tries every trick on a client that never gives up, until it names friends."""
     fisher, gateway = Fisher(int.from_bytes(secret)), bytes(32)
-    request = Request(Query(MODEL, "why", 1, 8), credit, Shortlist(roster, secret), 0, os.urandom)
+    query = Query(MODEL, "why", 1, 8)
+    request = Request(query, Book(credit), Shortlist(roster, secret), os.urandom, None)
     for now_s in range(150):
         if request.is_over:
-            request.resume(credit, now_s)
-        if signed := request.poll(gateway, roster, now_s):
-            poll = signed.open(gateway)
+            request.book = Book(credit) if request.needs_credit else request.book
+            request.begin(now_s)
+        if sent := request.poll(gateway, roster, now_s):
+            poll = sent.poll.open(gateway)
             is_wanted = isinstance(poll.step, Ask) and reads(poll.step.committee)
-            request.hear(request.turn, Reply(None, OFFER) if is_wanted else fisher.say(poll), now_s)
+            request.hear(sent, Reply(None, OFFER) if is_wanted else fisher.say(poll), now_s)
         if any(map(reads, fisher.shown)):
             return True
     return False

@@ -8,14 +8,19 @@ import pytest
 from blindpair.base.errors import Refused
 from blindpair.client import client, poller
 from blindpair.client.events import Accepted, Event, Failed
+from blindpair.client.replay import Replay
 from blindpair.client.session import Route
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply, SignedPoll, Submit
-from tests.client.test_question import ANSWER, DEADLINE_S, Person
-from tests.support import stand_ins
+from tests.support import paper_gateway
 from tests.support.paper import now_s, on_paper
+from tests.support.person import ANSWER, DEADLINE_S, Person
 from tests.support.tokens import mint
 from tests.web.world import NOW_S, World
+
+
+async def as_answered(*_: object) -> Replay:
+    return Replay(ANSWER)
 
 
 def test_a_second_opinion_is_answered_or_refused_as_a_whole() -> None:
@@ -41,8 +46,8 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
     A silent issuer is waited for for 8 s, so 12 s is one that is down and one that is slow.
     """
     world = World()
-    gateway = stand_ins.Gateway(world.sealing_secrets, ANSWER)
-    mirror = mock.Mock(roster=world.roster, config=world.config, require_fresh=mock.AsyncMock())
+    gateway = paper_gateway.Gateway(world.sealing_secrets, ANSWER[:300])
+    mirror = mock.AsyncMock(roster=world.roster, config=world.config)
     wallet = Wallet("code", mock.Mock())
 
     async def draw(*_: object) -> None:
@@ -68,11 +73,11 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
             assert ANSWER.startswith(piece.text, piece.index)
 
     async def play() -> None:
-        async with client.Client(mirror, wallet, mock.Mock()) as asker:
+        async with client.Client(mirror, wallet, mock.Mock(), replay_by=as_answered) as asker:
             with pytest.raises(Failed if is_accepted and draw_s < 40 else Refused) as raised:
                 await read_all(asker)
             ended_at_s = now_s()
-        decided_at_s = heard_at_s.get(Accepted(), ended_at_s)
+        decided_at_s = heard_at_s.get(Accepted(0, 300), ended_at_s)
         assert decided_at_s <= 26, f"it was decided {decided_at_s:.0f} s after it was asked"
         if isinstance(raised.value, Failed):
             assert DEADLINE_S - 3 <= ended_at_s - decided_at_s <= DEADLINE_S
@@ -88,7 +93,7 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
 def test_so_do_the_wait_for_a_roster_and_a_second_draw(roster_s: int, opinions: int) -> None:
     """Each draw takes 18 s, and gives one token, as it does for a group that is nearly out."""
     world, wallet = World(), Wallet("code", mock.Mock())
-    mirror = mock.Mock(roster=world.roster, config=world.config)
+    mirror = mock.AsyncMock(roster=world.roster, config=world.config)
     mirror.require_fresh = lambda: asyncio.sleep(roster_s)
 
     async def draw(*_: object) -> None:
@@ -96,7 +101,7 @@ def test_so_do_the_wait_for_a_roster_and_a_second_draw(roster_s: int, opinions: 
         await wallet.give_back(mint(world.issuer_key))
 
     async def play() -> None:
-        async with client.Client(mirror, wallet, mock.Mock()) as asker:
+        async with client.Client(mirror, wallet, mock.Mock(), replay_by=as_answered) as asker:
             with pytest.raises(Refused):
                 await anext(asker.ask("why", seed=1, max_tokens=16, second_opinion=opinions > 1))
             refused_at_s = now_s()

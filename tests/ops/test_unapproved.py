@@ -97,7 +97,7 @@ def test_the_relays_group_cannot_read_a_token_and_its_committee(apart: Apart) ->
         replicas = tuple(each.client for each in GroupFolder(apart.root / "dunes").config.replicas)
         with contextlib.suppress(BlindpairError, OSError):
             async with Store(StoreSettings(replicas, str(second / "ledger"))) as store:
-                return [(await take_audit(store)).meters[token].entries[0].attempt.committee]
+                return [(await take_audit(store)).tokens[token].entries[0].ticket.members]
         return []
 
     assert asyncio.run(Office(apart.root / "office").roster()).config.version == 1

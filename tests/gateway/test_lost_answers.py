@@ -5,27 +5,11 @@ clock.
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.events import Accepted
 from blindpair.model import catalogue
 from blindpair.protocol.dispatch import Outcome
-from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import Roster
-from tests.support.amending import amended, roster_under
+from tests.support.mishaps import amend, close_to_newcomers
 from tests.support.rehearsal import Rehearsal, midway
-
-
-def amend(world: Rehearsal, without: set[bytes], **rules: object) -> None:
-    """An amendment comes into force, with a first roster that leaves those machines out."""
-    federation = world.federation
-    config, chain = amended(
-        federation.config, federation.groups.values(), rules=replace(world.rules, **rules)
-    )
-    machines = [each for each in federation.machines if each.key not in without]
-    pairs, dealers = draw(config.rules, machines, bytes(32))
-    listing = replace(world.listing, machines=tuple(machines), pairs=pairs, dealers=dealers)
-    signed = roster_under(config, chain, listing, federation.registries)
-    world.directory.add_roster(signed)
-    world.roster = Roster(federation.config, signed)
 
 
 @pytest.mark.parametrize("change", ["a rule", "the model"])
@@ -36,7 +20,7 @@ def test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment(change: 
     choices = [person.request._shortlist.choose(at, set(), world.now_s) for at in range(3)]
     gone = {choice.committee.dealers[0] for choice in choices}  # type: ignore[union-attr]
     small = {"model_name": "small", "model_digest": catalogue.load("small").digest}
-    amend(world, gone, **(small if change == "the model" else {"min_operators": 5}))
+    amend(world, frozenset(gone), **(small if change == "the model" else {"min_operators": 5}))
     for key in gone:
         world.kill(world.volunteers[key])
     world.finish()
@@ -60,7 +44,7 @@ def test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee(
     world.directory.add_roster(signed := federation.sign(last))
     shortlist.follow(Roster(federation.config, signed))
     gone = hosts if named_hosts == "stay away" else {choices[0].committee.hosts[0]}  # type: ignore[union-attr]
-    amend(world, gone, model_name="small", model_digest=catalogue.load("small").digest)
+    amend(world, frozenset(gone), model_name="small", model_digest=catalogue.load("small").digest)
     for key in gone:
         world.kill(world.volunteers[key])
     world.finish()
@@ -78,7 +62,7 @@ def test_an_accepted_request_gets_its_90_seconds() -> None:
     person = world.ask()
     world.run(20)
     world.ledger.is_up = True
-    world.run_until(lambda: Accepted() in person.events)
+    world.run_until(lambda: person.accepted_at_s)
     accepted_at_s = world.now_s
     world.run_until(lambda: len(person.text) > 250)
     world.down.add(world.core)
@@ -90,7 +74,7 @@ def test_an_accepted_request_gets_its_90_seconds() -> None:
 
 @pytest.mark.parametrize("away_s", [6, 9])
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away_s: int) -> None:
-    """What was debited and never fetched soon exceeds the spare tokens."""
+    """The output that its client never fetched is lost with it."""
     world = Rehearsal(gateways=2)
     world.set_pace(0.05)
     person = midway(world)
@@ -103,11 +87,11 @@ def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away
 
 
 def test_an_answer_outlives_three_restarts_of_its_gateway() -> None:
-    """The client misses no poll. Each death loses the debit ahead, and the losses add up."""
+    """The client misses no poll, and each death takes a ticket."""
     world = Rehearsal()
     world.set_pace(0.035)
     person = world.ask()
-    world.run_until(lambda: world.ledger.meters)
+    world.run_until(lambda: world.ledger.records)
     for wait_s in (3.5, 5.5, 5.5):
         world.run(wait_s)
         world.cores = {key: world.new_core() for key in world.cores}
@@ -122,10 +106,10 @@ def test_a_request_that_nobody_accepted_is_told_when_to_come_back() -> None:
     world.run_until(lambda: world.core_of(person).in_flight)
     world.down.add(first := world.core_of(person))
     [other] = (core for core in world.cores.values() if core is not first)
-    other.admission.longest_answer = lambda _, load=None: 1000 if load is None else 0  # type: ignore[assignment, method-assign]
+    close_to_newcomers(other)
     world.finish()
-    assert not world.ledger.meters
-    assert Accepted() not in person.events
+    assert not world.ledger.records
+    assert person.accepted_at_s is None
     error = person.request.error
     assert getattr(error, "retry_after_s", 0) > 0, (error, person.took_s)
 

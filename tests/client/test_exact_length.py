@@ -9,15 +9,17 @@ import os
 import msgspec
 import pytest
 
-from blindpair.client.attempt import Query
+from blindpair.client.book import Book
 from blindpair.client.completions import Completion
-from blindpair.client.request import Request
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
+from blindpair.client.request import Request, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.model import tokenizer
 from blindpair.protocol import lengths, polls
 from blindpair.protocol.config import Role, model_card
 from blindpair.protocol.polls import Reason, Refusal, Reply, Submit
-from tests.support import stand_ins
+from tests.support import paper_gateway
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -28,16 +30,18 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
     roster, body = world.federation.roster(), msgspec.json.encode({"prompt": "x" * prompt_bytes})
     it = Completion(body, roster.config.rules, 0, is_chat=False)
     query = Query(model_card(roster.config.rules), it.prompt, 1, it.max_tokens)
-    request = Request(query, mint(world.issuer_key), Shortlist(roster, bytes(32)), 0, os.urandom)
+    book, replay = Book(mint(world.issuer_key)), Replay("y" * query.length)
+    request = Request(query, book, Shortlist(roster, bytes(32)), os.urandom, replay)
+    request.begin(0)
     gateway, key = (
-        stand_ins.Gateway(world.sealing_secrets, "y" * query.length),
+        paper_gateway.Gateway(world.sealing_secrets, "y" * query.length),
         roster.listed(Role.GATEWAY)[0].key,
     )
     handed = 0
     for second in range(88):
-        if not (signed := request.poll(key, roster, second)):
+        if not (sent := request.poll(key, roster, second)):
             break
-        poll = polls.decode_poll(signed.poll)
+        poll = polls.decode_poll(sent.poll.poll)
         if isinstance(poll.step, Submit):
             job = poll.step.question.manifest.terms.job
         gateway.pace = max(1, min(96, job.answer_length - 50 - handed)) if poll.fetch else 0
@@ -45,8 +49,8 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
         if reply.stream:
             handed = poll.fetch.index + gateway.pace  # type: ignore[union-attr]
             reply = Reply(reply.stream, Refusal(Reason.STALE))
-        request.hear(request.turn, reply, second)
-    assert request.is_whole
+        request.hear(sent, reply, second)
+    assert request.state is State.DONE
     return (job.input_length, job.answer_length), handed
 
 

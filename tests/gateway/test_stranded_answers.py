@@ -6,9 +6,7 @@ from msgspec.structs import replace
 
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.polls import Reply
-from tests.bugs.outside.test_failures_without_a_hint import restored_roster
-from tests.gateway.test_receipts import restart
-from tests.support.known_bugs import known_bug
+from tests.support.mishaps import begin, question_of, restart
 from tests.support.rehearsal import Rehearsal, midway
 
 
@@ -22,9 +20,7 @@ def spoil(reply: Reply) -> Reply:
 def test_a_second_opinion_outlives_one_mishap_in_each_half() -> None:
     """A member turns one half down. Then one piece of the other's output arrives spoilt."""
     world = Rehearsal(volunteers=40)
-    one, other = world.ask(), world.ask()
-    one.request.other, other.request.other = other.request, one.request
-    other.request._shortlist = one.request._shortlist
+    one, other = begin(world, question_of(world, opinions=2), gateway=0)
     world.run_until(lambda: one.text and other.text)
     full = Ended(one.attempts[-1].manifest, Outcome.FULL)
     world.tell(world.core, world.committee_of(one)[2], full)
@@ -37,7 +33,6 @@ def test_a_second_opinion_outlives_one_mishap_in_each_half() -> None:
     assert other.is_answered, other.request.error
 
 
-@known_bug("N-check-11", "did not finish within")
 def test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_cut() -> None:
     """The answer takes 53 s, and no gateway serves for 28 s. Its 90 s would hold both."""
     world = Rehearsal()
@@ -52,12 +47,13 @@ def test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_c
     assert person.is_answered, person.request.error
 
 
-@known_bug("N-check-12", "buys no more")
 def test_a_paid_answer_outlives_a_restore_of_the_ledger() -> None:
+    """A restore keeps the token keys, and loses every record."""
     world = Rehearsal()
     person = midway(world)
-    world.directory.add_roster(restored_roster(world).signed)
-    world.ledger.floor = 1
+    credit = person.credit
+    world.ledger.records.clear()
     restart(world)
     world.finish()
+    assert (person.credit, world.ledger.charges) == (credit, 1)
     assert person.is_answered, person.request.error

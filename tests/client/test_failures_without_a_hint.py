@@ -16,34 +16,34 @@ from tests.support.rehearsal import Rehearsal
 from tests.web.world import NOW_S, World
 
 
-def restored_roster(world: Rehearsal) -> Roster:
+def keyless_roster(world: Rehearsal) -> Roster:
     """Every token key is retired, and the issuers have yet to elect another."""
     listing = replace(world.listing, epoch=2, publication=Publication(token_key_floor=1))
     return Roster(world.federation.config, world.federation.sign(listing))
 
 
 async def require_refusal(following: mirror.Mirror) -> None:
-    async with client.Client(following, Wallet("code", mock.Mock()), mock.Mock()) as asker:
+    async with client.Client(
+        following, Wallet("code", mock.Mock()), mock.Mock(), replay_by=mock.AsyncMock()
+    ) as asker:
         with pytest.raises(BlindpairError) as raised:
             await anext(asker.ask("why", seed=1, max_tokens=16))
     assert isinstance(raised.value, Refused), f"no hint: {raised.value}"
 
 
-def test_an_ask_whose_gateway_heard_of_a_restore_first_is_told_when_to_come_back() -> None:
+def test_an_ask_whose_gateway_heard_of_the_keys_end_first_is_told_when_to_come_back() -> None:
     world = Rehearsal()
-    world.directory.add_roster(restored_roster(world).signed)
+    world.directory.add_roster(keyless_roster(world).signed)
     world.run(1)
     person = world.ask()
     world.finish()
-    assert not world.ledger.meters
+    assert not world.ledger.records
     assert isinstance(person.request.error, Refused), f"no hint: {person.request.error}"
 
 
-async def test_an_ask_before_the_first_token_key_after_a_restore_is_told_so_too() -> None:
-    roster = restored_roster(Rehearsal())
-    await require_refusal(
-        mock.Mock(roster=roster, config=roster.config, require_fresh=mock.AsyncMock())
-    )
+async def test_an_ask_before_the_next_token_key_is_told_so_too() -> None:
+    roster = keyless_roster(Rehearsal())
+    await require_refusal(mock.AsyncMock(roster=roster, config=roster.config))
 
 
 def test_an_ask_from_a_device_whose_clock_is_an_hour_fast_is_told_so_too() -> None:

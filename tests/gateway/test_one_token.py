@@ -1,0 +1,57 @@
+"""How long a try lasts, and how much one credit token starts. Real cores, a made-up clock."""
+
+from blindpair.protocol import tickets
+from blindpair.protocol.dispatch import Outcome, Run
+from tests.support.known_bugs import known_bug
+from tests.support.mishaps import record_of, send, submission
+from tests.support.rehearsal import Rehearsal, midway
+
+
+@known_bug("N-check-7", r"it ended 1\d\d s after it was asked")
+def test_a_client_gives_up_88_seconds_after_it_asked() -> None:
+    """It is accepted after an outage of the ledger, and then hears nothing more."""
+    world = Rehearsal()
+    asked_at_s, person = world.now_s, world.ask()
+    world.run_until(lambda: world.core.in_flight)
+    world.ledger.is_up = False
+    world.run(30)
+    world.ledger.is_up = True
+    world.run_until(lambda: person.accepted_at_s)
+    person.is_cut_off = True
+    world.finish()
+    took_s = world.now_s - asked_at_s
+    assert took_s <= 90, f"it ended {took_s:.0f} s after it was asked"
+
+
+def test_a_token_yields_other_questions_no_more_than_its_open_tickets() -> None:
+    """Its first asker walked away from the rest of an answer. Three minutes open eight tickets."""
+    world = Rehearsal()
+    first = midway(world)
+    first.is_present = False
+    world.run(180)
+    for number in range(1, tickets.TICKETS):
+        send(world, submission(world, first.credit, number))
+        world.run(3)
+    assert len(record_of(world).entries) == 8
+    assert (
+        len(
+            {
+                sent.message.part.manifest.id()
+                for _, sent in world.sent
+                if isinstance(sent.message, Run)
+            }
+        )
+        == 8
+    )
+
+
+def test_a_token_has_at_most_seven_attempts_in_one_try() -> None:
+    """Members turn each of them down."""
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.005)
+    for volunteer in world.volunteers.values():
+        volunteer.excuse = Outcome.DECLINED
+    world.ask()
+    world.finish()
+    accepted = len(record_of(world).entries)
+    assert accepted <= 7, f"{accepted} attempts were accepted on one token"
