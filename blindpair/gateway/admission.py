@@ -162,7 +162,7 @@ class Admission:
     def is_better(self, pace_s: float, attempt: Attempt, now_s: float) -> bool:
         """Whether such a pair is worth the move for an attempt that is slow, or has stalled."""
         own_s = math.inf if self.has_stopped(attempt) else attempt.pace.sustained_s or 0.0
-        other_s = max(self.paces.usual.token_s, pace_s)
+        other_s = max(self._usual_now_s(), pace_s)
         return self._gains(own_s, other_s, attempt.tokens_left, attempt.deadline_s - now_s)
 
     def has_stopped(self, attempt: Attempt) -> bool:
@@ -178,13 +178,17 @@ class Admission:
         is_blind = self.paces.is_guessed and (attempt in self._moved or not is_doomed)
         if is_blind or not _can_spare_a_ticket(attempt, now_s):
             return False
-        if not self._gains(pace_s, self.paces.usual.token_s, attempt.tokens_left, left_s):
+        if not self._gains(pace_s, self._usual_now_s(), attempt.tokens_left, left_s):
             return False
         if attempt in self.slow or is_doomed:
             return True  # It has been paid for, or is free because it saves the answer.
         can_pay = self._budget >= 1
         self._budget -= can_pay
         return can_pay
+
+    def _usual_now_s(self) -> float:
+        """The median lags. After a surge, each pair would seem slower than it, and be left."""
+        return max(self.paces.usual.token_s, self.paces.usual.at_load(self.load))
 
     def _gains(self, own_s: float, other_s: float, tokens: int, left_s: float) -> bool:
         """The rule: leave a pair that would miss the aim, if that saves time."""
