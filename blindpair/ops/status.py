@@ -30,7 +30,6 @@ from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
 from blindpair.ops import (
     accounts,
-    amendments,
     founding,
     group,
     odds,
@@ -320,7 +319,7 @@ async def _roster(status: Status, ours: office.Anchored) -> tuple[Roster | None,
         roster = await ours.roster()
     if not roster:
         status.problems["roster"] = "No relay has a current roster, so nobody can ask."
-    if not roster and amendments.is_before_upgrade(ours.config):
+    if not roster and ours.config.awaits_upgrade:
         status.problems["upgrade"] = f"As far as this folder knows, {HOW_TO_UPGRADE}."
     config = roster.config if roster else ours.config
     if (days := (config.expires_at_s - status.at_s) // 86400) < _EXPIRY_WARNING_DAYS:
