@@ -39,25 +39,25 @@ _CHANNEL_OPTIONS = (
 )
 
 
-class Replica:
-    """One etcd server's services."""
+class Services:
+    """One etcd server's. A supervisor reaches its own directly, and all others go by a gate."""
 
-    def __init__(self, address: str, credentials: Credentials, seat: str = "") -> None:
-        """`seat` is its address in the configuration, if it is dialled at another."""
-        files = (credentials.trusted_replicas, credentials.key, credentials.certificate)
-        tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
-        name = ("grpc.ssl_target_name_override", replica_name(seat or address))
-        self._channel = grpc.aio.secure_channel(address, tls, (*_CHANNEL_OPTIONS, name))
-        self.keys = rpc.KVStub(self._channel)
-        self.cluster = rpc.ClusterStub(self._channel)
-        self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
-        self.testify = self._channel.unary_unary(f"/{GATE_SERVICE}/Testify")
-        self._maintenance = rpc.MaintenanceStub(self._channel)
+    def __init__(self, channel: Any) -> None:
+        self._channel = channel
+        self.keys = rpc.KVStub(channel)
+        self.cluster = rpc.ClusterStub(channel)
+        self._maintenance = rpc.MaintenanceStub(channel)
 
     async def commit_nothing(self) -> int:
         """Pass an entry through the log, proving that a majority is there. Returns the revision."""
         reply = await call_once(self.keys.Txn, empty_batch())
         return int(reply.header.revision)
+
+    async def probe(self) -> int | None:
+        """The revision, if it can commit."""
+        with contextlib.suppress(Unavailable):
+            return await self.commit_nothing()
+        return None
 
     async def status(self) -> Any:
         return await call_once(self._maintenance.Status, rpc.StatusRequest())
@@ -94,8 +94,31 @@ class Replica:
             request = rpc.MoveLeaderRequest(targetID=others[turn % len(others)])
             await call_once(self._maintenance.MoveLeader, request)
 
+    async def disarm(self) -> None:
+        """Ends every alarm, each of which makes etcd refuse writes."""
+        for each in (await call_once(self._maintenance.Alarm, rpc.AlarmRequest())).alarms:
+            end = rpc.AlarmRequest(action="DEACTIVATE", memberID=each.memberID, alarm=each.alarm)
+            await call_once(self._maintenance.Alarm, end)
+
+    async def defragment(self) -> None:
+        """Gives the database's free pages back to the disk. It answers nobody meanwhile."""
+        await call_once(self._maintenance.Defragment, rpc.DefragmentRequest(), HASH_TIMEOUT_S)
+
     async def close(self) -> None:
         await self._channel.close()
+
+
+class Replica(Services):
+    """One replica's gate."""
+
+    def __init__(self, address: str, credentials: Credentials, seat: str = "") -> None:
+        """`seat` is its address in the configuration, if it is dialled at another."""
+        files = (credentials.trusted_replicas, credentials.key, credentials.certificate)
+        tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
+        name = ("grpc.ssl_target_name_override", replica_name(seat or address))
+        super().__init__(grpc.aio.secure_channel(address, tls, (*_CHANNEL_OPTIONS, name)))
+        self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
+        self.testify = self._channel.unary_unary(f"/{GATE_SERVICE}/Testify")
 
 
 class Rotation:

@@ -9,9 +9,8 @@ from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
 from blindpair.ledger.credentials import OFFICE, Authority, Credentials, consent, holder_in
 from blindpair.ledger.membership import CONFIG_FILE
-from blindpair.ledger.replica.etcd import Disk, alone_in
-from blindpair.ledger.replica.recovery import Past
-from blindpair.ledger.replica.settings import Settings
+from blindpair.ledger.replica.disk import Disk, alone_in
+from blindpair.ledger.replica.settings import Settings, majority
 from blindpair.net.folder import write_atomically
 from blindpair.net.links import split_address
 from blindpair.protocol.config import Config
@@ -27,7 +26,7 @@ def found_ledger(
     authority = Authority(founder)
     for replica in replicas:
         equip_replica(authority, replica, config, groups)
-        Disk(replica.folder).past = Past.FOUNDING
+        Disk(replica.folder).note_founding(is_founding=True)
     authority.admit_client(founder, OFFICE)
 
 
@@ -49,14 +48,17 @@ def start_afresh(folder: Path) -> None:
         root = Disk(folder).root
         if any(root.iterdir()):
             root.rename(tempfile.mkdtemp(prefix="former-replica-", dir=folder))
-        Disk(folder).past = Past.FOUNDING
+        Disk(folder).note_founding(is_founding=True)
 
 
-def write_off(survivor: Settings, gone: int) -> None:
-    """Consent to one recovery without replica `gone`. Both survivors' operators must give it.
+def write_off(survivor: Settings, *gone: int) -> None:
+    """Consent to one recovery without the replicas `gone`. Every survivor's operator must give it.
 
-    If a survivor's disk is also old or empty, whatever only `gone` still had is lost.
+    Each counts as one of the bad disks that the ledger survives.
     """
-    if gone not in set(range(len(survivor.replicas))) - {survivor.index}:
+    seats = len(survivor.replicas)
+    if not gone or not set(gone) <= set(range(seats)) - {survivor.index}:
         raise BadInput("name one of the other replicas, by its index")
+    if len(set(gone)) > (most := seats - majority(seats)):
+        raise BadInput(f"a ledger of {seats} can do without {most} at most: restore a backup")
     Disk(survivor.folder).written_off = gone

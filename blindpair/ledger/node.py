@@ -5,14 +5,19 @@ import contextlib
 import time
 from pathlib import Path
 
+import grpc
+
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger.connection import Replica
-from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.connection import REDIAL_OPTIONS, Services
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.replica.etcd import alone_in, quota_bytes
+from blindpair.ledger.membership import Membership
+from blindpair.ledger.replica.disk import Disk, alone_in
+from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.replica.gate import guarding
+from blindpair.ledger.replica.peer_gate import guarding_peers
+from blindpair.ledger.replica.peers import Peers
 from blindpair.ledger.replica.settings import Addresses, Settings
-from blindpair.ledger.replica.supervisor import Peers, Supervisor
+from blindpair.ledger.replica.supervisor import Supervisor
 from blindpair.ledger.shedding import Shedder
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.logs import Event, log
@@ -29,23 +34,26 @@ class FoldBlocked(Event):
 async def run(settings: Settings) -> None:
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(alone_in(Path(settings.folder)))
-        seat = settings.advertised.client
-        own = Replica(settings.listen.client, Credentials(settings.folder), seat)
+        disk, membership = Disk(settings.folder), Membership(Path(settings.folder))
+        disk.migrate()
+        path = stack.enter_context(disk.short_socket_path())
+        own = Services(etcd := grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS))
         stack.push_async_callback(own.close)
-        peers = Peers(settings)
+        peers = Peers(settings, membership)
         stack.push_async_callback(peers.close)
-        supervisor = Supervisor(settings, peers, own)
-        gate = guarding(settings, supervisor.standing, peers.witnesses)
-        membership = await stack.enter_async_context(gate)
-        await stack.enter_async_context(peers.publishing(lambda: supervisor.report, membership))
+        supervisor = Supervisor(settings, disk, peers, own)
+        for service in (
+            guarding(settings, etcd, membership, supervisor.standing, peers.witnesses),
+            guarding_peers(settings, membership, supervisor.standing),
+            peers.publishing(lambda: supervisor.report),
+        ):
+            await stack.enter_async_context(service)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(peers.follow(membership))
             tasks.create_task(supervisor.run())
-            tasks.create_task(supervisor.note_commits())
             tasks.create_task(_fold_while_leading(settings, own))
 
 
-async def _fold_while_leading(settings: Settings, own: Replica) -> None:
+async def _fold_while_leading(settings: Settings, own: Services) -> None:
     """Two replicas may fold at once without harm. Leaving it to the leader only saves work."""
     ours = StoreSettings((settings.listen.client,), settings.folder)
     async with Store(ours, [settings.advertised.client]) as store:

@@ -14,7 +14,8 @@ from blindpair.client.mirror import follow
 from blindpair.client.poller import Poller
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.members import new_code
-from blindpair.ledger.replica.etcd import Disk, find_etcd
+from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config

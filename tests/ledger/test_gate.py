@@ -25,7 +25,8 @@ from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Status
 from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.records import Group, TokenId, Transfer
-from blindpair.ledger.replica.etcd import _FIXED_FLAGS, Disk, quota_bytes
+from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.replica.etcd import _FIXED_FLAGS, quota_bytes
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import Change, Store, _Overtaken, _read, _transaction
@@ -287,7 +288,7 @@ async def test_a_gateway_that_keeps_rewriting_a_record_holds_up_no_other_token(
 SMALL_QUOTA = SUPERVISED.replace(
     "asyncio.run(",
     "from blindpair.ledger.replica import etcd\n"
-    "etcd._FIXED_FLAGS['quota-backend-bytes'] = 8 << 20\nasyncio.run(",
+    "etcd._QUOTA_BYTES = 8 << 20\nasyncio.run(",
 )
 
 

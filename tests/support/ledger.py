@@ -1,4 +1,4 @@
-"""A real ledger for tests: three supervisors, each with its etcd.
+"""A real ledger for tests: three supervisors or more, each with its etcd.
 
 from tests.support.ledger import ledger  # a fixture, one for each module
 
@@ -48,16 +48,26 @@ ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # Die with the test.
 settings = msgspec.json.decode(open(sys.argv[1]).read(), type=node.Settings)
 """
 SUPERVISED = _PROLOGUE + "asyncio.run(node.run(settings))"
-PLAIN_ETCD = f"""{_PROLOGUE}
-from blindpair.ledger.replica import comparison, etcd, gate, supervisor
-etcd.Etcd(settings, etcd.Disk(settings.folder)).found()
-async def serve():
-    standing = comparison.Standing(lambda: None)
-    standing.is_open = True
-    async with gate.guarding(settings, standing, supervisor.Peers(settings).witnesses):
-        await asyncio.Future()
-asyncio.run(serve())
-"""
+
+
+def patched(*patches: str) -> str:
+    """A replica's program that first runs these lines."""
+    imports = (
+        "from blindpair.ledger.replica import checker, disk, etcd, seating, supervisor, witness"
+    )
+    return "\n".join((_PROLOGUE, imports, *patches, "asyncio.run(node.run(settings))"))
+
+
+# It starts from whatever its disk has, and asks nobody.
+PLAIN_ETCD = patched("""
+async def start(self):
+    if isinstance(self._disk.read(), disk.Log):
+        self._etcd.resume()
+    else:
+        self._etcd.found([each.peer_urls()[0] for each in settings.replicas])
+    await self._watch()
+supervisor.Supervisor._use_ticket = start
+""")
 
 
 class LocalLedger:
@@ -114,19 +124,39 @@ class LocalLedger:
                 command = [sys.executable, "-c", self._program, str(folder / "settings.json")]
                 self._running[index] = subprocess.Popen(command, stderr=log, process_group=0)
 
+    @property
+    def everyone(self) -> tuple[int, ...]:
+        return tuple(range(len(self.settings.replicas)))
+
     def replace(self, index: int) -> None:
-        """As an amendment does: another address, key and folder, in the settings of all three."""
-        addresses, old = self._addresses(), self.replicas[index]
-        a, b, c = (addresses if at == index else each for at, each in enumerate(old.replicas))
-        self.replicas[index] = Settings(f"{old.folder}-successor", index, addresses, (a, b, c))
-        self.replicas = [replace(s, replicas=(a, b, c)) for s in self.replicas]
-        self.settings = StoreSettings((a.client, b.client, c.client), self.settings.credentials)
+        """As an amendment does: another address, key and folder, in everyone's settings."""
+        self._seat(index, f"{self.replicas[index].folder}-successor")
+        self._act_as_replica((index + 1) % len(self.everyone))
+
+    def grow(self) -> int:
+        """As an amendment does. Returns the new seat."""
+        index = len(self.everyone)
+        self._seat(index, str(Path(self.replicas[0].folder).with_name(f"ledger-{index}")))
+        return index
+
+    def _seat(self, index: int, folder: str) -> None:
+        addresses, earlier = self._addresses(), self.replicas[0].replicas
+        seats = (*earlier[:index], addresses, *earlier[index + 1 :])
+        self.replicas[index : index + 1] = [Settings(folder, index, addresses, seats)]
+        self.replicas = [replace(each, replicas=seats) for each in self.replicas]
+        clients = tuple(each.client for each in seats)
+        self.settings = StoreSettings(clients, self.settings.credentials)
         self.config = replace(self.config, replicas=self._seats(), previous=lineage(self.config))
         authority = Authority(Path(self.settings.credentials))
         equip_replica(authority, self.replicas[index], self.config, self.signers)
-        self._act_as_replica((index + 1) % 3)
         for each in self.replicas:
             write_atomically(Path(each.folder, CONFIG_FILE), encode(self.config))
+
+    def said(self, index: int) -> str:
+        return Path(self.replicas[index].folder, "log").read_text()
+
+    def is_running(self, index: int) -> bool:
+        return index in self._running and Process.of(self.pid(index)).alive
 
     def pid(self, index: int) -> int:
         return self._running[index].pid

@@ -1,10 +1,6 @@
 """Faults for a ledger whose every port is behind the lab's forwarder.
 
-Run this module for a longer trial of each fault than the tests have time for:
-
-    python -m tests.support.ledger_faults ROUNDS TOKENS_A_SECOND [FAULT...]
-
-That adds `HARSHER`. It needs root, since it gives each replica a small file system of its own.
+`ledger_trials.py` plays them at length.
 """
 
 import asyncio
@@ -14,16 +10,17 @@ import re
 import shutil
 import signal
 import subprocess
-import sys
-import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
-from blindpair.ledger.founding import write_off
+from blindpair.ledger.connection import Replica
+from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.node import Addresses
-from blindpair.ledger.records import TokenId
-from blindpair.ledger.replica.etcd import Disk
-from blindpair.ledger.replica.recovery import Past
+from blindpair.ledger.replica.comparison import fingerprints
+from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.replica.settings import FULL_SEATS
+from blindpair.ledger.replica.wal import Log
+from blindpair.ledger.replica.witness import alert
 from blindpair.net.links import split_address
 from blindpair_lab.bench.ledger_load import Findings, Load, loaded
 from blindpair_lab.local.helper import Helper
@@ -31,7 +28,7 @@ from blindpair_lab.local.processes import Process
 from blindpair_lab.local.wire import Forward, Partition
 from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
 
-EVERYONE = (0, 1, 2)
+EVERYONE = tuple(range(FULL_SEATS))
 PERIOD_S = 0.05  # far below a real gateway's, so that a fault always finds a write under way
 
 
@@ -41,6 +38,18 @@ class Rig:
 
     def disk(self, index: int) -> Disk:
         return Disk(self.ledger.replicas[index].folder)
+
+    def log(self, index: int) -> Log:
+        found = self.disk(index).read()
+        assert isinstance(found, Log), found
+        return found
+
+    def furthest(self) -> int:
+        return max(self.ledger.everyone, key=lambda index: self.log(index).reach)
+
+    def restart(self, *indexes: int) -> None:
+        self.ledger.kill(*indexes)
+        self.ledger.start(*indexes)
 
     def wipe(self, index: int) -> None:
         shutil.rmtree(self.disk(index).root)
@@ -64,19 +73,23 @@ class Rig:
         kept = whole.rstrip(b"\0")[: -random.randint(1, 20_000)]
         segment.write_bytes(kept.ljust(random.choice((0, len(whole))), b"\0"))
 
-    def misspell(self, index: int, text: bytes) -> None:
-        """Flips one bit of `text`, wherever its database has it."""
-        database = self.disk(index).data / "member/snap/db"
-        database.write_bytes(database.read_bytes().replace(text, text[:-1] + bytes([text[-1] ^ 1])))
+    def flip_log(self, index: int) -> None:
+        """Any one bit of its last records."""
+        segment = max(self.disk(index).data.glob("member/wal/*.wal"))
+        image = bytearray(segment.read_bytes())
+        end = len(image.rstrip(b"\0"))
+        image[random.randrange(max(0, end - 20_000), end)] ^= 1 << random.randrange(8)
+        segment.write_bytes(image)
 
-    def rot(self, index: int, tokens: Iterable[TokenId]) -> None:
-        """Flips a bit in or near each token's record, in place, so also under a running etcd."""
-        with (self.disk(index).data / "member/snap/db").open("r+b", buffering=0) as database:
-            image = database.read()
-            for token in tokens:
-                for found in re.finditer(token.digest.hex().encode(), image):
-                    database.seek(at := found.end() + random.randrange(60))
-                    database.write(bytes([image[at] ^ 1]))
+    def misspell(self, index: int, text: bytes) -> int:
+        """Flips one bit of `text` wherever its database has it, and says how often. That is in
+        place, so also under a running etcd."""
+        with self.disk(index).database.open("r+b", buffering=0) as database:
+            places = [found.end() - 1 for found in re.finditer(re.escape(text), database.read())]
+            for place in places:
+                database.seek(place)
+                database.write(bytes([text[-1] ^ 1]))
+        return len(places)
 
     @contextlib.contextmanager
     def full(self, *indexes: int) -> Iterator[None]:
@@ -86,30 +99,62 @@ class Rig:
             with contextlib.suppress(OSError), ballast.open("wb", buffering=0) as file:
                 while True:
                     file.write(bytes(1 << 20))
-        yield
-        for ballast in ballasts:
-            ballast.unlink()
+        try:
+            yield
+        finally:
+            for ballast in ballasts:
+                ballast.unlink()
 
     async def cut(self, *indexes: int) -> None:
         nodes = {str(index): Process.of(self.ledger.pid(index)) for index in indexes}
         await self._wire.call(Partition(nodes))
 
+    @contextlib.asynccontextmanager
+    async def gates(self) -> AsyncIterator[dict[int, Replica]]:
+        settings = self.ledger.settings
+        papers = Credentials(settings.credentials)
+        gates = {at: Replica(address, papers) for at, address in enumerate(settings.replicas)}
+        try:
+            yield gates
+        finally:
+            for gate in gates.values():
+                await gate.close()
 
-_LITTER = ("previous", "*.tmp", ".*")
+    async def commit_many(self, count: int, index: int) -> None:
+        """A leader keeps its last 5,000 entries. One who lacks more is sent its database."""
+        async with self.gates() as gates:
+            while count > 0:
+                probes = (gates[index].probe() for _ in range(min(count, 100)))
+                count -= sum(map(bool, await asyncio.gather(*probes)))
+
+    async def whole(self) -> None:
+        """Waits until all serve, from equal databases. Rot that nobody has read shows only at the
+        hourly comparison, so this brings that forward."""
+        async with asyncio.timeout(2 * PATIENCE_S), self.gates() as gates:
+            while True:
+                await self.ledger.serving(*gates)
+                found = await fingerprints(gates)
+                if len(found) == len(gates) and len(set(found.values())) == 1:
+                    return
+                await asyncio.gather(*map(alert, gates.values()))
+                await asyncio.sleep(1)
+
+
+_LITTER = ("*.tmp", ".*")
 
 
 @contextlib.asynccontextmanager
 async def rigged(
-    folder: Path, program: str = SUPERVISED, serving: Iterable[int] = EVERYONE
+    folder: Path, program: str = SUPERVISED, seats: int = FULL_SEATS
 ) -> AsyncIterator[Rig]:
     wire = await Helper.start("blindpair_lab.local.wire")
     try:
-        with LocalLedger(folder, program, forwarded=True) as ledger:
+        with LocalLedger(folder, program, forwarded=True, seats=seats) as ledger:
             for each in ledger.replicas:
                 for ports in zip(_ports(each.advertised), _ports(each.listen), strict=True):
                     await wire.call(Forward(str(each.index), *ports))
-            ledger.start(*EVERYONE)
-            await ledger.serving(*serving)
+            ledger.start(*ledger.everyone)
+            await ledger.serving(*ledger.everyone)
             yield Rig(ledger, wire)
     finally:
         await wire.stop()
@@ -154,7 +199,7 @@ async def leader_wiped(rig: Rig, _: Load) -> None:
 
 
 async def replica_rewound(rig: Rig, load: Load) -> None:
-    rig.back_up(victim := random.choice(EVERYONE))
+    rig.back_up(victim := random.choice(rig.ledger.everyone))
     await progress(load)
     rig.ledger.kill(victim)
     rig.rewind(victim)
@@ -162,19 +207,19 @@ async def replica_rewound(rig: Rig, load: Load) -> None:
 
 
 async def all_killed(rig: Rig, _: Load) -> None:
-    rig.ledger.kill(*EVERYONE)
-    rig.ledger.start(*EVERYONE)
+    rig.ledger.kill(*rig.ledger.everyone)
+    rig.ledger.start(*rig.ledger.everyone)
 
 
 async def all_killed_and_leader_wiped(rig: Rig, _: Load) -> None:
     leader = await rig.ledger.leader()
-    rig.ledger.kill(*EVERYONE)
+    rig.ledger.kill(*rig.ledger.everyone)
     rig.wipe(leader)
-    rig.ledger.start(*EVERYONE)
+    rig.ledger.start(*rig.ledger.everyone)
 
 
 async def two_restarted(rig: Rig, _: Load) -> None:
-    rig.ledger.kill(*(victims := random.sample(EVERYONE, 2)))
+    rig.ledger.kill(*(victims := random.sample(rig.ledger.everyone, 2)))
     rig.ledger.start(*victims)
 
 
@@ -182,91 +227,8 @@ async def restarts_during_recovery(rig: Rig, load: Load) -> None:
     await all_killed(rig, load)
     for _ in range(3):
         await asyncio.sleep(random.uniform(0.3, 3))
-        rig.ledger.kill(victim := random.choice(EVERYONE))
+        rig.ledger.kill(victim := random.choice(rig.ledger.everyone))
         rig.ledger.start(victim)
-
-
-async def some_killed_and_one_disk_spoilt(rig: Rig, load: Load) -> None:
-    """A replica may lag, and the recovery may be interrupted."""
-    spoilt, *others = random.sample(EVERYONE, 3)
-    rig.back_up(spoilt)
-    await progress(load)
-    token = random.choice(list(load.history.closed))
-    if random.random() < 0.3:
-        await rig.cut(random.choice(EVERYONE))
-        await progress(load)
-    rig.ledger.kill(*(victims := [spoilt, *others[: random.choice((0, 1, 2, 2))]]))
-    await rig.cut()
-    damages: list[Callable[[int], object]] = [
-        rig.wipe,
-        rig.rewind,
-        rig.tear_log,
-        lambda index: rig.misspell(index, token.digest.hex().encode()),
-        lambda index: (rig.disk(index).data / "member/snap/db").write_bytes(bytes(1 << 16)),
-    ]
-    random.choice(damages)(spoilt)
-    rig.ledger.start(*victims)
-    for _ in range(random.choice((0, 0, 1, 2))):
-        await asyncio.sleep(random.uniform(0.3, 3))
-        rig.ledger.kill(victim := random.choice(EVERYONE))
-        rig.ledger.start(victim)
-
-
-async def log_damaged_during_a_join(rig: Rig, load: Load) -> None:
-    """A bit flips among one replica's last records, while another has given up its data."""
-    joiner, damaged, third = random.sample(EVERYONE, 3)
-    rig.ledger.kill(joiner)
-    await progress(load)
-    rig.disk(joiner).past = Past.HANDED_OVER
-    rig.disk(joiner).set_aside()
-    rig.ledger.kill(damaged, third)
-    segment = max(rig.disk(damaged).data.glob("member/wal/*.wal"))
-    image = bytearray(segment.read_bytes())
-    image[len(image.rstrip(b"\0")) - random.randint(1, 20_000)] ^= 1
-    segment.write_bytes(image)
-    written, sound = rig.disk(damaged).written_reach(), rig.disk(third).log()
-    rig.ledger.start(*EVERYONE)
-    for _ in range(random.choice((0, 1, 2))):
-        await asyncio.sleep(random.uniform(0.3, 8))
-        rig.ledger.kill(victim := random.choice(EVERYONE))
-        rig.ledger.start(victim)
-    if written and sound and written <= sound.reach:
-        return
-    try:
-        await rig.ledger.serving(third)
-    except TimeoutError:  # Such a log is not cut (L11), so follow the runbook.
-        rig.ledger.kill(damaged)
-        for index in (joiner, third):
-            write_off(rig.ledger.replicas[index], damaged)
-        await rig.ledger.serving(joiner, third)
-        rig.wipe(damaged)
-        rig.ledger.start(damaged)
-
-
-async def running_database_rots(rig: Rig, load: Load) -> None:
-    """Another replica may be away. The damaged one restarts at the end, which repairs it."""
-    rotten, other, _ = random.sample(EVERYONE, 3)
-    if random.random() < 0.5:
-        await rig.cut(other)
-    for _ in range(8):
-        await asyncio.sleep(0.5)
-        history = load.history
-        in_use = [*(history.offered - history.closed.keys()), *list(history.closed)[-20:]]
-        with contextlib.suppress(FileNotFoundError):  # It has been outvoted, and is copying.
-            rig.rot(rotten, in_use)
-    await rig.cut()
-    await progress(load)
-    rig.ledger.kill(rotten)
-    rig.ledger.start(rotten)
-
-
-async def disks_full(rig: Rig, _: Load) -> None:
-    """Some replicas restart while there is no room. None needs help once there is."""
-    with rig.full(*random.sample(EVERYONE, random.choice((1, 1, 2, 3)))):
-        await asyncio.sleep(random.uniform(1, 5))
-        rig.ledger.kill(*(victims := random.sample(EVERYONE, random.randint(0, 3))))
-        rig.ledger.start(*victims)
-        await asyncio.sleep(random.uniform(3, 10))
 
 
 Fault = Callable[[Rig, Load], Awaitable[None]]
@@ -281,44 +243,30 @@ FAULTS: list[Fault] = [
     two_restarted,
     restarts_during_recovery,
 ]
-HARSHER: list[Fault] = [
-    some_killed_and_one_disk_spoilt,
-    log_damaged_during_a_join,
-    running_database_rots,
-    disks_full,
-]
 
 
 @contextlib.contextmanager
-def _small_disks(folder: Path) -> Iterator[None]:
+def small_disks(folder: Path) -> Iterator[None]:
+    """For `Rig.full`, a file system of its own for each replica. It needs root."""
     with contextlib.ExitStack() as mounts:
         for index in EVERYONE:
             (disk := folder / f"ledger-{index}").mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", disk], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", disk], check=True)
             mounts.callback(subprocess.check_call, ["umount", "--lazy", str(disk)])
             mounts.callback(shutil.copy, disk / "log", folder / f"log-{index}")
         yield
 
 
-async def endure(folder: Path, faults: list[Fault], rate: float) -> Findings:
-    async with rigged(folder) as rig, loaded(rig.ledger.settings, rate, PERIOD_S) as load:
+async def endure(
+    folder: Path, faults: list[Fault], rate: float, seats: int = FULL_SEATS
+) -> Findings:
+    async with (
+        rigged(folder, seats=seats) as rig,
+        loaded(rig.ledger.settings, rate, PERIOD_S) as load,
+    ):
         for fault in faults:
             await progress(load)
             await fault(rig, load)
-            await rig.ledger.serving(*EVERYONE)
+            await rig.ledger.serving(*rig.ledger.everyone)
         await progress(load)
         return await load.finish()
-
-
-def _main(rounds: str, rate: str, *names: str) -> None:
-    for fault in (each for each in FAULTS + HARSHER if not names or each.__name__ in names):
-        folder = Path(tempfile.mkdtemp(prefix="ledger-"))  # It stays if the trial raises.
-        with _small_disks(folder) if fault in HARSHER else contextlib.nullcontext():
-            findings = asyncio.run(endure(folder, [fault] * int(rounds), float(rate)))
-        sys.stdout.write(f"{fault.__name__} {findings}\n")
-        sys.stdout.flush()
-        shutil.rmtree(folder)
-
-
-if __name__ == "__main__":
-    _main(*sys.argv[1:])

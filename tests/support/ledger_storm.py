@@ -1,170 +1,179 @@
-"""Overlapping random faults, with one bad disk at a time, under a check of every reply.
+"""Overlapping random faults, with up to two bad disks at a time, under a check of every reply.
 
-    python -m tests.support.ledger_storm SECONDS [SEED]
-
-Each writer counts up in a key of its own, through one replica. So a read must give a number
-between the last that was confirmed before it began and the last that was tried when it ended.
+Beside the load of charges, each writer counts up in a key of its own, through one replica. So a
+read must give a number between the last that was confirmed before it began and the last that was
+tried when it ended.
 """
 
 import asyncio
 import contextlib
 import random
 import re
-import shutil
 import signal
-import sys
-import tempfile
-import time
 from collections import Counter
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.founding import write_off
 from blindpair.ledger.store import Entry, Store, StoreSettings, Transaction
-from tests.ledger.test_comparison import OFTEN_SNAPSHOTS
-from tests.support.ledger_faults import EVERYONE, Rig, rigged
+from blindpair_lab.bench.ledger_load import Load
+from tests.support.ledger import patched
+from tests.support.ledger_faults import EVERYONE, Rig, progress
 
-_KEYS = [f"counter/{number}" for number in range(9)]
+# A file named after one of a join's steps makes the replica die as it gets there.
+MORTAL = patched("""
+import os, pathlib
+def mortal(name):
+    step = getattr(seating.Seating, name)
+    async def die_or_go_on(*arguments):
+        if (mark := pathlib.Path(settings.folder, name)).exists():
+            mark.unlink()
+            os.killpg(0, signal.SIGKILL)
+        return await step(*arguments)
+    setattr(seating.Seating, name, die_or_go_on)
+mortal("take_seat"), mortal("_promote")
+""")
+COPIED, UNSEATED = "take_seat", "_promote"
+DAMAGES = ("wiped", "rewound", "log bit", "database bit", "full")
+
+_FAULTS = ("kill", "kill", "kill two", "kill all", "pause", "cut", "cut two", "heal", "join dies")
+_KEYS = [f"counter/{seat}" for seat in EVERYONE]
 _VALUE = re.compile(rb"count=(\d{8})")
 
 
+async def die_joining(rig: Rig, index: int, step: str, patience_s: float) -> bool:
+    """Restarts it, and says whether it got to that step, which it cannot unless the others run."""
+    mark = Path(rig.ledger.replicas[index].folder, step)
+    rig.ledger.kill(index)
+    mark.touch()  # noqa: ASYNC240
+    rig.ledger.start(index)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(patience_s):
+            while rig.ledger.is_running(index):  # noqa: ASYNC110
+                await asyncio.sleep(0.05)
+    rig.ledger.kill(index)
+    has_died = not mark.exists()  # noqa: ASYNC240
+    mark.unlink(missing_ok=True)  # noqa: ASYNC240
+    return has_died
+
+
+def spoil(rig: Rig, load: Load, index: int, damage: str, filled: contextlib.ExitStack) -> None:
+    """A disk that is to be rewound must have been backed up. The last two need no stop."""
+    if damage == "database bit":  # in the key of the newest token that it has, to free that again
+        tokens = reversed(load.history.closed)
+        assert any(rig.misspell(index, token.digest.hex().encode()) for token in tokens)
+    elif damage == "full":
+        filled.enter_context(rig.full(index))
+    else:
+        {"wiped": rig.wipe, "rewound": rig.rewind, "log bit": rig.flip_log}[damage](index)
+
+
 class Storm:
-    def __init__(self, rig: Rig, chance: random.Random) -> None:
-        self._rig, self._chance = rig, chance
+    def __init__(self, rig: Rig, load: Load, chance: random.Random) -> None:
+        self._rig, self._load, self._chance = rig, load, chance
         self._confirmed, self._tried = Counter[str](), Counter[str]()
+        self._down: set[int] = set()
         self.tally = Counter[str]()
+        self.story: list[str] = []  # of the last round
 
-    async def use(self, index: int) -> None:
-        """Until cancelled. It follows the seat to a successor's address."""
-        while True:
-            settings = self._rig.ledger.settings
-            one = StoreSettings((settings.replicas[index],), settings.credentials)
-            async with Store(one) as store, asyncio.TaskGroup() as tasks:
-                jobs = [tasks.create_task(self._count(store, key)) for key in _KEYS[index::3]]
-                while self._rig.ledger.settings is settings:
-                    with contextlib.suppress(Unavailable):
-                        await self.check(store)
-                    await asyncio.sleep(0.05)
-                for job in jobs:
-                    job.cancel()
+    @contextlib.asynccontextmanager
+    async def checking(self) -> AsyncIterator[None]:
+        async with asyncio.TaskGroup() as tasks:
+            users = [tasks.create_task(self._use(index)) for index in EVERYONE]
+            yield
+            for user in users:
+                user.cancel()
 
-    async def _count(self, store: Store, key: str) -> None:
-        async def body(transaction: Transaction) -> None:
+    async def _use(self, index: int) -> None:
+        settings, key = self._rig.ledger.settings, _KEYS[index]
+
+        async def count(transaction: Transaction) -> None:
             least = self._confirmed[key]
             (value,) = await transaction.read(key)
             self._judge(key, value, least)
             self._tried[key] = self._confirmed[key] + 1
             transaction.write[key] = b"count=%08d" % self._tried[key]
 
-        while True:
-            with contextlib.suppress(Unavailable):
-                await store.transact(body)
-                self._confirmed[key] = max(self._confirmed[key], self._tried[key])
-                self.tally["writes"] += 1
-            await asyncio.sleep(0.1)
+        async with Store(StoreSettings((settings.replicas[index],), settings.credentials)) as store:
+            while True:
+                with contextlib.suppress(Unavailable):
+                    await self._check(store)
+                    await store.transact(count)
+                    self._confirmed[key] = self._tried[key]
+                    self.tally["counts confirmed"] += 1
+                await asyncio.sleep(0.5)
 
-    async def check(self, store: Store) -> None:
+    async def _check(self, store: Store) -> None:
         least = self._confirmed.copy()
         found: dict[str, Entry | None] = dict.fromkeys(_KEYS)
-        if self._chance.random() < 0.5:
+        if random.random() < 0.5:
             found |= await store.list("counter/")
         else:
             found |= zip(_KEYS, await store.get_together(_KEYS), strict=True)
         for key, entry in found.items():
             self._judge(key, entry.value if entry else None, least[key])
-        self.tally["reads"] += 1
+        self.tally["reads checked"] += 1
 
     def _judge(self, key: str, value: bytes | None, least: int) -> None:
         match = _VALUE.fullmatch(b"count=00000000" if value is None else value)
         assert match, f"{key} is damaged: {value!r}"
         assert least <= int(match[1]) <= self._tried[key], f"{key} is {value!r}, after {least}"
 
-    async def blow(self) -> None:
-        """Faults that overlap, and then all is healed."""
-        rig, ledger, chance = self._rig, self._rig.ledger, self._chance
-        bad = chance.choice(EVERYONE)
-        damage = chance.choice(("wipe", "rewind", "tear", "rot", "rot", "replace"))
-        with contextlib.suppress(shutil.Error):  # Its etcd may be moving a file.
-            rig.back_up(bad)
-        faults = chance.sample(("kill", "kill", "kill all", "pause", "cut", "heal"), 5)
-        for fault in (*faults, ""):
-            ledger.send(signal.SIGCONT, *EVERYONE)
-            victim = chance.choice(EVERYONE)
-            if damage and (not fault or chance.random() < 0.3):
-                self._say(damage, bad)
-                self._spoil(damage, bad)
-                damage = ""
-            self._say(fault, victim)
-            if fault.startswith("kill"):
-                ledger.kill(*(victims := EVERYONE if fault == "kill all" else (victim,)))
-                ledger.start(*victims)
-            elif fault == "pause":
-                ledger.send(signal.SIGSTOP, victim)
-            else:
-                await rig.cut(*([victim] if fault == "cut" else []))
-            await asyncio.sleep(chance.uniform(0.2, 5))
-        await self._recover(bad)
-        ledger.kill(bad)  # Rot that nobody has read goes with its copy.
-        ledger.start(bad)
-        await self._recover(bad)
+    async def blow(self, damages: tuple[str, ...] = DAMAGES) -> None:
+        """One round: faults that overlap, and then the ledger must become whole by itself."""
+        rig, chance, self.story = self._rig, self._chance, []
+        bad = {
+            at: chance.choice(damages) for at in chance.sample(EVERYONE, chance.choice((1, 2, 2)))
+        }
+        for index in (each for each, damage in bad.items() if damage == "rewound"):
+            rig.back_up(index)
+        await progress(self._load)
+        acts = [*chance.sample(_FAULTS, 4), *bad]
+        chance.shuffle(acts)
+        with contextlib.ExitStack() as filled:
+            for act in acts:
+                if isinstance(act, int):
+                    self._spoil(act, bad[act], filled)
+                else:
+                    await self._strike(act)
+                await asyncio.sleep(chance.uniform(0, 2.5))
+            await self._strike("heal")
+            await progress(self._load)
+        await rig.whole()
 
-    async def _recover(self, bad: int) -> None:
-        """If a replica asks for its operators, they do as the runbook says."""
-        ledger = self._rig.ledger
+    def _spoil(self, index: int, damage: str, filled: contextlib.ExitStack) -> None:
+        self._note(damage, index)
+        must_stop = damage not in ("database bit", "full") and index not in self._down
+        if must_stop:
+            self._rig.ledger.kill(index)
         try:
-            await ledger.serving(*EVERYONE)
-        except TimeoutError:
-            logs = (Path(each.folder, "log").read_text() for each in ledger.replicas)  # noqa: ASYNC240
-            if not any("wait_for_operator" in log.rpartition("Serving")[2] for log in logs):
-                raise
-            self._say("write off", bad)
-            ledger.kill(bad)
-            for index in (others := set(EVERYONE) - {bad}):
-                write_off(ledger.replicas[index], bad)
-            await ledger.serving(*others)
-            self._rig.wipe(bad)
-            ledger.start(bad)
-            await ledger.serving(*EVERYONE)
+            spoil(self._rig, self._load, index, damage, filled)
+        except (AssertionError, FileNotFoundError, ValueError):  # It has just begun to stand in.
+            self.tally["nothing to damage"] += 1
+        if must_stop:
+            self._rig.ledger.start(index)
 
-    def _spoil(self, damage: str, index: int) -> None:
-        rig = self._rig
-        if damage == "rot":
-            path = rig.disk(index).data / "member/snap/db"
-            with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-                for found in _VALUE.finditer(file.read()):
-                    file.seek(found.start(1))
-                    file.write(b"00000000")
-            return
-        rig.ledger.kill(index)
-        with contextlib.suppress(ValueError):  # It may have no log to tear.
-            acts = {"wipe": rig.wipe, "rewind": rig.rewind, "tear": rig.tear_log}
-            acts.get(damage, rig.ledger.replace)(index)
-        rig.ledger.start(index)
+    async def _strike(self, fault: str) -> None:
+        rig, ledger = self._rig, self._rig.ledger
+        up = [each for each in EVERYONE if each not in self._down]
+        count = {"all": len(up), "two": 2, "heal": 0}.get(fault.split()[-1], 1)
+        self._note(fault, *(victims := self._chance.sample(up, count)))
+        if fault.startswith("kill"):
+            rig.restart(*victims)
+        elif fault == "pause":
+            ledger.send(signal.SIGSTOP, *victims)
+        elif fault == "join dies":
+            step = self._chance.choice((COPIED, UNSEATED))
+            self._down.update(victims)
+            if await die_joining(rig, victims[0], step, patience_s=10):
+                self._note("died copying" if step == COPIED else "died unseated", *victims)
+        else:
+            await rig.cut(*victims)
+        if fault == "heal":
+            ledger.send(signal.SIGCONT, *up)
+            ledger.start(*self._down)
+            self._down.clear()
 
-    def _say(self, fault: str, index: int) -> None:
-        if fault:
-            self.tally[fault] += 1
-            sys.stdout.write(f"{time.strftime('%X')} {fault} {index}\n")
-            sys.stdout.flush()
-
-
-async def _main(seconds: str, seed: str = "0") -> None:
-    folder = Path(tempfile.mkdtemp(prefix="storm-"))  # It stays if the trial raises.
-    async with rigged(folder, OFTEN_SNAPSHOTS) as rig:
-        storm, deadline = Storm(rig, random.Random(seed)), time.monotonic() + float(seconds)
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                users = [tasks.create_task(storm.use(index)) for index in EVERYONE]
-                while time.monotonic() < deadline:
-                    await storm.blow()
-                for user in users:
-                    user.cancel()
-            async with Store(rig.ledger.settings) as store:
-                await storm.check(store)
-        finally:
-            sys.stdout.write(f"{folder} {dict(storm.tally)}\n")
-    shutil.rmtree(folder)
-
-
-if __name__ == "__main__":
-    asyncio.run(_main(*sys.argv[1:]))
+    def _note(self, fault: str, *indexes: int) -> None:
+        self.tally[fault] += 1
+        self.story.append(" ".join((fault, *map(str, indexes))))

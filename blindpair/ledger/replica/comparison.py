@@ -1,54 +1,108 @@
 """Whether running replicas hold the same data.
 
-etcd's log has checksums and its database has none. So a damaged database shows only beside another.
+etcd's log has checksums and its database has none. So a damaged database shows only beside others,
+and a replica answers nobody until a majority of the seats hold the same as it does.
+
+A leader sends its database to a replica that joins, or has fallen far behind. That copy is no
+second opinion: were the leader's damaged, two copies would make it a majority. So a copy *counts*
+only once a majority that count already have matched it.
 """
 
-from collections.abc import Callable, Mapping
+import asyncio
+import contextlib
+import enum
+import statistics
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import Replica
+from blindpair.ledger.connection import Services
+from blindpair.ledger.replica.recovery import Database
+from blindpair.ledger.replica.settings import bad_disks_survived, majority
 
 Fingerprint = tuple[int, int]  # a revision, and the hash of the database as of it
 
 
 class Standing:
-    """What a replica's supervisor and its gate tell each other about its database."""
+    """What a replica's supervisor and its gates tell each other."""
 
     def __init__(self, database_file: Callable[[], int | None]) -> None:
         self._database_file = database_file
         self.reset()
 
     def reset(self) -> None:
-        self.is_open = False  # Another's matches it, so it may answer clients and be a witness.
-        self.is_outvoted = False
-        self._own_file: int | None = None
-
-    def pin(self) -> None:
-        self._own_file = self._database_file()
-
-    @property
-    def is_pinned(self) -> bool:
-        return self._own_file is not None
+        self.counted_file: int | None = None
+        self.is_matched = False
+        self.is_in_doubt = False  # Another replica has contradicted it, so it is time to compare.
+        # Until our first commit in a recovery, the client address of the only replica whose Raft
+        # may reach ours. So no other can collect the votes of those who are behind it.
+        self.sole_peer: str | None = None
 
     @property
-    def is_replaced(self) -> bool:
-        """The leader sends its database to a replica that has fallen far behind. That copy is no
-        second opinion: were it damaged, it would have two votes against the only sound one."""
-        return self.is_pinned and self._own_file != self._database_file()
+    def counts(self) -> bool:
+        """It ends by itself, the moment that the leader's database takes the place of ours."""
+        return self.counted_file is not None and self.counted_file == self._database_file()
 
-    def outvote(self) -> None:
-        self.is_open, self.is_outvoted = False, True
+    @property
+    def is_open(self) -> bool:
+        """Whether it may answer clients, and be a witness."""
+        return self.is_matched and self.counts
+
+    def doubt(self) -> None:
+        self.is_in_doubt = True
 
 
-async def fingerprints(replicas: Mapping[int, Replica]) -> dict[int, Fingerprint]:
-    """Those of sound replicas are equal, also under load. A replica applies no write while it
-    hashes, so they take turns, in the same order whoever asks."""
-    common = max([await each.commit_nothing() for each in replicas.values()])
+class Verdict(enum.Enum):
+    SOUND = enum.auto()
+    DAMAGED = enum.auto()
+    SPLIT = enum.auto()  # So many differ from ours that the rest are no majority.
+    UNKNOWN = enum.auto()  # Too few have answered.
+
+
+def matches_for_copy(seats: int, databases: Collection[Database]) -> int:
+    """How many that count must match a copy. `databases` has one for each seat.
+
+    If no majority is left it must match all that are, and one alone will do only if every bad disk
+    that the ledger survives is known to be elsewhere.
+    """
+    kinds = Counter(databases)
+    fewest = 1 if kinds[Database.LOST] >= bad_disks_survived(seats) else 2
+    return max(fewest, min(majority(seats), kinds[Database.OWN]))
+
+
+def judge(
+    ours: Fingerprint, theirs: Collection[Fingerprint], seats: int, for_copy: int | None = None
+) -> Verdict:
+    """`theirs` are of databases that count. If ours does not, it needs `for_copy` of them."""
+    dissent = Counter(each for each in theirs if each != ours)
+    needed = for_copy or majority(seats) - 1
+    if len(theirs) - dissent.total() >= needed:
+        return Verdict.SOUND
+    # No more than the bad disks can differ from a sound database, and no two rot alike.
+    is_alone = dissent.total() > bad_disks_survived(seats) or for_copy is not None
+    if is_alone and max(dissent.values(), default=0) > 1:
+        return Verdict.DAMAGED
+    return Verdict.SPLIT if dissent.total() > seats - majority(seats) else Verdict.UNKNOWN
+
+
+async def fingerprints(replicas: Mapping[int, Services]) -> dict[int, Fingerprint]:
+    """Of those that answer. Sound ones are equal, also under load. A replica applies no write
+    while it hashes, so they take turns, in the same order whoever asks."""
+    if not (first := await _revisions(replicas)):
+        return {}
+    common = statistics.median_high(first.values())
     # At a second try, one falls short only if its database has lost its latest revisions.
-    revisions = {
-        index: min(common, await each.commit_nothing()) for index, each in replicas.items()
-    }
-    replies = {index: await replicas[index].hash_at(revisions[index]) for index in sorted(replicas)}
-    if len({reply.compact_revision for reply in replies.values()}) > 1:
-        raise Unavailable("the ledger dropped its history during a comparison")
-    return {index: (revisions[index], reply.hash) for index, reply in replies.items()}
+    second = await _revisions({seat: replicas[seat] for seat in first})
+    found, compacted_at = {}, {}
+    for seat in sorted(second):
+        with contextlib.suppress(Unavailable):
+            reply = await replicas[seat].hash_at(revision := min(common, second[seat]))
+            found[seat], compacted_at[seat] = (revision, reply.hash), reply.compact_revision
+    # A hash covers the history that is kept, and the ledger may have dropped some meanwhile.
+    usual = statistics.mode(compacted_at.values()) if found else None
+    return {seat: each for seat, each in found.items() if compacted_at[seat] == usual}
+
+
+async def _revisions(replicas: Mapping[int, Services]) -> dict[int, int]:
+    revisions = await asyncio.gather(*(each.probe() for each in replicas.values()))
+    return {seat: each for seat, each in zip(replicas, revisions, strict=True) if each}

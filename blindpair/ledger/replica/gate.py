@@ -9,7 +9,6 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import grpc
@@ -23,16 +22,15 @@ from blindpair.ledger.connection import (
     GATE_SERVICE,
     HASH_TIMEOUT_S,
     MAX_REQUEST_BYTES,
-    REDIAL_OPTIONS,
     Replica,
+    Services,
     call_once,
     empty_batch,
 )
 from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
 from blindpair.ledger.membership import Membership, Proof, decode_proof
 from blindpair.ledger.replica.comparison import Standing
-from blindpair.ledger.replica.etcd import Disk, quota_bytes
-from blindpair.ledger.replica.peer_gate import guarding_peers
+from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.replica.proposer import Proposer
 from blindpair.ledger.replica.settings import Settings
 from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_question
@@ -50,7 +48,7 @@ _SERVER_OPTIONS = (
     ("grpc.max_receive_message_length", MAX_REQUEST_BYTES),
     ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # Clients ping to find dead links.
 )
-_LOOK_EVERY_S = 0.25
+_LOOK_EVERY_S = 0.5
 _LOG_EVERY_S = 60.0  # for each caller that is refused
 
 
@@ -70,6 +68,11 @@ def _touches_data(request: Any) -> bool:
     return isinstance(request, rpc.RangeRequest | rpc.TxnRequest) and request != empty_batch()
 
 
+def _adds_records(part: Part) -> bool:
+    """Ballots and rosters do not, and it is by those that a full ledger makes room."""
+    return any(kind.is_unbounded for key in part.writes if (kind := layout.kind_of(key)))
+
+
 _SERVICES = {
     "etcdserverpb.KV": {
         "Txn": _Call(rpc.TxnRequest, rights.check_batch),
@@ -78,13 +81,11 @@ _SERVICES = {
     "etcdserverpb.Maintenance": {
         "Status": _Call(rpc.StatusRequest, rights.check_upkeep),
         "HashKV": _Call(rpc.HashKVRequest, rights.check_upkeep, HASH_TIMEOUT_S),
-        "MoveLeader": _Call(rpc.MoveLeaderRequest, rights.check_reseating),
     },
     "etcdserverpb.Cluster": {
         "MemberList": _Call(rpc.MemberListRequest, rights.check_upkeep),
         "MemberAdd": _Call(rpc.MemberAddRequest, rights.check_reseating),
         "MemberRemove": _Call(rpc.MemberRemoveRequest, rights.check_reseating),
-        "MemberUpdate": _Call(rpc.MemberUpdateRequest, rights.check_reseating),
         "MemberPromote": _Call(rpc.MemberPromoteRequest, rights.check_reseating),
     },
 }
@@ -92,35 +93,44 @@ _SERVICES = {
 
 @contextlib.asynccontextmanager
 async def guarding(
-    settings: Settings, standing: Standing, others: Callable[[], Sequence[Replica]]
-) -> AsyncIterator[Membership]:
-    """Serve the replica's client and peer addresses. Calls fail while etcd is stopped.
+    settings: Settings,
+    etcd: Any,
+    membership: Membership,
+    standing: Standing,
+    others: Callable[[], Sequence[Replica]],
+) -> AsyncIterator[None]:
+    """Serve the replica's client address, from the channel `etcd`. Calls fail while it is stopped.
 
-    So do those that read or write, until its database is known to be sound, or for want of a
-    witness among the `others`.
+    So do those that read or write, until its database is known to be sound, or for want of
+    witnesses among the `others`.
     """
-    credentials, membership = Credentials(settings.folder), Membership(Path(settings.folder))
+    credentials = Credentials(settings.folder)
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
     shares = Shares(quota_bytes(), len(settings.replicas))
-    with Disk(settings.folder).short_socket_path() as path:
-        async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
-            witnesses = Witnesses(etcd, others, standing.outvote)
-            gate = _Gate(etcd, membership, shares, standing, witnesses)
-            server = grpc.aio.server(options=_SERVER_OPTIONS)
-            server.add_generic_rpc_handlers(gate.handlers())
-            server.add_secure_port(settings.listen.client, tls)
-            await server.start()
-            try:
-                async with (
-                    guarding_peers(settings, membership),
-                    background(gate.keep_current(), gate.proposer.keep_padding()),
-                ):
-                    yield membership
-            finally:
-                await server.stop(None)
-                witnesses.close()
+    witnesses = Witnesses(etcd, others, standing.doubt)
+    gate = _Gate(etcd, membership, shares, standing, witnesses)
+    server = grpc.aio.server(options=_SERVER_OPTIONS)
+    server.add_generic_rpc_handlers(gate.handlers())
+    server.add_secure_port(settings.listen.client, tls)
+    await server.start()
+    try:
+        async with background(gate.keep_current(), gate.proposer.keep_padding()):
+            yield
+    finally:
+        await server.stop(None)
+        witnesses.close()
+
+
+@contextlib.contextmanager
+def _only_while(is_sound: Callable[[], bool]) -> Iterator[None]:
+    """Afterwards too, since the leader's database can take the place of ours during a call."""
+    if not is_sound():
+        raise Unavailable("no majority has matched our database")
+    yield
+    if not is_sound():
+        raise Unavailable("our database is no longer the one that was matched")
 
 
 class _Gate:
@@ -137,7 +147,7 @@ class _Gate:
         propose = partial(call_once, etcd.unary_unary("/etcdserverpb.KV/Txn"))
         self.proposer = Proposer(propose, shares, time.monotonic)
         self._token_keys = TokenKeys(self._look, lambda: membership.latest)
-        self._knows_members = False
+        self._knows_members = self._is_full = False
         self._quiet_until_s: dict[Holder, float] = {}
 
     def handlers(self) -> list[Any]:
@@ -158,8 +168,11 @@ class _Gate:
         return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
 
     async def keep_current(self) -> None:
+        own = Services(self._etcd)
         while True:
             self._membership.reread()
+            with contextlib.suppress(Unavailable):
+                self._is_full = (await own.status()).dbSizeInUse >= quota_bytes()
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _learn_members(self) -> None:
@@ -206,7 +219,7 @@ class _Gate:
         try:
             if holder.role != "ledger" or not self._membership.admits(holder):
                 raise PeerFault("only a replica may call a witness")
-            with self._while_sound(needs_data=True):
+            with _only_while(lambda: self._standing.is_open):
                 return await self._witnesses.testify(decode_question(request))
         except PeerFault as fault:
             self._note_refusal(holder, str(fault))
@@ -229,6 +242,8 @@ class _Gate:
                 raise PeerFault("the configuration does not give its group that role")
             caller = await self._caller(holder, name_of(certificate))
             parts = call.check(caller, request) or ()
+            if self._is_full and any(map(_adds_records, parts)):
+                raise PeerFault("the ledger is full, until it has shed its oldest token key")
             if parts:
                 for complaint in await vet(request, parts, self._token_keys, time.time()):
                     self._note_refusal(holder, complaint)
@@ -246,8 +261,13 @@ class _Gate:
     async def _answer(self, upstream: Any, request: Any, timeout_s: float) -> bytes:
         needs_data = _touches_data(request)
 
+        def may_answer() -> bool:
+            if isinstance(request, rpc.HashKVRequest):
+                return self._standing.counts
+            return self._standing.is_open or not needs_data
+
         async def send(message: Any) -> bytes:
-            with self._while_sound(needs_data=needs_data):
+            with _only_while(may_answer):
                 return bytes(await upstream(message.SerializeToString(), timeout_s))
 
         # A count only plans a reading, and may take longer than a witness waits.
@@ -256,14 +276,6 @@ class _Gate:
         if isinstance(request, rpc.RangeRequest):
             return await self._witnesses.confirm_listing(request, send, timeout_s)
         return await self._witnesses.confirm_batch(request, send)
-
-    @contextlib.contextmanager
-    def _while_sound(self, *, needs_data: bool) -> Iterator[None]:
-        if needs_data and not self._standing.is_open:
-            raise Unavailable("no other replica has matched our database")
-        yield
-        if self._standing.is_replaced:  # Last, since that can happen during the call.
-            raise Unavailable("our database is the leader's")
 
     def _note_refusal(self, holder: Holder, reason: str) -> None:
         if time.monotonic() >= self._quiet_until_s.get(holder, 0):

@@ -6,7 +6,6 @@ import msgspec
 
 FEWEST_SEATS = 3  # as a federation of 0.4.0 has, until it has grown
 FULL_SEATS = 5  # A confirmed write is then on three disks, so any two may be bad.
-REPLICA_COUNT = 3
 
 
 def majority(seats: int) -> int:

@@ -1,4 +1,4 @@
-"""No reply leaves a replica until another replica's database says the same.
+"""No reply leaves a replica until a majority of the configuration's seats hold the same.
 
 etcd's log has checksums and its database has none. A damaged database gives wrong reads, and since
 a write compares what it replaces, it also applies writes that the others refuse, and the reverse.
@@ -6,7 +6,10 @@ a write compares what it replaces, it also applies writes that the others refuse
 So each transaction that compares or writes also stores its outcome: the gate adds a put to both of
 its branches. The revision then counts entries of the log, and is the same on every replica
 whatever its database holds. All that a reply says is now a claim about some keys at some revision,
-which a second replica looks up in its own history. With one bad disk, one of the two is sound.
+which the other replicas look up in their own history. Of any majority, at least one is sound.
+
+It is the seats that are counted, and not etcd's voters: after two unfinished joins, etcd would
+commit on two machines of five.
 """
 
 import asyncio
@@ -23,6 +26,7 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.ledger import shapes
 from blindpair.ledger.connection import CALL_TIMEOUT_S, Replica, call_once
+from blindpair.ledger.replica.settings import majority
 
 T = TypeVar("T")
 
@@ -38,22 +42,21 @@ Send = Callable[[Any], Awaitable[bytes]]  # to our own etcd
 
 class Question(Message):
     reads: bytes  # a transaction of reads, each at a revision of its own
-    claim: bytes | None  # the digest of what the asker has found, if it is about to rely on that
+    claim: bytes  # the digest of what the asker has found
 
 
 decode_question: Decoder[Question] = Decoder(Question)
 
 
 class Witnesses:
-    """This replica as a witness, and the other two. Calls `outvoted` if both contradict it."""
+    """This replica as a witness, and the others. Calls `doubt` if one contradicts it."""
 
     def __init__(
-        self, etcd: Any, others: Callable[[], Sequence[Replica]], outvoted: Callable[[], None]
+        self, etcd: Any, others: Callable[[], Sequence[Replica]], doubt: Callable[[], None]
     ) -> None:
         self._history = rpc.KVStub(etcd).Txn
-        self._others, self._outvoted = others, outvoted
+        self._others, self._doubt = others, doubt
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._inquiry: asyncio.Task[None] | None = None
 
     def close(self) -> None:
         for task in self._tasks:
@@ -79,35 +82,23 @@ class Witnesses:
 
     async def testify(self, question: Question) -> bytes:
         found = await self._look_up(question)
-        if question.claim not in (None, found):
-            self._doubt(question)
+        if found != question.claim:
+            self._doubt()
         return found
 
     async def _confirm(self, reads: Iterable[Any], pages: Iterable[Any], timeout_s: float) -> None:
         asked = rpc.TxnRequest(success=[rpc.RequestOp(request_range=each) for each in reads])
         question = Question(asked.SerializeToString(), _digest(pages))
-        # The slower one is left to finish, since that is how it would learn of its own damage.
+        # The slower ones are left to finish, since that is how they would learn of their damage.
         answers = [self._start(_ask(other, question, timeout_s)) for other in self._others()]
+        lacking = majority(len(answers) + 1) - 1
         for answer in asyncio.as_completed(answers):
-            if (found := await answer) == question.claim:
+            found = await answer
+            if found not in (None, question.claim):
+                self._doubt()
+            if not (lacking := lacking - (found == question.claim)):
                 return
-            if found is not None:
-                self._doubt(question)
-        raise Unavailable("no second replica confirms the reply")
-
-    def _doubt(self, question: Question) -> None:
-        if self._inquiry is None or self._inquiry.done():
-            self._inquiry = self._start(self._inquire(Question(question.reads, None)))
-
-    async def _inquire(self, question: Question) -> None:
-        """All three answer the same question, so no caller can have a sound one outvoted."""
-        with contextlib.suppress(Unavailable):
-            ours = await self._look_up(question)
-            theirs = await asyncio.gather(
-                *(_ask(other, question, WALK_TIMEOUT_S) for other in self._others())
-            )
-            if len(theirs) > 1 and len(set(theirs)) == 1 and theirs[0] not in (None, ours):
-                self._outvoted()
+        raise Unavailable("no majority of the seats confirms the reply")
 
     async def _look_up(self, question: Question) -> bytes:
         reads, pages = _read_question(question), []
@@ -131,6 +122,11 @@ class Witnesses:
         self._tasks.add(task := asyncio.create_task(job))
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+async def alert(other: Replica) -> None:
+    """Has it compare its database, by a claim that is sure to contradict it."""
+    await _ask(other, Question(reads=b"", claim=b""), CALL_TIMEOUT_S)
 
 
 async def _ask(other: Replica, question: Question, timeout_s: float) -> bytes | None:

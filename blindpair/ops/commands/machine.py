@@ -86,14 +86,14 @@ def status(
 
 def write_off(
     settings: Annotated[Path, typer.Argument(help="The settings of the replica that you run.")],
-    gone: Annotated[int, typer.Argument(help="The index of the replica that is gone.")],
+    gone: Annotated[list[int], typer.Argument(help="The index of each replica that is gone.")],
 ) -> None:
-    """Let the ledger recover once without a replica. Run it on both of the others."""
+    """Let the ledger recover once without a replica. Run it on all of the others."""
     from blindpair.ledger import founding, node
     from blindpair.ops.roles import enter_settings
 
-    founding.write_off(enter_settings(settings, node.Settings), gone)
-    typer.echo("Noted. The ledger recovers once the other survivor's operator agrees.", err=True)
+    founding.write_off(enter_settings(settings, node.Settings), *gone)
+    typer.echo("Noted. The ledger recovers once the other survivors' operators agree.", err=True)
     typer.echo("This lapses as soon as the ledger works, so at once if it does now.", err=True)
 
 

@@ -1,0 +1,130 @@
+"""Has a running replica's database compared: as it starts, when it is in doubt, and every hour."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Awaitable, Callable, Mapping
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.connection import Services
+from blindpair.ledger.replica.comparison import (
+    Fingerprint,
+    Standing,
+    Verdict,
+    fingerprints,
+    judge,
+    matches_for_copy,
+)
+from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.replica.peers import Peers
+from blindpair.ledger.replica.recovery import Database, Reports
+from blindpair.ledger.replica.wal import Log
+from blindpair.ledger.replica.witness import alert
+from blindpair.net.logs import Event, log
+
+_CHECK_EVERY_S = 3600.0  # at most. Replicas that started together should not check together.
+_REST_PER_CHECK = 3  # times as long as it took, since hashing holds up the others
+_MOST_UNUSED_BYTES = 256 << 20
+
+
+class Serving(Event):
+    pass
+
+
+class DatabasesDiffer(Event):
+    replicas: tuple[int, ...]
+
+
+class Checker:
+    """For one life of etcd."""
+
+    def __init__(
+        self,
+        disk: Disk,
+        peers: Peers,
+        own: Services,
+        standing: Standing,
+        reports: Callable[[], Awaitable[Reports]],
+    ) -> None:
+        self._disk, self._peers, self._own, self._standing = disk, peers, own, standing
+        self._reports = reports
+        self._file: int | None = None
+        self._file_at = 0  # the last entry of the log, when we first saw that file
+        self._rest_until_s = self._due_at_s = 0.0
+        self._differing: tuple[int, ...] = ()
+
+    async def finds_damage(self) -> bool:
+        """Call it after each commit. It opens the gate to clients, or closes it."""
+        standing, began_s = self._standing, time.monotonic()
+        is_due = not standing.is_open or standing.is_in_doubt or began_s > self._due_at_s
+        if not is_due or began_s < self._rest_until_s:
+            return False
+        was_open, standing.is_in_doubt = standing.is_open, False
+        verdict = await self._compare() if await self._knows_file() else Verdict.UNKNOWN
+        self._rest_until_s = time.monotonic() + _REST_PER_CHECK * (time.monotonic() - began_s)
+        if verdict is Verdict.UNKNOWN:
+            standing.is_in_doubt |= bool(self._differing)
+            return False
+        standing.is_matched = verdict is Verdict.SOUND
+        if standing.is_matched:
+            self._due_at_s = began_s + random.uniform(0.5, 1) * _CHECK_EVERY_S
+            if not standing.counts:
+                self._disk.note_check(self._file_at)
+                standing.counted_file = self._file
+            if not was_open:
+                log(Serving())
+            await self._tidy()
+        return verdict is Verdict.DAMAGED
+
+    async def _knows_file(self) -> bool:
+        """Only the log tells whether a new file is the leader's. etcd writes that down first."""
+        if (file := self._disk.database_file()) == self._file:
+            return True
+        self._standing.counted_file, self._standing.is_matched = None, False
+        if not isinstance(found := await asyncio.to_thread(self._disk.read), Log):
+            return False  # We may have read a record as it was being written.
+        self._file, self._file_at = file, found.index
+        if self._disk.is_copy(found):
+            self._disk.note_check(None)
+        else:
+            self._standing.counted_file = file
+        return True
+
+    async def _compare(self) -> Verdict:
+        seats, me = len(self._peers.seats), self._peers.me
+        for_copy = None if self._standing.counts else matches_for_copy(seats, await self._kinds())
+        found = await fingerprints({me: self._own, **self._peers.replicas})
+        if (ours := found.pop(me, None)) is None:
+            return Verdict.UNKNOWN
+        differing = await alert_those_unlike(ours, found, self._peers)
+        if differing and differing != self._differing:
+            log(DatabasesDiffer(differing))
+        self._differing = differing
+        return judge(ours, found.values(), seats, for_copy)
+
+    async def _kinds(self) -> list[Database]:
+        """One that is only absent may have a database of its own. We have none."""
+        reports, me = await self._reports(), self._peers.me
+        kinds = dict.fromkeys(range(len(self._peers.seats)), Database.OWN)
+        kinds |= dict.fromkeys(reports[me].written_off, Database.LOST)
+        kinds |= {seat: each.database for seat, each in reports.items()}
+        return list((kinds | {me: kinds[me].replaced}).values())
+
+    async def _tidy(self) -> None:
+        await asyncio.to_thread(self._disk.drop_spare)
+        with contextlib.suppress(Unavailable):
+            await self._own.disarm()  # Under 0.4.0, etcd's own quota may have raised an alarm.
+            status = await self._own.status()
+            is_sparse = status.dbSize > 2 * status.dbSizeInUse + _MOST_UNUSED_BYTES
+            if is_sparse and status.leader != status.header.member_id:
+                await self._own.defragment()
+
+
+async def alert_those_unlike(
+    usual: Fingerprint, found: Mapping[int, Fingerprint], peers: Peers
+) -> tuple[int, ...]:
+    """Returns their seats. Each then compares for itself, since none takes another's word."""
+    differing = tuple(seat for seat, each in found.items() if each != usual)
+    await asyncio.gather(*(alert(peers.replicas[seat]) for seat in differing))
+    return differing
