@@ -112,7 +112,7 @@ def before(apart: Apart, earlier: EarlierRelease) -> Before:
     wait_until(
         lambda: earlier.run("ask", "--dir", apart.root / "member", *QUESTION).stdout == ANSWER
     )
-    wait_until(lambda: not list(apart.root.glob("member/polling/*")))  # Its session has ended.
+    earlier.end_session(apart.root / "member")
     (saved := apart.root / "saved").mkdir()
     for name in ("federation.card", "launcher.html"):
         shutil.copy(apart.root / "alder" / name, saved)

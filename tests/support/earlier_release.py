@@ -25,7 +25,8 @@ class EarlierRelease:
         self.guides = source / "docs/guides"
         # Its child processes must find it too, and never the source in the working directory.
         paths = ("env", f"PYTHONPATH={installed}", "PYTHONSAFEPATH=1")
-        self.command = (*paths, sys.executable, "-m", "blindpair")
+        self._python = (*paths, sys.executable)
+        self.command = (*self._python, "-m", "blindpair")
         assert _run(*self.command, "--version").startswith(b"blindpair 0.4.0 (protocol 5,")
 
     def run(self, *arguments: object, within: Path = _ROOT) -> subprocess.CompletedProcess[str]:
@@ -36,6 +37,11 @@ class EarlierRelease:
         done = self.run(*arguments, within=within)
         assert done.returncode == 0, done.stderr
         return done.stdout
+
+    def end_session(self, member: Path) -> None:
+        """Its `ask` leaves a process behind, which goes on polling for a while."""
+        imports = "import pathlib; from blindpair.client.detach import stop_detached"
+        _run(*self._python, "-c", f"{imports}; stop_detached(pathlib.Path({str(member)!r}))")
 
 
 @pytest.fixture(scope="session")
