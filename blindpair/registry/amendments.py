@@ -54,9 +54,8 @@ async def spread(
                 if seen.get(name) != other:
                     is_behind(other.value)
             seen, entry = entries, entries.get(key := layout.CHAINS + store.name)
-            if entry is None:  # The ledger is new, and its gates know no token key yet.
-                handed_keys = Publication()
             if is_behind(entry.value if entry else b""):
+                handed_keys = Publication()  # The ledger may be new, and its gates need the keys.
                 version = entry.version if entry else ABSENT
                 await store.compare_and_set(key, version, encode(directory.chain))
             # An amendment may come while we are down, and must find the token keys that are in use.

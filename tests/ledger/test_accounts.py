@@ -18,27 +18,21 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import connection, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
+from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.credentials import OFFICE, Authority, Credentials, replica_name
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.meter import (
-    MAX_ATTEMPTS,
-    Attempt,
-    Debit,
-    Entry,
-    Meter,
-    Refusal,
-    Settle,
-    Write,
-)
-from blindpair.ledger.metering import read_recalls, write_batch
-from blindpair.ledger.records import Committee, NoCredit, TokenExpired, TokenId
+from blindpair.ledger.records import NoCredit, TokenExpired, TokenId
 from blindpair.ledger.store import ABSENT, Change, Store, Transaction
 from blindpair.net.links import split_address
 from blindpair.net.member import background
+from blindpair.protocol import tickets
+from blindpair.protocol.tickets import TICKETS, Members, Record
+from blindpair_lab.bench.books import MEMBERS, Book
+from tests.support.charges import enter
 from tests.support.ledger import PATIENCE_S, LocalLedger
 
-COMMITTEE: Committee = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
-OTHER_COMMITTEE: Committee = (b"a" * 32, b"x" * 32, b"y" * 32, b"z" * 32)
+OTHERS: Members = (b"a" * 32, b"x" * 32, b"y" * 32, b"z" * 32)
+BOOK = Book.made_up()
 
 
 @pytest.fixture
@@ -47,28 +41,6 @@ async def store(ledger: LocalLedger) -> AsyncIterator[Store]:
         await Accounts(empty).grant("opening", 10_000, b"")
         await Accounts(empty).draw("opening", 5000, b"", 0)
         yield empty
-
-
-def new_attempt(number: int = 1, committee: Committee = COMMITTEE) -> Attempt:
-    return Attempt(number, os.urandom(8), committee)
-
-
-def close(debit: Debit) -> Settle:
-    return Settle(debit.token, debit.attempt, debit.up_to, closes=True)
-
-
-def whole_answer(token: TokenId) -> list[Write]:
-    debit = Debit(token, new_attempt(), 300, 300)
-    return [debit, close(debit)]
-
-
-async def allowed(store: Store, *writes: Write) -> list[int | Refusal]:
-    results = await write_batch(store, writes)
-    return [each.entries[-1].debited if isinstance(each, Meter) else each for each in results]
-
-
-def new_token(epoch: int = 0) -> TokenId:
-    return TokenId(epoch, os.urandom(32))
 
 
 async def audit_when(store: Store, condition: Callable[[Audit], bool]) -> Audit:
@@ -184,91 +156,68 @@ async def test_grants_and_draws_count_once_and_never_overdraw(store: Store) -> N
 async def test_a_token_offered_to_two_gateways_is_sold_once(
     ledger: LocalLedger, store: Store
 ) -> None:
-    tokens = [new_token() for _ in range(1000)]
-    batches = [[Debit(token, new_attempt(), 300, 64) for token in tokens] for _ in range(2)]
+    books = [Book.made_up() for _ in range(1000)]
+    ours, theirs = ({book.id: book.use() for book in books} for _ in range(2))
     async with Store(ledger.settings) as other:
-        outcomes = await asyncio.gather(allowed(store, *batches[0]), allowed(other, *batches[1]))
-    assert all(set(pair) == {64, Refusal.SUPERSEDED} for pair in zip(*outcomes, strict=True))
-    for batch in batches * 2:
-        await write_batch(store, list(map(close, batch)))
-    again = [Debit(token, new_attempt(2), 300, 64) for token in tokens]
-    assert set(await allowed(store, *again)) == {Refusal.SPENT}
+        told, told_them = await asyncio.gather(
+            write_batch(store, ours, 7), write_batch(other, theirs, 7)
+        )
+    assert told == told_them
+    for book in books:
+        sold_once = (book.record(uses[book.id], charged_at_s=7) for uses in (ours, theirs))
+        assert told[book.id] in sold_once
+    assert await enter(store, *books) == [told[book.id] for book in books]
     audit = await audit_when(store, lambda _: True)
-    assert (audit.charged, audit.unspent) == (1000, 4000)
-    assert all(meter.is_closed for meter in audit.meters.values())
-    assert audit.payouts == dict.fromkeys(COMMITTEE, 64 * 1000)
+    assert (audit.charged, audit.unspent, audit.writes) == (1000, 4000, 1000)
+    assert audit.payouts == dict.fromkeys(MEMBERS, 300 * 1000)
 
 
-async def test_the_rest_of_a_balance_continues_at_another_gateway(store: Store) -> None:
-    token, lost, stopped = new_token(), new_attempt(1), new_attempt(2)
-    last = new_attempt(3, OTHER_COMMITTEE)
-    assert await allowed(store, Debit(token, lost, 300, 1, is_retry=True)) == [Refusal.UNCHARGED]
-    assert await allowed(store, Debit(token, lost, 300, 200)) == [200]
-    assert await allowed(store, Debit(token, new_attempt(9), 229, 1)) == [Refusal.SHORT]
-    assert await allowed(store, Debit(token, new_attempt(9), 429, 1)) == [Refusal.SPENT]
-    assert await allowed(store, Debit(token, stopped, 100, 64)) == [64]
-    retry = Settle(token, stopped, 28), Debit(token, last, 72, 1000, is_retry=True)
-    assert await allowed(store, *retry) == [28, 200]
-    assert await allowed(store, Debit(token, lost, 300, 264)) == [Refusal.SUPERSEDED]
-    [late] = await write_batch(store, [Settle(token, lost, 200, closes=True)])
-    assert isinstance(late, Meter)
-    assert not late.is_closed
-    assert await allowed(store, Debit(token, new_attempt(4), 300, 1)) == [Refusal.SPENT]
-    assert (await take_audit(store)).payouts == Counter(COMMITTEE * 228 + OTHER_COMMITTEE * 200)
-
-
-async def test_a_retry_that_finds_no_record_bars_its_series_and_no_other(
+async def test_the_rest_of_an_answer_continues_at_another_gateway(
     ledger: LocalLedger, store: Store
 ) -> None:
-    late = Debit(new_token(), new_attempt(5), 300, 64, series=b"in doubt")
-    other = late._replace(attempt=new_attempt(1), series=b"the next")
-    async with Store(ledger.settings_of("gateway", "a")) as own:
-        assert await allowed(own, late._replace(is_retry=True)) == [Refusal.UNCHARGED]
-        assert await allowed(own, late) == [Refusal.UNCHARGED]
-        assert (await take_audit(store)).charged == 0
-        assert await allowed(own, other) == [64]
-        assert await allowed(own, late) == [Refusal.UNCHARGED]
-    assert (await take_audit(store)).meters == {late.token: Meter(300, (Entry(other.attempt, 64),))}
-    await Accounts(store).raise_floor(1)
-    await fold_retired_epoch(store)
-    assert (await audit_when(store, lambda each: each.folded.folded_below == 1)).charged == 1
-    assert not await store.list(records.BARS)
+    charge, retry = BOOK.use(0, 300), BOOK.use(1, 230, OTHERS)
+    assert await write_batch(store, {BOOK.id: retry}, 0) == {BOOK.id: None}
+    assert await write_batch(store, {BOOK.id: charge}, 0) == {BOOK.id: BOOK.record(charge)}
+    async with Store(ledger.settings) as other:
+        assert await write_batch(other, {BOOK.id: retry}, 9) == {
+            BOOK.id: BOOK.record(charge, retry)
+        }
+    assert await write_batch(store, {BOOK.id: charge}, 9) == {BOOK.id: BOOK.record(charge, retry)}
+    audit = await audit_when(store, lambda _: True)
+    assert (audit.charged, audit.paid, audit.writes) == (1, 300, 2)
+    assert audit.payouts == Counter(MEMBERS * 70 + OTHERS * 230)
 
 
-async def test_a_debit_that_was_on_its_way_as_its_series_was_barred_is_not_saved(
-    ledger: LocalLedger, store: Store, monkeypatch: pytest.MonkeyPatch
+async def test_no_ticket_is_entered_before_it_opens(store: Store) -> None:
+    async def entries_after(number: int, now_s: int) -> int:
+        record = (await write_batch(store, {BOOK.id: BOOK.use(number)}, now_s))[BOOK.id]
+        assert isinstance(record, Record)
+        return len(record.entries)
+
+    for number, opens_s in enumerate(tickets.OPENS_AFTER_S):
+        if opens_s:
+            assert await entries_after(number, opens_s - 1) == number
+        assert await entries_after(number, opens_s) == number + 1
+    assert await entries_after(TICKETS - 1, 2**31) == TICKETS
+
+
+async def test_a_charge_that_was_on_its_way_as_its_key_was_folded_is_not_saved(
+    store: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    late = Debit(new_token(), new_attempt(), 300, 64, series=b"in doubt")
-    read = Transaction.read
+    """Its gateway found no record and froze. Another charged the token, which was then folded."""
+    commit = store.commit
 
-    async def read_and_freeze(transaction: Transaction, *keys: str) -> list[bytes | None]:
-        values = await read(transaction, *keys)
-        if records.token_key(late.token) in keys:
+    async def frozen(change: Change) -> bool:
+        if records.token_key(BOOK.id) in change.write:
             monkeypatch.undo()
-            retry = late._replace(attempt=new_attempt(2), is_retry=True)
-            assert await allowed(store, retry) == [Refusal.UNCHARGED]
-        return values
+            await enter(store, BOOK)
+            await Accounts(store).raise_floor(1)
+            await audit_when(store, lambda each: each.folded.folded_below == 1)
+        return await commit(change)
 
-    async with Store(ledger.settings_of("gateway", "a")) as frozen:
-        monkeypatch.setattr(Transaction, "read", read_and_freeze)
-        assert await allowed(frozen, late) == [Refusal.UNCHARGED]
-    assert (await take_audit(store)).charged == 0
-
-
-async def test_each_gateway_hears_the_latest_recalls_of_all(
-    ledger: LocalLedger, store: Store
-) -> None:
-    await store.commit(Change({}, {records.BATCHES + "garbled": b"?"}))
-    for gateway, recalls in [("a", [(b"old", 2)]), ("a", [(b"new", 3)]), ("b", [(b"other", 2)])]:
-        async with Store(ledger.settings_of("gateway", gateway)) as own:
-            await write_batch(own, [], recalls)
-    assert sorted(await read_recalls(store)) == [(b"new", 3), (b"other", 2)]
-
-
-async def test_attempts_are_counted_even_if_they_yield_nothing(store: Store) -> None:
-    token = new_token()
-    debits = [Debit(token, new_attempt(number), 300, 0) for number in range(MAX_ATTEMPTS + 1)]
-    assert await allowed(store, *debits) == [0] * MAX_ATTEMPTS + [Refusal.SPENT]
+    monkeypatch.setattr(store, "commit", frozen)
+    assert await enter(store, BOOK) == [Void.EXPIRED]
+    assert (await take_audit(store)).charged == 1
 
 
 async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
@@ -284,15 +233,15 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
             raise Unavailable("lost")
         return reply
 
-    debit = Debit(new_token(), new_attempt(), 300, 64)
+    uses = {BOOK.id: BOOK.use()}
     monkeypatch.setattr(connection.Rotation, "call", saved_in_silence)
     monkeypatch.setattr("blindpair.ledger.store.PATIENCE_S", 1)
     with pytest.raises(Unavailable):
-        await write_batch(store, [debit])
+        await write_batch(store, uses, 7)
     monkeypatch.undo()
-    saved = Meter(300, (Entry(debit.attempt, 64),))
-    assert (await take_audit(store)).meters == {debit.token: saved}
-    assert await write_batch(store, [debit]) == [saved]
+    saved = {BOOK.id: BOOK.record(uses[BOOK.id], charged_at_s=7)}
+    assert (await take_audit(store)).tokens == saved
+    assert await write_batch(store, uses, 9) == saved
 
 
 async def test_the_ledger_is_not_told_the_order_of_arrival(
@@ -305,8 +254,9 @@ async def test_the_ledger_is_not_told_the_order_of_arrival(
         return await real(method, request, timeout_s)
 
     monkeypatch.setattr(connection, "call_once", overheard)
-    tokens = [new_token() for _ in range(50)]
-    await write_batch(store, [Debit(token, new_attempt(), 300, 64) for token in tokens])
+    books = [Book.made_up() for _ in range(50)]
+    await enter(store, *books)
+    tokens = [book.id for book in books]
     for find in (sent.index, sent.rindex):
         places = [find(token.digest.hex().encode()) for token in sorted(tokens)]
         assert places == sorted(places)
@@ -315,27 +265,28 @@ async def test_the_ledger_is_not_told_the_order_of_arrival(
 async def test_the_revision_does_not_tell_whether_a_batch_was_empty(store: Store) -> None:
     for count in (0, 1, 1000):
         before = await store.revision()
-        await write_batch(store, [Debit(new_token(), new_attempt(), 300, 48) for _ in range(count)])
+        await enter(store, *(Book.made_up() for _ in range(count)))
         assert await store.revision() == before + 1
 
 
 async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store) -> None:
-    spent = [TokenId(0, b"\0" + os.urandom(31)) for _ in range(250)] + [new_token()]
-    left_open, current = Debit(new_token(), new_attempt(1, OTHER_COMMITTEE), 9, 9), new_token(1)
-    answers = [write for token in [*spent, current] for write in whole_answer(token)]
-    await write_batch(store, [*answers, left_open])
+    *spent, short = (Book.made_up() for _ in range(252))
+    for book in spent[:250]:  # So the epoch looks crowded, and is read in buckets.
+        book.id = TokenId(0, b"\0" + os.urandom(31))
+    await enter(store, *spent, current := Book.made_up(1))
+    await write_batch(store, {short.id: short.use(0, 9, OTHERS)}, 0)
     await Accounts(store).raise_floor(1)
     await Accounts(store).raise_floor(0)
     rival = asyncio.gather(fold_retired_epoch(store), fold_retired_epoch(store))
     audit = await audit_when(store, lambda each: each.folded.folded_below == 1)
     await rival
-    late = [*whole_answer(spent[0]), close(left_open)]
-    assert await allowed(store, *late) == [Refusal.EXPIRED] * 3
+    for number in (0, 1):
+        assert await enter(store, spent[0], short, number=number) == [Void.EXPIRED] * 2
     with pytest.raises(TokenExpired):
         await Accounts(store).draw("opening", 1, b"late", 0)
-    assert (list(audit.meters), audit.draws) == ([current], [])
+    assert (list(audit.tokens), audit.draws) == ([current.id], [])
     assert (audit.drawn, audit.charged) == (5000, 253)
-    assert audit.payouts == Counter(COMMITTEE * 252 * 300 + OTHER_COMMITTEE * 9)
+    assert audit.payouts == Counter(MEMBERS * 252 * 300 + OTHERS * 9)
 
 
 @pytest.mark.parametrize(
@@ -345,8 +296,10 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store) -
         ({"grants": []}, "grants do not match"),
         ({"groups": {"opening": records.Group(1, 2)}}, "overdrawn"),
         ({"folded": records.Totals(charged=5001)}, "more tokens"),
-        ({"folded_payouts": {COMMITTEE[0]: 1}}, "payouts do not match"),
-        ({"meters": {new_token(): Meter(8, (Entry(new_attempt(), 137),))}}, "more than it bought"),
+        ({"folded_payouts": {MEMBERS[0]: 1}}, "payouts do not match"),
+        ({"folded": records.Totals(charged=5008), "excess": 7}, "more tokens"),
+        ({"tokens": {BOOK.id: BOOK.record(Book.made_up().use())}}, "not its holder's"),
+        ({"tokens": {BOOK.id: BOOK.record(BOOK.use(), BOOK.use())}}, "not its holder's"),
     ],
 )
 async def test_the_audit_catches(store: Store, planted: dict[str, Any], complaint: str) -> None:
@@ -406,11 +359,10 @@ async def test_a_fold_stops_with_the_floor_that_it_began_on(
 
 async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Store) -> None:
     """In the order of their keys, 10 comes before 9, and the key in use before both."""
-    floor, current = 10**9, new_token(10**9)
-    tokens = [new_token(0), new_token(9), new_token(10), new_token(floor - 1), current]
-    await write_batch(store, [write for token in tokens for write in whole_answer(token)])
+    floor, current = 10**9, Book.made_up(10**9)
+    await enter(store, *map(Book.made_up, (0, 9, 10, floor - 1)), current)
     await Accounts(store).draw("opening", 7, b"never spent", 500)
     await Accounts(store).raise_floor(floor)
     audit = await audit_when(store, lambda each: each.folded.folded_below == floor)
-    assert (list(audit.meters), audit.draws) == ([current], [])
+    assert (list(audit.tokens), audit.draws) == ([current.id], [])
     assert (audit.folded.charged, audit.folded.drawn) == (4, 5007)

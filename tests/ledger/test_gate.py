@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -11,41 +12,38 @@ from typing import Any
 import grpc
 import pytest
 from aetcd import rpc
-from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger import backup, layout, meter, records, rights, shapes, shares
+from blindpair.ledger import backup, layout, records, rights
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.connection import call_once, through_log
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Status
-from blindpair.ledger.metering import read_recalls, write_batch
-from blindpair.ledger.records import Group, TokenId, Transfer
+from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.replica.etcd import _FIXED_FLAGS, quota_bytes
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
-from blindpair.ledger.store import Change, Store, _Overtaken, _read, _transaction
+from blindpair.ledger.store import Change, Store, _read, _transaction
 from blindpair.protocol.config import MAX_REGISTRIES
+from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.rotation import BALLOTS
+from blindpair.protocol.tickets import CLOCK_SLACK_S, OPENS_AFTER_S, TICKETS, Record
+from blindpair_lab.bench.books import Book
+from tests.support.charges import enter, issued, publish_keys, with_quota
 from tests.support.known_bugs import known_bug
-from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
+from tests.support.ledger import PATIENCE_S, LocalLedger
 from tests.support.ledger_fuzz import CLIENTS, fuzz
 
-COMMITTEE = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
-TOKEN = TokenId(0, bytes(32))
-RECORD, DRAW, ACCOUNT = records.token_key(TOKEN), f"{records.DRAWS}0/{0:064}", records.GROUPS + "a"
+BOOK = issued()
+RECORD = records.token_key(BOOK.id)
+DRAW, ACCOUNT = f"{records.DRAWS}0/{0:064}", records.GROUPS + "a"
 GRANT, AGENDA = f"{records.GRANTS}{0:064}", layout.AGENDAS + "alder:1"
 OURS, THEIRS = "1" * 64, "2" * 64
-MOST = 2**32 - 1
-
-
-def attempt(name: str, number: int = 1) -> Attempt:
-    return Attempt(number, meter.mark_of(name) + os.urandom(meter.NONCE_BYTES), COMMITTEE)
 
 
 def is_allowed(role: str, *parts: Any) -> bool:
@@ -74,18 +72,6 @@ async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_pat
         assert min(tally[f"{role} wrote"], tally[f"{role} refused"]) > 10, tally
 
 
-@pytest.mark.parametrize(("opener", "may"), [(OURS, True), (THEIRS, False)])
-def test_only_its_own_gateway_settles_an_attempt(opener: str, may: bool) -> None:
-    old = Meter(300, (Entry(first := attempt(opener), 48),))
-    settled = meter.apply(old, Settle(TOKEN, first, 0))
-    assert is_allowed("gateway", step({RECORD: (old, settled)})) == may
-    assert not is_allowed("gateway", step({RECORD: (settled, old)}))
-    moved = meter.apply(old, Debit(TOKEN, attempt(OURS, 2), 300, 48, model=b"m" * 32))
-    assert isinstance(moved, Meter)
-    assert moved.entries[0].status is Status.FORFEITED
-    assert is_allowed("gateway", step({RECORD: (old, moved)}))
-
-
 @pytest.mark.parametrize(
     ("after", "draw", "may"),
     [
@@ -104,9 +90,21 @@ def test_an_account_changes_only_by_new_draws(after: Group, draw: Any, may: bool
 
 def test_one_comparison_cannot_vouch_for_two_writes() -> None:
     """etcd would test both before it applied either."""
-    change = step({RECORD: (None, Meter(300, (Entry(attempt(OURS)),)))})
+    charge = Change({RECORD: 0, records.FLOOR: 0}, {RECORD: encode(BOOK.record())})
+    change = _transaction(charge, bytes(8))
     assert is_allowed("gateway", change)
     assert not is_allowed("gateway", change, change)
+
+
+@pytest.mark.parametrize(
+    "expect",
+    [{RECORD: 0}, {records.FLOOR: 0}, {RECORD: 5, records.FLOOR: 0}, {RECORD: 0, records.FLOOR: 5}],
+)
+def test_a_charge_must_compare_the_values_of_its_record_and_the_floor(
+    expect: dict[str, int],
+) -> None:
+    charge = Change(expect, {RECORD: encode(BOOK.record())})
+    assert not is_allowed("gateway", _transaction(charge, bytes(8)))
 
 
 def test_a_machine_has_one_key_of_its_own_and_a_registry_its_own_votes() -> None:
@@ -142,7 +140,7 @@ def test_a_registry_has_only_so_many_keys_and_can_touch_no_others() -> None:
         ({ACCOUNT: (Group(10, 2), Group(15, 0)), GRANT: (None, Transfer("a", 5))}, False),
         ({ACCOUNT: (Group(10, 2), Group(2, 2))}, False),
         ({GRANT: (Transfer("a", 5), Transfer("a", 1))}, False),
-        ({RECORD: (None, Meter(300, (Entry(attempt(OURS)),)))}, False),
+        ({RECORD: (None, BOOK.record())}, False),
         ({records.FLOOR: (0, 7)}, False),
         ({records.TOTALS: (None, records.Totals())}, False),
         ({records.payout_key(bytes(32)): (48, 0)}, False),
@@ -185,6 +183,7 @@ def test_a_small_call_cannot_ask_for_a_huge_reply() -> None:
 @pytest.fixture
 async def office(ledger: LocalLedger) -> AsyncIterator[Store]:
     async with await ledger.empty_store() as store:
+        await publish_keys(ledger)
         yield store
 
 
@@ -194,19 +193,38 @@ async def test_an_honest_store_never_batches_more_than_the_gate_allows(ledger: L
         await asyncio.gather(*(registry.get(layout.HANDOVERS + OURS) for _ in range(100)))
 
 
-async def test_the_longest_record_and_the_most_recalls_pass(
+@pytest.mark.usefixtures("office")
+async def test_the_longest_record_passes(ledger: LocalLedger) -> None:
+    began_s = int(time.time()) - OPENS_AFTER_S[-1]
+    async with Store(ledger.settings_of("gateway")) as gateway:
+        for number, after_s in enumerate(OPENS_AFTER_S):
+            use = BOOK.use(number, ANSWER_LENGTHS[-1])
+            last = (await write_batch(gateway, {BOOK.id: use}, began_s + after_s))[BOOK.id]
+    assert isinstance(last, Record)
+    assert len(last.entries) == TICKETS
+
+
+@pytest.mark.usefixtures("office")
+async def test_a_token_that_the_gate_turns_down_holds_up_no_other(ledger: LocalLedger) -> None:
+    """The last has a key that is not in the ledger yet, and is charged once it is."""
+    books = [*(issued() for _ in range(20)), Book.made_up(), issued(2)]
+    async with Store(ledger.settings_of("gateway")) as gateway:
+        found = await enter(gateway, *books)
+        assert list(map(type, found)) == [Record] * 20 + [type(None)] * 2
+        await publish_keys(ledger, 1, 2)
+        await ledger.serving(0, 1, 2)
+        assert list(map(type, await enter(gateway, *books[-2:]))) == [type(None), Record]
+
+
+async def test_a_gateway_whose_clock_is_ahead_charges_nobody(
     ledger: LocalLedger, office: Store
 ) -> None:
     async with Store(ledger.settings_of("gateway")) as gateway:
-        for number in range(MOST - meter.MAX_ENTRIES, MOST):
-            name, is_declined = attempt(gateway.name, number), number < MOST - meter.MAX_ATTEMPTS
-            count = 0 if is_declined else 2**20
-            settle = Settle(TOKEN, name, count, reach=2 * count, was_declined=is_declined)
-            writes: list[meter.Write] = [Debit(TOKEN, name, 2**30 if is_declined else 1, count)]
-            recalls = [(bytes(16), MOST)] * 10_000
-            *_, last = await write_batch(gateway, [*writes, settle], recalls)
-    assert isinstance(last, Meter)
-    assert len(last.entries) == meter.MAX_ENTRIES
+        with pytest.raises(Unavailable):
+            await write_batch(gateway, {BOOK.id: BOOK.use()}, int(time.time()) + 3600)
+        assert (await take_audit(office)).charged == 0
+        await write_batch(gateway, {BOOK.id: BOOK.use()}, int(time.time()) + CLOCK_SLACK_S)
+        assert (await take_audit(office)).charged == 1
 
 
 @pytest.fixture
@@ -216,18 +234,14 @@ async def unshared(tmp_path: Path) -> AsyncIterator[LocalLedger]:
     with LocalLedger(tmp_path) as ledger:
         ledger.start(0, 1, 2)
         await ledger.serving(0, 1, 2)
+        await publish_keys(ledger)
         yield ledger
 
 
 @pytest.mark.parametrize(
     "value",
-    [
-        b"",
-        b"junk",
-        encode(Meter(300, ())),
-        encode(Meter(300, (Entry(Attempt(1, bytes(4900), COMMITTEE)),))),
-    ],
-    ids=["empty", "junk", "no entries", "no room for another"],
+    [b"", b"junk", encode(Record(BOOK.token, BOOK.holder.public, 0, ()))],
+    ids=["empty", "junk", "no entries"],
 )
 async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
     unshared: LocalLedger, value: bytes
@@ -236,9 +250,8 @@ async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
     async with Store(unshared.settings) as office:
         await office.commit(Change({}, {RECORD: value, DRAW: b"junk", records.TOKENS + "x": value}))
         async with Store(unshared.settings_of("gateway")) as gateway:
-            debits = [Debit(TokenId(0, bytes([n]) * 32), attempt(OURS, 2), 300, 48) for n in (0, 1)]
-            spoilt, other = await write_batch(gateway, debits)
-        assert (spoilt, type(other)) == (Refusal.SPENT, Meter)
+            spoilt, other = await enter(gateway, BOOK, issued())
+        assert (spoilt, type(other)) == (Void.SPENT, Record)
         assert "a record cannot be read" in (await take_audit(office)).violations()
         assert (
             records.decode_totals((await backup.copy_accounts(office))[records.TOTALS]).charged == 3
@@ -248,17 +261,16 @@ async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
         assert (await take_audit(office)).folded.charged == 2
 
 
-async def test_no_record_makes_an_honest_gateway_write_what_the_gate_refuses(
+async def test_a_record_that_nothing_can_follow_holds_up_no_other_token(
     ledger: LocalLedger, office: Store
 ) -> None:
-    """This one is sound, but writing it off would make more waste than a record can state."""
-    entry = Entry(attempt(THEIRS), MOST, Status.SETTLED, 100, MOST)
-    crafted = Meter(MOST, (replace(entry, debited=100),))
-    assert is_allowed("gateway", step({RECORD: (None, crafted)}))
-    await office.put(RECORD, encode(crafted))
+    """A replica has given it another holder, so the gate takes no ticket for it."""
+    await office.put(RECORD, encode(crafted := Book.made_up().record()))
     async with Store(ledger.settings_of("gateway")) as gateway:
-        debit = Debit(TOKEN, attempt(gateway.name, 2), 300, 48, model=b"m" * 32)
-        assert await write_batch(gateway, [debit]) == [Refusal.SPENT]
+        await enter(gateway, other := issued())
+        stuck, retried = await enter(gateway, BOOK, other, number=1)
+    assert isinstance(retried, Record)
+    assert (stuck, len(retried.entries)) == (crafted, 2)
 
 
 async def test_a_gateway_that_keeps_rewriting_a_record_holds_up_no_other_token(
@@ -269,165 +281,80 @@ async def test_a_gateway_that_keeps_rewriting_a_record_holds_up_no_other_token(
         Store(ledger.settings_of("gateway")) as honest,
         Store(ledger.settings_of("gateway", "-rogue")) as rogue,
     ):
-        theirs, totals, commit = attempt(rogue.name), itertools.count(1), honest.commit
+        theirs, commit = list[Any](), honest.commit
 
         async def overtaken(change: Change) -> bool:
             if RECORD in change.expect:
-                await write_batch(rogue, [Debit(TOKEN, theirs, 1000, next(totals))])
+                theirs.extend(await enter(rogue, BOOK, number=len(theirs)))
             return await commit(change)
 
         monkeypatch.setattr(honest, "commit", overtaken)
-        tokens = [TokenId(0, bytes([n]) * 32) for n in range(3)]
-        debits = [Debit(each, attempt(honest.name, 2), 1, 1) for each in tokens]
-        contested, *others = await write_batch(honest, debits, [(b"recall", 2)])
-        assert (contested, [type(each) for each in others]) == (Refusal.SUPERSEDED, [Meter] * 2)
-        assert await read_recalls(honest) == [(b"recall", 2)]
-    assert (await take_audit(office)).meters[TOKEN].entries[-1].attempt == theirs
+        books = [issued(), issued()]
+        for number in range(4):
+            contested, *others = await enter(honest, BOOK, *books, number=number)
+            assert contested == theirs[number]
+            assert [len(it.entries) for it in others if isinstance(it, Record)] == [number + 1] * 2
+    assert (await take_audit(office)).tokens[BOOK.id] == theirs[-1]
 
 
-SMALL_QUOTA = SUPERVISED.replace(
-    "asyncio.run(",
-    "from blindpair.ledger.replica import etcd\n"
-    "etcd._QUOTA_BYTES = 8 << 20\nasyncio.run(",
-)
-
-
-async def spend(gateway: Store, count: int, epoch: int = 0) -> None:
-    tokens = [TokenId(epoch, os.urandom(32)) for _ in range(count)]
-    await write_batch(gateway, [Debit(each, attempt(gateway.name), 300, 48) for each in tokens])
-
-
-@pytest.fixture
-async def filled(tmp_path: Path) -> AsyncIterator[LocalLedger]:
-    """By one gateway, with tokens that it made up."""
-    with LocalLedger(tmp_path, SMALL_QUOTA) as ledger:
+async def test_one_gateway_cannot_fill_the_ledger_for_the_others(tmp_path: Path) -> None:
+    """It makes up tokens until every gate refuses it."""
+    with LocalLedger(tmp_path, with_quota(8 << 20)) as ledger:
         ledger.start(0, 1, 2)
         await ledger.serving(0, 1, 2)
-        async with Store(ledger.settings_of("gateway", "-rogue")) as gateway:
-            with contextlib.suppress(Unavailable):
+        await publish_keys(ledger)
+        async with Store(ledger.settings_of("gateway", "-rogue")) as rogue:
+            with pytest.raises(Unavailable):  # noqa: PT012
                 for _ in range(200):
-                    await spend(gateway, 250)
-                    await asyncio.sleep(0.05)
-        yield ledger
+                    await enter(rogue, *(Book.made_up() for _ in range(250)))
+        async with Store(ledger.settings_of("gateway")) as honest, Store(ledger.settings) as keeper:
+            await enter(honest, BOOK)
+            assert list((await take_audit(keeper)).tokens) == [BOOK.id]
+            assert await keeper.size_bytes() < 2 << 20
 
 
-async def test_a_full_ledger_takes_no_token_and_can_still_fold(filled: LocalLedger) -> None:
-    async with Store(filled.settings) as office, Store(filled.settings_of("issuer")) as issuer:
-        assert 8 << 20 <= await office.size_bytes() < 10 << 20
-        await issuer.put(BALLOTS + issuer.name, b"for the next key")
-        charged = (await take_audit(office)).charged
-        await Accounts(office).raise_floor(1)
-        await fold_retired_epoch(office)
-        assert (await take_audit(office)).folded.charged == charged
+def test_writing_takes_room_only_while_etcd_keeps_the_history() -> None:
+    count = Shares(200_000, 5)
+
+    def has_room(name: str, now_s: float) -> bool:
+        with contextlib.suppress(PeerFault):
+            count.charge(name, 1000, now_s)
+            return True
+        return False
+
+    assert sum(has_room(OURS, 0) for _ in range(100)) == 10
+    assert has_room(THEIRS, 0)
+    assert not has_room(OURS, 240)
+    assert all(has_room(OURS, 400 + 60 * at) for at in range(1000))
 
 
-async def test_one_gateway_cannot_fill_the_ledger_for_the_others(filled: LocalLedger) -> None:
-    async with Store(filled.settings_of("gateway")) as honest:
-        await spend(honest, 1)
-
-
-async def test_a_writer_has_no_more_room_after_a_restart_and_has_again_after_a_fold(
-    filled: LocalLedger,
-) -> None:
-    await asyncio.sleep(shares._SAVE_EVERY_S)
-    filled.kill(0, 1, 2)
-    filled.start(0, 1, 2)
-    await filled.serving(0, 1, 2)
-    async with Store(filled.settings_of("gateway", "-rogue")) as rogue:
-        # A gate forgets only what it had counted for history, which is less than one such batch.
-        batches = 0
-        with contextlib.suppress(Unavailable):
-            while batches < 10:
-                await spend(rogue, 250, epoch=1)
-                batches += 1
-        assert batches <= 3
-        async with Store(filled.settings) as keeper:
-            await Accounts(keeper).raise_floor(1)
-        await spend(rogue, 1000, epoch=1)
-
-
-def room_at(count: Shares, name: str, part: Any, now_s: float) -> bool:
-    with contextlib.suppress(PeerFault):
-        count.charge(name, shapes.read_batch(through_log([part])), now_s)
-        return True
-    return False
-
-
-def test_rewriting_takes_room_only_while_etcd_keeps_the_history(tmp_path: Path) -> None:
-    count = Shares(tmp_path / "shares", 10_000)
-    assert sum(room_at(count, OURS, put(AGENDA, 1000), 0) for _ in range(100)) == 9
-    assert room_at(count, THEIRS, put(AGENDA, 1000), 0)
-    assert not room_at(count, OURS, put(AGENDA, 1000), 240)
-    assert all(room_at(count, OURS, put(AGENDA, 1000), 400 + 60 * at) for at in range(1000))
-
-
-@pytest.mark.parametrize(("epoch", "is_folded"), [(4, False), (5, True), (10**9, False)])
-def test_records_that_no_fold_reaches_count_against_their_writer_alone(
-    tmp_path: Path, epoch: int, is_folded: bool
-) -> None:
-    count = Shares(tmp_path / "shares", 10_000)
-    count.retire(5)
-    draws = (put(f"{records.DRAWS}{epoch}/{at:064}", 900) for at in range(100))
-    assert sum(room_at(count, OURS, each, 0) for each in draws) == 9
-    count.retire(6)
-    later = (put(f"{records.DRAWS}6/{at:064}", 900) for at in range(100))
-    assert sum(room_at(count, OURS, each, 10**6) for each in later) == (9 if is_folded else 1)
-    assert room_at(count, THEIRS, put(DRAW), 10**6)
-
-
-def test_an_issuer_whose_draws_fill_its_share_can_still_vote(tmp_path: Path) -> None:
-    """Only a new token key retires the old one, and so gives it room again."""
-    count = Shares(tmp_path / "shares", 10_000)
-    draws = ((put(f"{records.DRAWS}0/{at:064}", 900), 1000 * at) for at in range(99))
-    assert not all(room_at(count, OURS, *each) for each in draws)
-    assert sum(room_at(count, OURS, put(BALLOTS + OURS, 900), 10**6) for _ in range(99)) == 3
-    assert not room_at(count, OURS, put(DRAW), 10**7)
-
-
-async def test_a_write_that_another_has_spoilt_takes_no_room(tmp_path: Path) -> None:
-    """Any gateway can spoil a slice of another's, by rewriting one record that it knows."""
-    with LocalLedger(tmp_path, SMALL_QUOTA.replace("8 << 20", "1 << 20")) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
-        async with (
-            Store(ledger.settings_of("gateway")) as honest,
-            Store(ledger.settings_of("gateway", "-rogue")) as rogue,
-        ):
-            await write_batch(rogue, [Debit(TOKEN, attempt(rogue.name), 300, 48)])
-            record = encode(Meter(300, (Entry(attempt(honest.name)),)))
-            keys = [RECORD, *(records.token_key(TokenId(0, os.urandom(32))) for _ in range(127))]
-            change = Change(dict.fromkeys(keys, 0), dict.fromkeys(keys, record))
-            for _ in range(40):
-                with contextlib.suppress(_Overtaken):
-                    assert not await honest.commit(change)
-            await spend(honest, 1)
-
-
-@known_bug("N-gate-2", "took 8 MiB of each replica's log")
-@pytest.mark.parametrize("where", ["written", "compared"])
+@pytest.mark.parametrize("where", ["written", "compared", "read"])
 async def test_writes_that_fail_cannot_fill_the_log(tmp_path: Path, where: str) -> None:
     """etcd keeps thousands of entries, on disk and in memory, whether or not they applied."""
     large = b"x" * (128 << 10)
-    with LocalLedger(tmp_path, SMALL_QUOTA.replace("8 << 20", "1 << 20")) as ledger:
+    with LocalLedger(tmp_path, with_quota(1 << 20)) as ledger:
         ledger.start(0, 1, 2)
         await ledger.serving(0, 1, 2)
-        async with Store(ledger.settings_of("gateway")) as rogue:
-            key = records.BATCHES + rogue.name
-            change = Change({key: 1}, {key: large[:-100]})
-            if where == "compared":
-                change = Change({key: 1}, {key: b"x"}, {key: large})
-            for _ in range(130):
-                with contextlib.suppress(_Overtaken, Unavailable):
-                    await rogue.commit(change)
+        async with Store(ledger.settings_of("registry")) as rogue:
+            key = layout.CHAINS + rogue.name
+            reads = (_read(f"{layout.VOTES}{at}{'x' * 230}") for at in range(570))
+            part = {
+                "written": _transaction(Change({key: 1}, {key: large}), bytes(8)),
+                "compared": _transaction(Change({key: 1}, {key: b"x"}, {key: large}), bytes(8)),
+                "read": rpc.TxnRequest(success=reads),
+            }[where]
+            for replica in itertools.islice(itertools.cycle(rogue.replicas), 130):
+                with contextlib.suppress(Unavailable):
+                    await call_once(replica.keys.Txn, through_log([part]))
         segments = Disk(ledger.replicas[0].folder).data.glob("member/wal/*.wal")
         logged_bytes = sum(each.read_bytes().count(b"x") for each in segments)
-    assert logged_bytes < 8 << 20, "a writer with a share of 1 MiB took 8 MiB of each replica's log"
+    assert len(large) <= logged_bytes < 1 << 20
 
 
 @pytest.mark.parametrize("where", ["written", "compared"])
 async def test_the_log_keeps_to_a_mean_size_of_entry(unshared: LocalLedger, where: str) -> None:
     """etcd keeps the entries since its snapshot and 5,000 more, whether or not they applied. They
-    must not take over half of one writer's quota. Only a fixed excess may await its padding."""
+    must not take over a sixteenth of the quota. Only a fixed excess may await its padding."""
     large, kept = b"x" * (2 << 20), int(str(_FIXED_FLAGS["snapshot-count"])) + 5000
     async with Store(unshared.settings_of("registry")) as rogue, asyncio.timeout(2 * PATIENCE_S):
         key = layout.CHAINS + rogue.name
@@ -446,20 +373,19 @@ async def test_the_log_keeps_to_a_mean_size_of_entry(unshared: LocalLedger, wher
     assert logged_bytes > 36 * len(large)
     log = disk.log()
     assert log
-    most_bytes = log.index * quota_bytes() // 2 // kept + (20 << 20)
+    most_bytes = log.index * quota_bytes() // 16 // kept + (20 << 20)
     assert logged_bytes < most_bytes, f"{log.index} entries took {logged_bytes >> 20} MiB"
 
 
 @known_bug("N-gate-1", "400 made-up machines are on the books")
 async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger) -> None:
-    """It gives their gateway its room back, and every later backup must read what is left."""
+    """Their gateway has tokens of its own. Every later backup must read what is left."""
     async with Store(unshared.settings_of("gateway")) as rogue, Store(unshared.settings) as keeper:
-        debits = []
-        for _ in range(100):
-            a, b, c, d, token = (os.urandom(32) for _ in range(5))
-            name = replace(attempt(rogue.name), committee=(a, b, c, d))
-            debits.append(Debit(TokenId(0, token), name, 300, 48))
-        await write_batch(rogue, debits)
+        uses = {}
+        for book in (issued() for _ in range(100)):
+            a, b, c, d = (os.urandom(32) for _ in range(4))
+            uses[book.id] = book.use(members=(a, b, c, d))
+        await write_batch(rogue, uses, 0)
         await Accounts(keeper).raise_floor(1)
         await fold_retired_epoch(keeper)
         left = len(await keeper.list(records.PAYOUTS))
@@ -470,19 +396,11 @@ async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger
 async def test_a_replica_cannot_erase_a_charge_through_its_own_etcd(unshared: LocalLedger) -> None:
     """No gate stands there, and the other two apply whatever a member puts in the log."""
     async with Store(unshared.settings_of("gateway")) as gateway:
-        await write_batch(gateway, [Debit(TOKEN, attempt(gateway.name), 300, 48)])
+        assert await enter(gateway, BOOK) != [None]
         with Disk(unshared.replicas[0].folder).short_socket_path() as path:
             async with grpc.aio.insecure_channel(f"unix:{path}") as etcd:
                 await rpc.KVStub(etcd).DeleteRange(rpc.DeleteRangeRequest(key=RECORD.encode()))
         assert await gateway.get(RECORD), "on one replica's word alone"
-
-
-@known_bug("L3", "on the gateway's word alone")
-def test_a_gateway_cannot_take_its_own_committees_pay_back() -> None:
-    """Nothing in the step shows whether the hosts had signed the 48 output tokens."""
-    old = Meter(300, (Entry(first := attempt(OURS), 48),))
-    settled = meter.apply(old, Settle(TOKEN, first, 0))
-    assert not is_allowed("gateway", step({RECORD: (old, settled)})), "on the gateway's word alone"
 
 
 @known_bug("L3", "on the issuer's word alone")

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -11,36 +10,31 @@ from aetcd import rpc
 
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger import records, shapes
-from blindpair.ledger.connection import empty_batch, through_log
+from blindpair.ledger.connection import through_log
 from blindpair.ledger.replica.proposer import ENTRY_BYTES, MOST_EXCESS_BYTES, Proposer
 from blindpair.ledger.shares import Shares
 from blindpair.net.member import background
 from tests.ledger.test_gate import OURS, THEIRS, put
-from tests.support.known_bugs import known_bug
 
 MB = 1 << 20
-SHARE_BYTES = 10_500
+SHARE_BYTES = 13_000
 DRAW = through_log([put(f"{records.DRAWS}0/{0:064}", 900)])  # A share holds ten.
 
 
 class Rig:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self) -> None:
         self.log: list[int] = []  # each entry's size
         self.takes_at_least_bytes = 0  # and fails any smaller batch
-        self.applies = True
-        self.is_running = asyncio.Event()
-        self.is_running.set()
         self.now_s = 0.0
-        shares = Shares(folder / "shares", SHARE_BYTES)
+        shares = Shares(4 * SHARE_BYTES, 1)
         self.proposer = Proposer(self._propose, shares, lambda: self.now_s)
 
     async def _propose(self, batch: bytes, _timeout_s: float) -> bytes:
-        await self.is_running.wait()
         await asyncio.sleep(0)
         if len(batch) < self.takes_at_least_bytes:
             raise Unavailable("etcd failed a call")
         self.log.append(len(batch))
-        outcome = rpc.ResponseOp(response_txn=rpc.TxnResponse(succeeded=self.applies))
+        outcome = rpc.ResponseOp(response_txn=rpc.TxnResponse(succeeded=True))
         return bytes(rpc.TxnResponse(responses=[outcome]).SerializeToString())
 
     async def read(self, name: str, size_bytes: int) -> bool:
@@ -54,7 +48,7 @@ class Rig:
 
     async def draws_left(self) -> int:
         """With etcd well again, and its history forgotten."""
-        self.takes_at_least_bytes, self.applies, count = 0, True, 0
+        self.takes_at_least_bytes, count = 0, 0
         self.now_s += 3600
         with contextlib.suppress(PeerFault):
             while True:
@@ -64,8 +58,8 @@ class Rig:
 
 
 @pytest.fixture
-async def rig(tmp_path: Path) -> AsyncIterator[Rig]:
-    rig = Rig(tmp_path)
+async def rig() -> AsyncIterator[Rig]:
+    rig = Rig()
     async with background(rig.proposer.keep_padding()):
         yield rig
 
@@ -90,14 +84,14 @@ async def test_a_flood_keeps_to_the_mean_and_no_store_is_turned_away(rig: Rig) -
 
 
 async def test_batches_that_are_small_on_the_whole_need_no_padding(rig: Rig) -> None:
-    for size_bytes in [MB, *[1000] * 8] * 100:
+    for size_bytes in [MB, *[1000] * 70] * 100:
         assert await rig.read(OURS, size_bytes)
-    assert len(rig.log) == 900
+    assert len(rig.log) == 7100
 
 
 async def test_a_batch_that_never_enters_the_log_makes_up_for_nothing(rig: Rig) -> None:
     rig.takes_at_least_bytes = MB
-    for size_bytes in [MB, *[1000] * 8] * 100:
+    for size_bytes in [MB, *[1000] * 70] * 100:
         await rig.read(THEIRS, size_bytes)
     assert sum(rig.log) <= MOST_EXCESS_BYTES + len(rig.log) * ENTRY_BYTES + MB
 
@@ -110,30 +104,20 @@ async def test_a_caller_that_is_ahead_of_its_padding_still_has_small_batches(rig
     assert await rig.read(THEIRS, MB)
 
 
-async def test_a_write_that_is_repeated_through_an_outage_counts_once(rig: Rig) -> None:
+async def test_a_write_that_etcd_drops_takes_no_room(rig: Rig) -> None:
+    """As when the leader dies with it, and its writer repeats it."""
     rig.takes_at_least_bytes = MB
-    for _ in range(100):
+    for _ in range(5):
         await rig.write(DRAW)
-    assert await rig.draws_left() == 9
-
-
-async def test_a_write_that_fails_after_its_caller_has_left_is_refunded(rig: Rig) -> None:
-    rig.applies = False
-    rig.is_running.clear()
-    callers = [asyncio.create_task(rig.write(DRAW)) for _ in range(5)]
-    await asyncio.sleep(0)
-    for caller in callers:
-        caller.cancel()
-    await asyncio.wait(callers)
-    rig.is_running.set()
-    for _ in range(10):
-        await rig.write(empty_batch())
     assert await rig.draws_left() == 10
 
 
-@known_bug("N-gate-1", "a write that never applied still counts")
-async def test_a_write_that_etcd_drops_takes_no_room(rig: Rig) -> None:
-    """As when the leader dies with it."""
+async def test_an_outage_does_not_use_up_a_share(rig: Rig) -> None:
+    """A store repeats its batch many times a second."""
     rig.takes_at_least_bytes = MB
-    await rig.write(DRAW)
-    assert await rig.draws_left() == 10, "a write that never applied still counts"
+    for _ in range(100):
+        await rig.write(DRAW)
+    rig.takes_at_least_bytes = 0
+    for _ in range(9):
+        await rig.write(DRAW)
+    assert rig.log.count(DRAW.ByteSize()) == 9

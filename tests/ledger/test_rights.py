@@ -16,9 +16,9 @@ from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import Credentials, replica_name
-from blindpair.ledger.meter import Attempt, Entry, Meter
 from blindpair.ledger.store import ABSENT, Change, Store, _transaction
 from blindpair.ops.sites import LEDGER_CLIENTS
+from blindpair_lab.bench.books import Book
 from tests.support.ledger import LocalLedger
 
 RECORD = records.token_key(records.TokenId(0, bytes(32)))
@@ -68,12 +68,13 @@ def put(key: str) -> Any:
     values: dict[str, object] = {key: 0}
     before = {}
     if key == RECORD:
-        values[key] = Meter(16, (Entry(Attempt(1, b"", (bytes(32),) * 4)),))
+        values[key] = Book.made_up().record()
     if key in (ACCOUNT, DRAW):
         values = {ACCOUNT: records.Group(1, 1), DRAW: records.Transfer("alder", 1)}
         before[ACCOUNT] = bytes(8) + encode(records.Group(1, 0))
     writes = {each: encode(value) for each, value in values.items()}
-    return nested(_transaction(Change(dict.fromkeys(values, ABSENT), writes, before), bytes(8)))
+    expect = dict.fromkeys([RECORD, records.FLOOR] if key == RECORD else values, ABSENT)
+    return nested(_transaction(Change(expect, writes, before), bytes(8)))
 
 
 @pytest.mark.parametrize("role", sorted(LEDGER_CLIENTS))
@@ -118,6 +119,9 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
         (f"registry/notice/{0:064}/0", None),
         ("accounts/floor", None),
         ("accounts/totals", None),
+        ("accounts/excess", None),
+        (f"accounts/bar/0/{0:064}", None),
+        ("status/shed-below", None),
         ("accounts/grant/ab", None),
         ("accounts/payout/ab", None),
         ("codes/hash/ab", None),

@@ -2,7 +2,7 @@
 
     python -m tests.support.backup_at_size FOLDER TOKENS
 
-Three million tokens take about 5 GB of disk in FOLDER.
+Three million tokens take about 8 GB of disk in FOLDER.
 """
 
 import asyncio
@@ -17,31 +17,27 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import backup, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.meter import Attempt, Debit, Meter, apply
-from blindpair.ledger.records import Committee, TokenId
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Change, Store, StoreSettings
 from blindpair.net.member import background
+from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, loaded
 from tests.support.ledger import LocalLedger
 
-COMMITTEE: Committee = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
-LENGTH = 300
 _SLICE = 500
 _TOKENS_A_SECOND = 100
 _BATCH_S = 0.2
 
 
 async def fill(store: Store, count: int, epoch: int = 0) -> None:
-    """Pays `COMMITTEE` for `count` more whole answers, much faster than a gateway would."""
-    attempt = Attempt(1, bytes(8), COMMITTEE)
-    meter = apply(None, Debit(TokenId(epoch, bytes(32)), attempt, LENGTH, LENGTH))
-    assert isinstance(meter, Meter)
+    """Pays `MEMBERS` for `count` more whole answers, much faster than a gateway would."""
+    record = encode(Book.made_up().record())
     name = os.urandom(8)
     await Accounts(store).grant("filler", count, name)
     await Accounts(store).draw("filler", count, name, epoch)
     for start in range(0, count, _SLICE):
         tokens = (TokenId(epoch, os.urandom(32)) for _ in range(min(_SLICE, count - start)))
-        change = Change({}, dict.fromkeys(map(records.token_key, tokens), encode(meter)))
+        change = Change({}, dict.fromkeys(map(records.token_key, tokens), record))
         is_saved = False
         while not is_saved:
             with contextlib.suppress(Unavailable):
@@ -105,7 +101,7 @@ async def _main(folder: Path, count: int) -> None:
             await backup.restore(store, values, [0])
             audit = await take_audit(store)
     assert audit.violations() == []
-    assert [audit.payouts[each] for each in COMMITTEE] == [count * LENGTH] * len(COMMITTEE)
+    assert [audit.payouts[each] for each in MEMBERS] == [count * LENGTH] * len(MEMBERS)
     _say(f"restored {audit.charged} charges, and the accounts add up")
 
 

@@ -24,22 +24,24 @@ from google.protobuf.message_factory import GetMessageClass
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
-from blindpair.ledger import backup, layout, meter, records
+from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.charging import write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.connection import GATE_SERVICE, Replica, through_log
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.meter import Attempt, Debit, Meter, Settle
-from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.reports import HourlyReport, post_report, read_reports
 from blindpair.ledger.store import Change, Entry, Store, _transaction
 from blindpair.ops.accounts import verdicts
 from blindpair.protocol.rotation import BALLOTS
+from blindpair.protocol.tickets import TICKETS, Members, Record, decode_record
 from blindpair.registry.pages import Pages
+from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
+from tests.support.charges import issued, publish_keys, token_key
 from tests.support.ledger import LocalLedger
 
 CLIENTS = ("gateway", "issuer", "registry")
@@ -54,13 +56,14 @@ _METHODS = [
     for method in service.methods
 ]
 State = dict[str, Entry]
+Books = dict[str, Book]  # by their records' keys. The fuzzer has every holder as its accomplice.
 
 
 class Fuzzer:
     """Most calls are nearly right, since one that is all wrong tests only the first rule."""
 
-    def __init__(self, random: Random, role: str, name: str) -> None:
-        self._random, self._role, self._name = random, role, name
+    def __init__(self, random: Random, role: str, name: str, books: Books) -> None:
+        self._random, self._role, self._name, self._books = random, role, name, books
         self.state: State = {}
 
     def call(self) -> tuple[str, bytes]:
@@ -89,12 +92,13 @@ class Fuzzer:
             keys = (self._key() for _ in range(random.choice((1, 3, 200))))
             reads = (rpc.RequestOp(request_range=rpc.RangeRequest(key=key)) for key in keys)
             return rpc.TxnRequest(success=reads)
-        found = {key: self.state.get(key) for key in writes if random.random() < 0.9}
+        keys_read = [*writes, records.FLOOR] if self._role == "gateway" else list(writes)
+        found = {key: self.state.get(key) for key in keys_read if random.random() < 0.9}
         expect = {key: entry.version if entry else 0 for key, entry in found.items()}
         before = {key: entry.stored for key, entry in found.items() if entry}
         if before and random.random() < 0.2:  # It lies about what it replaces.
             key = random.choice(sorted(before))
-            before[key] = bytes(8) + (writes[key] or b"")
+            before[key] = bytes(8) + (writes.get(key) or b"")
         if before and random.random() < 0.1:
             before.popitem()
         return _transaction(Change(expect, writes, before), random.randbytes(8))
@@ -104,8 +108,9 @@ class Fuzzer:
         writes: dict[str, bytes] = {}
         if kind.prefix == records.TOKENS:
             tokens = [key for key in self.state if key.startswith(records.TOKENS)]
-            key = random.choice([*tokens, records.token_key(TokenId(0, random.randbytes(32)))])
-            writes[key] = self._next_meter(key)
+            made_up = records.token_key(TokenId(0, random.randbytes(32)))
+            key = random.choice([*tokens, made_up, _new_book(self._books)])
+            writes[key] = self._next_record(key)
         elif kind.prefix in (records.GROUPS, records.DRAWS):
             name, count = random.choice(_GROUPS), random.choice((1, 1, 2, 5, 0, -1, 10**13))
             account = records.GROUPS + name
@@ -120,18 +125,16 @@ class Fuzzer:
             writes[key] = self.state[key].value if key in self.state else self._bytes()
         return {key: self._spoilt(value) for key, value in writes.items()}
 
-    def _next_meter(self, key: str) -> bytes:
-        random, token = self._random, TokenId(0, b"")
-        old = meter.read_meter(self.state[key].value) if key in self.state else None
-        attempt = new_attempt(random, random.randint(1, 40), meter.mark_of(self._name))
-        if old and random.random() < 0.6:
-            attempt = random.choice(old.entries).attempt
-        count = random.choice((0, 1, 48, 300, 2**32 - 1))
-        write: meter.Write = Debit(token, attempt, random.choice((1, 300, 2**32 - 1)), count)
-        if random.random() < 0.4:
-            write = Settle(token, attempt, count, closes=random.random() < 0.2)
-        new = meter.apply(old, write)
-        return encode(new if isinstance(new, Meter) else old)
+    def _next_record(self, key: str) -> bytes:
+        random, book = self._random, self._books.get(key) or issued()
+        old = Record(book.token, book.holder.public, 0, ())
+        with contextlib.suppress(BlindpairError, KeyError):
+            old = decode_record(self.state[key].value)
+        kept = old.entries[: -1 if random.random() < 0.2 else None]
+        number = random.choice((*[len(kept)] * 4, random.randrange(TICKETS)))
+        signer = book if random.random() < 0.8 else Book.made_up()
+        use = signer.use(number, random.choice((1, 48, 300)), _committee(random))
+        return encode(Record(old.token, old.holder, old.charged_at_s, (*kept, use.entry)))
 
     def _spoilt(self, value: bytes) -> bytes | None:
         kind = self._random.random()
@@ -214,9 +217,15 @@ def _nested(message: Any) -> Iterator[Any]:
                 yield from _nested(inner)
 
 
-def new_attempt(random: Random, number: int, mark: bytes) -> Attempt:
+def _committee(random: Random) -> Members:
     a, b, c, d = (bytes([each]) * 32 for each in random.sample(range(20), 4))
-    return Attempt(number, mark + random.randbytes(meter.NONCE_BYTES), (a, b, c, d))
+    return a, b, c, d
+
+
+def _new_book(books: Books) -> str:
+    book = issued()
+    books[key := records.token_key(book.id)] = book
+    return key
 
 
 def check_nothing_went_back(
@@ -224,20 +233,21 @@ def check_nothing_went_back(
 ) -> None:
     """In its own words, and not by the gate's rules. Only the fuzzer wrote between the two."""
     names = tuple(store.name for store in honest.values())
+    for key in after.keys() - before.keys():
+        if key.startswith(records.TOKENS):
+            record = decode_record(after[key].value)
+            token_key(0).public.verify(record.token, record.holder)
+            assert key == records.token_key(TokenId(0, record.token.id)), f"{key} is made up"
     for key, entry in before.items():
         if after.get(key) == entry:
             continue
         assert key in after, f"{key} has gone"
         old, new = entry.value, after[key].value
         if key.startswith(records.TOKENS):
-            was, now = meter.decode_meter(old), meter.decode_meter(new)
-            assert now.length == was.length
-            assert now == was or not was.is_closed, f"{key} was closed"
-            assert len(now.entries) >= len(was.entries), f"{key} lost an attempt"
-            for earlier, later in zip(was.entries, now.entries, strict=False):
-                assert later.attempt == earlier.attempt
-                if earlier.attempt.nonce.startswith(meter.mark_of(honest["gateway"].name)):
-                    assert later.debited >= earlier.debited, f"{key} lost a payout"
+            was, now = decode_record(old), decode_record(new)
+            assert (now.token, now.holder) == (was.token, was.holder), f"{key} changed hands"
+            assert now.charged_at_s == was.charged_at_s, f"{key} was charged again"
+            assert now.entries[: len(was.entries)] == was.entries, f"{key} lost a ticket"
         elif key.startswith(records.GROUPS):
             first, last = records.decode_group(old), records.decode_group(new)
             if role == "office":
@@ -253,18 +263,19 @@ def check_nothing_went_back(
             assert not key.startswith(_OTHERS), f"{key} is another group's"
 
 
-async def _write_honestly(random: Random, honest: dict[str, Store], state: State) -> None:
+async def _write_honestly(
+    random: Random, honest: dict[str, Store], state: State, books: Books
+) -> None:
     """Also on what the fuzzer has left behind. A refusal by the gate raises `Unavailable`."""
     gateway, issuer = honest["gateway"], honest["issuer"]
-    mark, writes = meter.mark_of(gateway.name), list[meter.Write]()
-    known = [TokenId.from_key(key) for key in state if key.startswith(records.TOKENS)]
-    for token in (*known, *(TokenId(0, random.randbytes(32)) for _ in range(_TOKENS))):
-        attempt = new_attempt(random, random.randint(1, 60), mark)
-        model = random.choice((bytes(32), bytes(32), b"m" * 32))
-        writes.append(Debit(token, attempt, 100, 48, model=model, writes_off=random.random() < 0.5))
-        if random.random() < 0.4:
-            writes.append(Settle(token, attempt, 20, closes=random.random() < 0.3))
-    await write_batch(gateway, writes, [(b"handle", 1)])
+    known = [key for key in state if key.startswith(records.TOKENS)]
+    numbers = {key: len(decode_record(state[key].value).entries) % TICKETS for key in known}
+    numbers |= {_new_book(books): 0 for _ in range(_TOKENS)}
+    uses = {
+        books[key].id: books[key].use(at, 100, _committee(random)) for key, at in numbers.items()
+    }
+    found = await write_batch(gateway, uses, int(time.time()))
+    assert all(isinstance(each, Record) for each in found.values()), "an honest charge failed"
     await post_report(gateway, HourlyReport(0, 0, 0, 0, {}))
     await Accounts(issuer).draw(random.choice(_GROUPS), 2, random.randbytes(8), 0)
     await issuer.put(BALLOTS + issuer.name, b"ballot")
@@ -275,7 +286,6 @@ async def _write_honestly(random: Random, honest: dict[str, Store], state: State
 
 async def _read_everything(ledger: LocalLedger, honest: dict[str, Store]) -> None:
     office = honest["office"]
-    await read_recalls(honest["gateway"])
     await Codes(honest["issuer"]).list()
     for prefix in (BALLOTS, layout.NOTICES, layout.VOTES):
         await honest["registry"].list(prefix)
@@ -310,7 +320,7 @@ def _papers(ledger: LocalLedger, role: str) -> Credentials:
 
 
 async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
-    random, tally = Random(seed), Counter[str]()
+    random, tally, books = Random(seed), Counter[str](), Books()
     ledger.start(0, 1, 2)
     await ledger.serving(0, 1, 2)
     supervisors = [Process.of(ledger.pid(index)) for index in range(3)]
@@ -325,11 +335,13 @@ async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
         for group in _GROUPS:
             await Accounts(office).grant(group, 10**12, b"")
         await Codes(office).put({"ab": "alder"})
+        await publish_keys(ledger)
         for role in (*CLIENTS, "office", "ledger"):
-            fuzzer = Fuzzer(random, role, _papers(ledger, role).name())
+            fuzzer = Fuzzer(random, role, _papers(ledger, role).name(), books)
             for _ in range(calls // _ROUND_CALLS):
                 if role != "ledger":
-                    await _write_honestly(random, honest, _sample(random, await office.list("")))
+                    state = _sample(random, await office.list(""))
+                    await _write_honestly(random, honest, state, books)
                 before = await office.list("")
                 fuzzer.state = _sample(random, before)
                 await _attack(ledger, role, fuzzer, tally)

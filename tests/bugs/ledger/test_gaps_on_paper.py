@@ -1,32 +1,23 @@
-"""What the fixes of L4, L9 and L15 left open. No replica runs."""
+"""What the fixes of L4 and L9 left open. No replica runs."""
 
 import contextlib
 import hashlib
 import shutil
-import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Self, cast
+from typing import cast
 
 import grpc
 import pytest
-from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput
 from blindpair.ledger import backup, records, spans
 from blindpair.ledger.connection import GATE_SERVICE, Replica
 from blindpair.ledger.credentials import Authority, Credentials, consent, holder_of
 from blindpair.ledger.membership import Membership
-from blindpair.ledger.meter import Attempt, Debit, apply
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Entry, Store
-from blindpair.ops import amendments
-from blindpair.ops.accounts import Treasurer
-from blindpair.ops.office import Office
-from blindpair.protocol.amendments import extend
-from tests.support.apart import GROUPS, Apart, command
-from tests.support.backup_at_size import COMMITTEE, LENGTH
+from blindpair_lab.bench.books import Book
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
@@ -34,7 +25,7 @@ CROWD = 12_000
 
 
 class PaperStore:
-    """As much of a `Store` as a backup and a restore use."""
+    """As much of a `Store` as a backup uses."""
 
     def __init__(self) -> None:
         self.values: dict[str, bytes] = {}
@@ -42,9 +33,6 @@ class PaperStore:
 
     async def revision(self) -> int:
         return 1
-
-    def lane(self, _timeout_s: float) -> contextlib.nullcontext[Self]:
-        return contextlib.nullcontext(self)
 
     async def overwrite(self, values: Mapping[str, bytes]) -> None:
         self.values |= values
@@ -62,11 +50,10 @@ class PaperStore:
 
 @pytest.mark.parametrize("epoch", [0, 77])
 async def test_a_backup_reads_short_ranges_wherever_a_gateway_has_written(epoch: int) -> None:
-    """The gate admits a record under any key number. etcd walks all of a range for each page."""
-    store, attempt = PaperStore(), Attempt(1, bytes(8), COMMITTEE)
+    """A replica can put a record under any key number. etcd walks all of a range for each page."""
+    store, record = PaperStore(), encode(Book.made_up().record())
     tokens = [TokenId(epoch, hashlib.sha256(at.to_bytes(4)).digest()) for at in range(CROWD)]
-    meter = encode(apply(None, Debit(tokens[0], attempt, LENGTH, LENGTH)))
-    await store.overwrite(dict.fromkeys(map(records.token_key, tokens), meter))
+    await store.overwrite(dict.fromkeys(map(records.token_key, tokens), record))
     assert (await backup.add_up(cast(Store, store))).charged == CROWD
     assert store.longest_range < CROWD / 20, f"one range held {store.longest_range} tokens"
 
@@ -104,33 +91,6 @@ async def test_a_few_records_cannot_make_a_backup_read_countless_ranges() -> Non
     names = (f"{epoch}/{at:064}" for epoch in range(0, 200, 2) for at in range(16))
     await store.overwrite({records.TOKENS + name: b"spoilt" for name in names})
     assert len(await backup._token_spans(cast(Store, store), {0})) <= 20 * len(records.BUCKETS)
-
-
-@pytest.mark.parametrize("ahead", [0, 1000, 5000, 2 * 10**9])
-async def test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed(
-    tmp_path: Path, ahead: int
-) -> None:
-    """The backup is older than the amendment, so it holds no token spent under that key. Its
-    proposer runs changed code. Either no group signs it, or the restore is above it."""
-    apart = Apart(tmp_path)
-    for group, roles in GROUPS.items():
-        apart.apply(group, roles)
-    apart.found()
-    apart.accept("alder")
-    office, new = Office(tmp_path / "office"), PaperStore()
-    copy = await Treasurer(office, cast(Store, PaperStore())).back_up()
-    changes = [f"token_key_floor={int(time.time()) + ahead}"]
-    later = amendments.propose(office.config, extend(None, office.config, {}), changes)
-    amendments.write(file := tmp_path / "amendment", later)
-    try:
-        command("amendment", "sign", file, "--dir", tmp_path / "alder", "--yes")
-    except BadInput as refusal:
-        assert ahead > 1000 and "too high" in str(refusal)  # noqa: PT017, PT018
-        return
-    office.issue(replace(office.bundle(), is_ledger_closed=True))
-    await Treasurer(office, cast(Store, new)).restore(copy)
-    floor = records.number(new.values[records.FLOOR])
-    assert floor > later.config.rules.token_key_floor, "the restored ledger honours the amended key"
 
 
 def test_the_office_alone_cannot_give_a_members_rights_to_another_key(tmp_path: Path) -> None:

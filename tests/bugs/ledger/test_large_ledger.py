@@ -12,12 +12,14 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.ledger import backup, layout, records, rights
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import OFFICE
-from blindpair.ledger.meter import MAX_ATTEMPTS, Attempt, Debit
-from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store, StoreSettings, span_of
 from blindpair.net.links import split_address
+from blindpair.protocol.tickets import OPENS_AFTER_S, Members
+from blindpair_lab.bench.books import Book
+from tests.support.charges import enter
 from tests.support.ledger import LocalLedger
 
 
@@ -29,24 +31,26 @@ async def ledger(tmp_path: Path) -> AsyncIterator[LocalLedger]:
         yield ledger
 
 
-def attempt(number: int) -> Attempt:
-    return Attempt(number, os.urandom(8), tuple(os.urandom(32) for _ in range(4)))  # type: ignore[arg-type]
+def committee() -> Members:
+    return os.urandom(32), os.urandom(32), os.urandom(32), os.urandom(32)
 
 
 async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> None:
-    """A member chooses its tokens' ids by grinding holder keys, and may make 8 attempts on each.
-    64 neighbouring records then pay 2,048 machines, which is more than etcd allows in a
+    """A member chooses its tokens' ids by grinding holder keys, and has 16 tickets for each.
+    64 neighbouring records then pay 4,096 machines, which is more than etcd allows in a
     transaction."""
-    tokens = [TokenId(0, bytes(3) + os.urandom(29)) for _ in range(64)]
+    books = {TokenId(0, bytes(3) + os.urandom(29)): Book.made_up() for _ in range(64)}
     async with Store(ledger.settings) as store:
-        for number in range(1, MAX_ATTEMPTS + 1):
-            await write_batch(store, [Debit(each, attempt(number), 300, 1) for each in tokens])
+        for number, now_s in enumerate(OPENS_AFTER_S):
+            uses = {at: it.use(number, 300 - number, committee()) for at, it in books.items()}
+            await write_batch(store, uses, now_s)
         await Accounts(store).raise_floor(1)
         for _ in range(40):
             await asyncio.sleep(1)
             if not (left := await store.list(records.TOKENS)):
                 break
         assert len(left) == 0
+        assert len(await store.list(records.PAYOUTS)) == 4096
 
 
 @contextlib.asynccontextmanager
@@ -67,11 +71,10 @@ async def line(address: str, mbit_s: float) -> AsyncIterator[str]:
 
 
 async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -> None:
-    """5,000 tokens are 1.3 MB, which take over a second at 10 Mbit/s."""
+    """5,000 tokens are 3.5 MB, which take three seconds at 10 Mbit/s."""
     async with Store(ledger.settings) as store:
         for _ in range(10):
-            tokens = [TokenId(0, os.urandom(32)) for _ in range(500)]
-            await write_batch(store, [Debit(each, attempt(1), 300, 300) for each in tokens])
+            await enter(store, *(Book.made_up() for _ in range(500)))
     async with contextlib.AsyncExitStack() as stack:
         lines = [await stack.enter_async_context(line(a, 10)) for a in ledger.settings.replicas]
         slow = StoreSettings(tuple(lines), ledger.settings_of("office").credentials)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import re
 import shutil
 import time
@@ -17,14 +16,15 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.issuer.folder import IssuerFolder, amend_members
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
-from blindpair.ledger.metering import write_batch
-from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import ABSENT
 from blindpair.ops.group import _cover_code
 from blindpair.ops.office import Office
+from blindpair.protocol.tickets import Record
+from blindpair_lab.bench.books import Book
 from tests.support.apart import GROUPS, Apart, command
+from tests.support.charges import enter
 from tests.support.waiting import wait_until
 
 KEEPERS = ("alder", "birch", "cedar")
@@ -168,22 +168,23 @@ def test_a_mistyped_code_is_never_reported_as_revoked(apart: Apart) -> None:
     assert "Revoked" in apart.office("revoke", code)
 
 
-def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
-    """A key's number can be above the clock: `token_key_floor` may be amended up to 2^32, and an
-    earlier restore may have been made by a clock that was ahead."""
-    office, token = Office(apart.root / "office"), TokenId(2_000_000_000, bytes(32))
+def test_a_restore_brings_no_retired_key_back_and_voids_no_other(apart: Apart) -> None:
+    """A key's number can be above the clock: `token_key_floor` may be amended up to 2^32."""
+    office, floor = Office(apart.root / "office"), 2_000_000_000
 
-    async def spend() -> Meter | Refusal:
-        attempt = Attempt(1, os.urandom(8), (bytes(32),) * 4)
+    async def spend(*, raises_floor: bool) -> list[Record | Void | None]:
         async with office.store() as store:
-            await Accounts(store).raise_floor(token.epoch)
-            return (await write_batch(store, [Debit(token, attempt, 16, 16)]))[0]
+            if raises_floor:
+                await Accounts(store).raise_floor(floor)
+            return await enter(store, Book.made_up(floor - 1), Book.made_up(floor))
 
-    assert isinstance(asyncio.run(spend()), Meter)
+    asyncio.run(spend(raises_floor=True))
     apart.office("backup", file := apart.root / "accounts.backup")
     begin_restoring(apart)
     apart.office("restore", file)
-    assert asyncio.run(spend()) is Refusal.EXPIRED
+    retired, current = asyncio.run(spend(raises_floor=False))
+    assert (retired, type(current)) == (Void.EXPIRED, Record)
+    assert office.bundle().token_key_floor == floor
 
 
 def test_a_grant_that_was_reported_as_failed_is_not_doubled(

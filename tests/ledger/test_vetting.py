@@ -1,0 +1,152 @@
+"""What the gate lets a gateway with changed code write in a token's record. No replica runs."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import pytest
+from aetcd import rpc
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.ledger import layout, records, rights, shapes
+from blindpair.ledger.connection import through_log
+from blindpair.ledger.credentials import Holder
+from blindpair.ledger.records import TokenId
+from blindpair.ledger.store import Change, _transaction
+from blindpair.ledger.vetting import TokenKeys, vet
+from blindpair.protocol.tickets import CLOCK_SLACK_S, Record
+from blindpair_lab.bench.books import MEMBERS, Book
+from tests.support.charges import issued, signed_roster
+from tests.support.ledger import LocalLedger
+
+NOW_S = 1000
+ID = bytes(8)  # what a stored value begins with
+BOOK, STRANGER = issued(), issued()
+CHARGE, RETRY = BOOK.use(0), BOOK.use(1, 230)
+CHARGED, RETRIED = BOOK.record(CHARGE), BOOK.record(CHARGE, RETRY)
+
+
+class Gate:
+    def __init__(self, ledger: LocalLedger) -> None:
+        self.ledger, self.rosters_read = ledger, 0
+        self._handovers: dict[bytes, Any] = {}
+        self._keys = TokenKeys(self._look, lambda: ledger.config)
+        self.leave("first", signed_roster(ledger, 0, 1))
+
+    def leave(self, name: str, roster: bytes) -> None:
+        key = (layout.HANDOVERS + name).encode()
+        revision = 1 + max((each.mod_revision for each in self._handovers.values()), default=0)
+        page = rpc.RangeResponse()
+        self._handovers[key] = page.kvs.add(key=key, value=ID + roster, mod_revision=revision)
+
+    async def passes(self, *transactions: Any) -> list[bool]:
+        """Whether each would still write, as etcd is sent it."""
+        batch = through_log(transactions)
+        parts = rights.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
+        await vet(batch, parts, self._keys, NOW_S)
+        return [bool(part.writes) for part in shapes.read_batch(batch)]
+
+    async def _look(self, request: Any) -> Sequence[Any]:
+        if request.keys_only:
+            return list(self._handovers.values())
+        self.rosters_read += 1
+        return [self._handovers[request.key]]
+
+
+@pytest.fixture(scope="module")
+def stopped(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalLedger]:
+    with LocalLedger(tmp_path_factory.mktemp("ledger")) as ledger:
+        yield ledger
+
+
+@pytest.fixture
+def gate(stopped: LocalLedger) -> Gate:
+    return Gate(stopped)
+
+
+def write(token: TokenId, old: object, new: object, floor: int | None = None) -> Any:
+    seen = {(key := records.token_key(token)): old, records.FLOOR: floor}
+    versions = {name: int(each is not None) for name, each in seen.items()}
+    values = {name: ID + encode(each) for name, each in seen.items() if each is not None}
+    value = new if isinstance(new, bytes) else encode(new)
+    return _transaction(Change(versions, {key: value}, values), ID)
+
+
+def charge(book: Book, floor: int | None = None) -> Any:
+    return write(book.id, None, book.record(), floor)
+
+
+def with_ticket(**changes: Any) -> Record:
+    entry = replace(RETRY.entry, ticket=replace(RETRY.entry.ticket, **changes))
+    return replace(RETRIED, entries=(CHARGE.entry, entry))
+
+
+FORGED = replace(CHARGED, token=replace(BOOK.token, signature=STRANGER.token.signature))
+STOLEN = replace(STRANGER.record(), token=BOOK.token)
+BAD = {
+    "a forged token": write(BOOK.id, None, FORGED),
+    "another holder's token": write(BOOK.id, None, STOLEN),
+    "a token under another name": write(STRANGER.id, None, CHARGED),
+    "a token under another key's number": write(TokenId(1, BOOK.id.digest), None, CHARGED),
+    "a token under no key's number": write(TokenId(7, BOOK.id.digest), None, CHARGED),
+    "a key that nobody published": charge(issued(2)),
+    "a key that is retired": charge(BOOK, floor=1),
+    "a retry under a retired key": write(BOOK.id, CHARGED, RETRIED, floor=1),
+    "a charge that another signed": write(BOOK.id, None, BOOK.record(STRANGER.use())),
+    "a charge by a later ticket": write(BOOK.id, None, BOOK.record(RETRY)),
+    "two tickets at once": write(BOOK.id, None, RETRIED),
+    "a second charge": write(BOOK.id, CHARGED, BOOK.record(BOOK.use())),
+    "a ticket twice": write(BOOK.id, CHARGED, BOOK.record(CHARGE, CHARGE)),
+    "a ticket skipped": write(BOOK.id, CHARGED, BOOK.record(CHARGE, BOOK.use(2))),
+    "a retry that another signed": write(BOOK.id, CHARGED, BOOK.record(CHARGE, STRANGER.use(1))),
+    "a longer answer": write(BOOK.id, CHARGED, with_ticket(length=300)),
+    "another committee": write(BOOK.id, CHARGED, with_ticket(members=MEMBERS[::-1])),
+    "one machine twice": write(BOOK.id, None, BOOK.record(BOOK.use(0, 9, (MEMBERS[0],) * 4))),
+    "an earlier time of charge": write(BOOK.id, replace(CHARGED, charged_at_s=9), RETRIED),
+    "pay taken back": write(BOOK.id, RETRIED, CHARGED),
+    "a charge over what cannot be read": write(BOOK.id, "junk", CHARGED),
+    "junk": write(BOOK.id, None, b"junk"),
+    "a padded record": write(BOOK.id, None, b"\xdc\0\4" + encode(CHARGED)[1:]),
+}
+
+
+async def test_what_an_honest_gateway_writes_passes(gate: Gate) -> None:
+    latest = STRANGER.record(charged_at_s=NOW_S + CLOCK_SLACK_S)
+    honest = (
+        write(BOOK.id, CHARGED, RETRIED),
+        write(STRANGER.id, None, latest),
+        charge(issued(1), 1),
+    )
+    assert await gate.passes(*honest) == [True] * 3
+
+
+@pytest.mark.parametrize("name", BAD)
+async def test_a_bad_record_fails_alone(gate: Gate, name: str) -> None:
+    assert await gate.passes(charge(issued()), BAD[name], charge(issued())) == [True, False, True]
+
+
+async def test_a_good_record_cannot_carry_a_bad_one(gate: Gate) -> None:
+    writes = {records.token_key(it.id): encode(it.record()) for it in (BOOK, Book.made_up())}
+    both = Change(dict.fromkeys([*writes, records.FLOOR], 0), writes)
+    assert await gate.passes(_transaction(both, ID)) == [False]
+
+
+async def test_a_charge_from_the_future_sends_its_gateway_to_another_replica(gate: Gate) -> None:
+    ahead = BOOK.record(charged_at_s=NOW_S + CLOCK_SLACK_S + 1)
+    with pytest.raises(PeerFault, match="clock"):
+        await gate.passes(write(BOOK.id, None, ahead))
+
+
+async def test_keys_are_learnt_only_from_rosters_that_the_registries_signed(gate: Gate) -> None:
+    gate.leave("garbled", b"junk")
+    gate.leave("forged", signed_roster(gate.ledger, 1, 2, signer="gateway"))
+    assert await gate.passes(charge(issued(2)), charge(BOOK)) == [False, True]
+    gate.leave("first", signed_roster(gate.ledger, 1, 2))
+    assert await gate.passes(charge(issued(2))) == [True]
+
+
+async def test_made_up_keys_do_not_have_the_rosters_read_again(gate: Gate) -> None:
+    for _ in range(10):
+        assert await gate.passes(charge(Book.made_up()), charge(Book.made_up())) == [False] * 2
+    assert gate.rosters_read == 1

@@ -1,0 +1,64 @@
+"""Tokens that a ledger's gate will take from a gateway, without issuers or registries."""
+
+import functools
+import time
+
+from blindpair.base.codec import encode
+from blindpair.ledger import layout
+from blindpair.ledger.charging import Void, write_batch
+from blindpair.ledger.store import Store
+from blindpair.protocol.privacy_pass import IssuerKey
+from blindpair.protocol.roster import (
+    Certificate,
+    Listing,
+    Publication,
+    RosterVersion,
+    SignedRoster,
+    listing_digest,
+    sign_version,
+)
+from blindpair.protocol.tickets import Record
+from blindpair_lab.bench.books import Book
+from tests.support.ledger import LocalLedger, patched
+from tests.support.tokens import mint
+
+
+def with_quota(quota_bytes: int, *more: str) -> str:
+    """A replica's program, for `LocalLedger`. `more` are statements to run before it starts."""
+    lines = ["from blindpair.ledger.replica import etcd", f"etcd._QUOTA_BYTES = {quota_bytes}"]
+    return patched("\n".join([*lines, *more]))
+
+
+@functools.cache
+def token_key(epoch: int) -> IssuerKey:
+    return IssuerKey.generate(epoch)
+
+
+def issued(epoch: int = 0) -> Book:
+    return Book(mint(token_key(epoch)), epoch)
+
+
+def publication(*epochs: int) -> Publication:
+    keys = tuple(token_key(epoch).public.encoded for epoch in epochs)
+    return Publication(keys, token_key_floor=epochs[0])
+
+
+def signed_roster(ledger: LocalLedger, *epochs: int, signer: str = "registry") -> bytes:
+    """With these token keys, and no machine."""
+    listing = encode(Listing(1, 0, 0, bytes(32), publication(*epochs), (), (), ()))
+    version = RosterVersion(1, 0, listing_digest(listing))
+    signature = sign_version(ledger.config, ledger.signers[signer], version)
+    return encode(SignedRoster(listing, Certificate(version, ((0, signature),))))
+
+
+async def publish_keys(ledger: LocalLedger, *epochs: int) -> None:
+    """As a registry does. By default, the first two."""
+    async with Store(ledger.settings_of("registry")) as registry:
+        roster = signed_roster(ledger, *epochs or (0, 1))
+        await registry.put(layout.HANDOVERS + registry.name, roster)
+
+
+async def enter(store: Store, *books: Book, number: int = 0) -> list[Record | Void | None]:
+    """One batch, with that ticket of each book."""
+    found = await write_batch(store, {it.id: it.use(number) for it in books}, int(time.time()))
+    return [found[book.id] for book in books]
