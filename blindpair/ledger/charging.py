@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import enum
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -11,8 +11,6 @@ from blindpair.ledger import records
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import ABSENT, Change, Entry, Overtaken, Store
 from blindpair.protocol.tickets import Record, Use, decode_record, enter
-
-_SLICE_TOKENS = 128  # in one transaction, which costs every replica far less than one for each
 
 
 class Void(enum.Enum):
@@ -22,71 +20,55 @@ class Void(enum.Enum):
     EXPIRED = enum.auto()  # Its key has been retired.
 
 
-Found = dict[TokenId, Record | Void | None]
-_Seen = dict[str, Entry | None]  # by key
-
-
-async def write_batch(store: Store, uses: Mapping[TokenId, Use], now_s: int) -> Found:
+async def write_batch(
+    store: Store, uses: Mapping[TokenId, Use], now_s: int
+) -> dict[TokenId, Record | Void | None]:
     """Each token's record as a majority holds it afterwards, or None if it has none.
 
     Call it on every batch boundary, whose Unix time is `now_s`. A use was entered if its entry is
     the record's last. If it is not, and `enter` would allow it, try again at the next boundary.
     After `Unavailable`, any of the uses may have been saved, or may yet be: repeat them.
 
-    The tokens go in the order of their hashes, which says nothing of who came first.
+    Each token is a transaction of its own, so none can hold up another. The store sends them
+    together, in the order of their hashes, which says nothing of who came first.
     """
-    ordered = sorted(uses.items(), key=lambda each: each[0])
-    starts = range(0, len(ordered), _SLICE_TOKENS)
-    slices = [dict(ordered[start : start + _SLICE_TOKENS]) for start in starts] or [{}]
-    seen = await asyncio.gather(*(_look(store, list(each)) for each in slices))
+    tokens = sorted(uses)
+    keys = [records.FLOOR, *map(records.token_key, tokens)]
+    floor, *entries = await asyncio.gather(*map(store.get, keys))
     # Any client can count the ledger's revisions. So even an empty batch makes one, or an issuer
     # would see when a quiet network has a question.
-    heartbeat = store.put(records.BATCHES + store.name, b"")
-    writes = (_write_slice(store, *each, now_s) for each in zip(slices, seen, strict=True))
-    *found, _ = await asyncio.gather(*writes, heartbeat)
-    return {token: record for each in found for token, record in each.items()}
+    _, *found = await asyncio.gather(
+        store.put(records.BATCHES + store.name, b""),
+        *(
+            _write(store, token, uses[token], now_s, floor, entry)
+            for token, entry in zip(tokens, entries, strict=True)
+        ),
+    )
+    return dict(zip(tokens, found, strict=True))
 
 
-async def _write_slice(store: Store, uses: dict[TokenId, Use], seen: _Seen, now_s: int) -> Found:
-    """One token that is contested, or that the gate turns down, fails its whole transaction. Each
-    then has one of its own, so that none can hold up another."""
-    if (found := await _try(store, uses, seen, now_s)) is not None:
-        return found
-    seen = await _look(store, list(uses))
-    tries = await asyncio.gather(*(_try(store, dict([each]), seen, now_s) for each in uses.items()))
-    found = {token: record for each in tries if each for token, record in each.items()}
-    if failed := [token for token in uses if token not in found]:
-        seen = await _look(store, failed)
-        found |= {token: _read(token, seen) for token in failed}
-    return found
-
-
-async def _try(store: Store, uses: dict[TokenId, Use], seen: _Seen, now_s: int) -> Found | None:
-    """None unless the ledger is known to have taken all that `enter` allows."""
-    found: Found = {}
-    writes: dict[str, bytes] = {}
-    for token, use in uses.items():
-        found[token] = old = _read(token, seen)
-        new = None if isinstance(old, Void) else enter(old, use, now_s)
-        if isinstance(new, Record) and new != old:
-            found[token], writes[records.token_key(token)] = new, encode(new)
+async def _write(
+    store: Store, token: TokenId, use: Use, now_s: int, floor: Entry | None, entry: Entry | None
+) -> Record | Void | None:
+    old = _read(token, floor, entry)
+    if isinstance(old, Void):
+        return old
+    new = enter(old, use, now_s)
+    if not isinstance(new, Record) or new == old:
+        return old
+    key = records.token_key(token)
     # The floor must not have moved, since a record that is folded away looks like an unused token.
-    before = {key: seen[key] for key in (records.FLOOR, *writes)}
-    versions = {key: entry.version if entry else ABSENT for key, entry in before.items()}
-    values = {key: entry.stored for key, entry in before.items() if entry}
+    seen = {records.FLOOR: floor, key: entry}
+    versions = {name: each.version if each else ABSENT for name, each in seen.items()}
+    values = {name: each.stored for name, each in seen.items() if each}
+    change = Change(versions, {key: encode(new)}, values)
     with contextlib.suppress(Overtaken):
-        if not writes or await store.commit(Change(versions, writes, values)):
-            return found
-    return None
+        if await store.commit(change):
+            return new
+    return _read(token, *await store.get_together([records.FLOOR, key]))
 
 
-async def _look(store: Store, tokens: Sequence[TokenId]) -> _Seen:
-    keys = [records.FLOOR, *map(records.token_key, tokens)]
-    return dict(zip(keys, await store.get_together(keys), strict=True))
-
-
-def _read(token: TokenId, seen: _Seen) -> Record | Void | None:
-    floor, entry = seen[records.FLOOR], seen[records.token_key(token)]
+def _read(token: TokenId, floor: Entry | None, entry: Entry | None) -> Record | Void | None:
     if floor and token.epoch < records.number(floor.value):
         return Void.EXPIRED
     if entry is None:
