@@ -20,10 +20,11 @@ from blindpair.ledger.vetting import TokenKeys, vet
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import Book
 from tests.support.charges import issued, publication, publish_keys
-from tests.support.ledger import LocalLedger
+from tests.support.ledger import LocalLedger, patched
 
 SEATS = 5
 BATCH = 450  # 300 a second
+FORGETFUL = patched("etcd._FIXED_FLAGS['auto-compaction-retention'] = '5s'")
 
 
 async def _time_the_check(ledger: LocalLedger, books: list[Book]) -> str:
@@ -54,18 +55,20 @@ async def _time_the_ledger(ledger: LocalLedger, books: list[Book]) -> str:
             found = await write_batch(gateway, dict(uses[start : start + BATCH]), int(time.time()))
             times_s.append(time.monotonic() - began_s)
             assert all(isinstance(each, Record) for each in found.values())
-        await asyncio.sleep(1)  # etcd notes its size as it commits.
+        for _ in range(15):  # Until etcd has forgotten its history, and noted the size.
+            await asyncio.sleep(1)
+            await write_batch(gateway, {}, 0)
         size_bytes = await keeper.size_bytes()
     return (
         f"{len(books) / sum(times_s):.0f} charges a second, in batches of {BATCH} that took "
         f"{sorted(times_s)[len(times_s) // 2]:.2f} s at the median and {max(times_s):.2f} s at "
-        f"most; {size_bytes // len(books)} bytes each, with etcd's history"
+        f"most; {size_bytes // len(books)} bytes each"
     )
 
 
 async def _main(folder: Path, count: int) -> None:
     books = [issued() for _ in range(count)]
-    with LocalLedger(folder, seats=SEATS) as ledger:
+    with LocalLedger(folder, FORGETFUL, seats=SEATS) as ledger:
         sys.stdout.write(await _time_the_check(ledger, books[:BATCH]) + "\n")
         ledger.start(*range(SEATS))
         await ledger.serving(*range(SEATS))

@@ -1,4 +1,4 @@
-"""The office's commands, as the guides give them, on three real replicas."""
+"""The office's commands, as the guides give them, on five real replicas."""
 
 import asyncio
 import contextlib
@@ -27,7 +27,7 @@ from tests.support.apart import GROUPS, Apart, command
 from tests.support.charges import enter
 from tests.support.waiting import wait_until
 
-KEEPERS = ("alder", "birch", "cedar")
+KEEPERS = ("alder", "birch", "cedar", "gorse", "hazel")
 REPLICAS = tuple(f"{group}/ledger" for group in KEEPERS)
 
 
@@ -55,7 +55,7 @@ def start_replicas(apart: Apart) -> None:
 
 
 def begin_restoring(apart: Apart) -> None:
-    """The runbook's steps 1 and 2. They need three groups, so step 3 may be a day later."""
+    """The runbook's steps 1 and 2. They need five groups, so step 3 may be a day later."""
     apart.office("new-ledger", "--yes")
     apart.stop(*REPLICAS)
     start_replicas(apart)
@@ -213,19 +213,20 @@ def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_pa
         apart.apply(group, roles)
     apart.found()
     office = Office(tmp_path / "office")
-    alder, birch, cedar = office.config.replicas
-    amended = replace(office.config, replicas=(alder, birch, replace(cedar, operator="hazel")))
+    alder, birch, cedar, *others = office.config.replicas
+    seats = (alder, birch, replace(cedar, operator="larch"), *others)
+    amended = replace(office.config, replicas=seats)
     (office.path / "config").write_bytes(encode(amended))
-    assert "in force for: hazel." in apart.office("new-ledger", "--yes")
+    assert "in force for: larch." in apart.office("new-ledger", "--yes")
     assert "cedar/ledger" not in office.bundle().certificates
 
 
 def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart) -> None:
-    """A new ledger needs all three groups, and replacing one needs a ledger for the amendment."""
+    """A new ledger needs all five groups, and replacing one needs a ledger for the amendment."""
     apart.office("backup", file := apart.root / "accounts.backup")
     apart.office("new-ledger", "--yes")
     apart.stop(*REPLICAS)
-    for group in ("alder", "birch"):
+    for group in ("alder", "birch", "gorse", "hazel"):
         apart.accept(group)
         with contextlib.chdir(apart.root):
             command("write-off", apart.root / group / "ledger/settings.toml", 2)
