@@ -52,9 +52,16 @@ class _Outage:
 
 class Chances:
     def __init__(
-        self, history: History, played: list[Played], machines: Iterable[str], named: list[Named]
+        self,
+        history: History,
+        played: list[Played],
+        machines: Iterable[str],
+        named: list[Named],
+        found_no_room: Iterable[tuple[float, str]] = (),
     ) -> None:
         self._history, self._machines, self._named = history, list(machines), named
+        self._found_no_room = list(found_no_room)
+        self.crowded_out: list[Record] = []
         self.stranded: list[Record] = []  # by the known bug N-pace-4
         self._names = {key: each.name for each in history.volunteers for key in each.keys}
         self._outages = [*_outages(played), *self._exclusions()]
@@ -70,6 +77,9 @@ class Chances:
     def _needless_failure(self, first: Record, record: Record, ask: Ask) -> Iterator[Violation]:
         if self._has_only_forgers(first):
             return
+        if self._was_crowded_out(record):
+            self.crowded_out.append(record)
+            return
         needed_s = _START_S
         if record.accepted_at is not None:
             needed_s += lengths.round_up(ask.max_tokens) * self._pace_s()
@@ -82,6 +92,20 @@ class Chances:
         else:
             said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
             yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
+
+    def _was_crowded_out(self, record: Record) -> bool:
+        """Admission had no room for it, and its token had not been charged.
+
+        That is a refusal. The client cannot call it one, since it never heard what became of a poll
+        that carried the token. One that was charged must go before newcomers.
+        """
+        until_s, name = record.ended_at or math.inf, f"client-{record.ask}"
+        told_at = (at_s for at_s, client in self._found_no_room if client == name)
+        return (
+            record.accepted_at is None
+            and any(until_s - RECOVERY_S <= at_s <= until_s for at_s in told_at)
+            and all(count.until_at > until_s for count in self._history.counts[record.ask])
+        )
 
     def _has_only_forgers(self, record: Record) -> bool:
         forgers = [stop.committee for each in record.tries for stop in each.stops]

@@ -84,13 +84,17 @@ class Scenario:
         with contextlib.redirect_stderr(self._log):
             self._world.scheduler.run(self._unfold())
         history = self._history()
-        chances = Chances(history, self._faults.played, self._world.machines, self._world.named)
+        world, played = self._world, self._faults.played
+        chances = Chances(history, played, world.machines, world.named, world.found_no_room)
         found = [
             *checker.check(history),
             *chances.needless_failures(),
             *self._node_violations(),
         ]
-        known = {"stranded by one machine": len(chances.stranded)}
+        known = {
+            "stranded by one machine": len(chances.stranded),
+            "crowded out in doubt": len(chances.crowded_out),
+        }
         return Result(
             seed=self._schedule.seed,
             violations=list(map(str, found)),

@@ -36,7 +36,9 @@ class Gather:
     client_file: Path
     audited: Layout | None = None
     leaky: bool = False
-    replay_by: replays.ReplayBy | None = None  # if the volunteers run something other than the model
+    replay_by: replays.ReplayBy | None = (
+        None  # if the volunteers run something other than the model
+    )
 
 
 @dataclass(frozen=True)

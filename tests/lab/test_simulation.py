@@ -156,6 +156,22 @@ def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
     assert bool([*Chances(history, played, machines, []).needless_failures()]) != may_fail
 
 
+@pytest.mark.parametrize(
+    ("told_at", "charged_at", "may_fail"), [(40, 60, True), (20, 60, False), (40, 4, False)]
+)
+def test_or_if_there_was_no_room_for_it_and_it_had_paid_nothing(
+    told_at: float, charged_at: float, may_fail: bool
+) -> None:
+    machines = ["gateway-0", "relay-0", *(f"volunteer-{it}" for it in range(4))]
+    record = Record(0, 0, None, 45, "failed", retry_after_s=10)
+    history = mock.Mock(
+        asks=[Ask("?", 100, 0, 0)], records=[record], volunteers=[], roster_outages=[]
+    )
+    history.counts = {0: [mock.Mock(until_at=charged_at)]}
+    chances = Chances(history, [], machines, [], [(told_at, "client-0")])
+    assert bool([*chances.needless_failures()]) != may_fail
+
+
 _BLIP = (5, ScheduledFault(5, Harm.SLOW, "relay", 1, delay_s=0.1), "relay-1")
 _SUSPENDED = [mock.Mock(keys=[], suspended_at=5)]
 _SUSPENDED[0].name = "volunteer-0"
