@@ -13,6 +13,7 @@ settings.load_profile("untimed")
 pytest_plugins = [
     "tests.support.agents",
     "tests.support.earlier_release",
+    "tests.support.front",
     "tests.support.ledger",
     "tests.support.issuers",
     "tests.support.network",

@@ -115,7 +115,7 @@ class Agent:
         self._callers = set[asyncio.Task[None]]()
         self._fetching = set[asyncio.Task[None]]()
         self._unread: dict[_Answer, float] = {}  # whose readers left, and until when each is kept
-        self._used_at_s = time.monotonic()
+        self._used_at_s = time.time()  # which goes on while a device sleeps
         self._gives_way = asyncio.Event()
 
     @contextlib.asynccontextmanager
@@ -139,14 +139,18 @@ class Agent:
                 return
 
     def _idle_s(self) -> float:
-        return time.monotonic() - self._used_at_s
+        return time.time() - self._used_at_s
 
     def _is_needed(self) -> bool:
         """Whether its end would lose something that was paid for."""
-        now_s = time.monotonic()
-        self._client.unanswered.forget_old(now_s)
-        self._unread = {it: until_s for it, until_s in self._unread.items() if until_s > now_s}
+        self._forget_old()
+        self._client.unanswered.forget_old(time.time())
         return bool(self._fetching or self._unread or self._client.unanswered.holds_credit)
+
+    def _forget_old(self) -> None:
+        self._unread = {
+            it: until_s for it, until_s in self._unread.items() if until_s > time.time()
+        }
 
     def welcome(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """The socket's mode keeps other users out. This does too, should somebody widen that."""
@@ -166,7 +170,7 @@ class Agent:
                 try:
                     await self._obey(reader, writer)
                 finally:
-                    self._used_at_s = time.monotonic()
+                    self._used_at_s = time.time()
             elif release and msgspec.json.decode(release, type=str):
                 if len(self._callers) > 1 or self._is_needed():
                     writer.write(as_line(Result(_OTHER_RELEASE)))
@@ -198,6 +202,7 @@ class Agent:
                 writer.write(b"\n")
 
     def _answer_to(self, wish: Wish) -> _Answer:
+        self._forget_old()
         if answer := next((it for it in self._unread if it.serves(wish)), None):
             del self._unread[answer]
             answer.wish = wish
@@ -216,7 +221,7 @@ class Agent:
         if not answer.has_left:
             answer.task.cancel()  # A question must not set off after its asker has gone.
             return
-        self._unread[answer] = time.monotonic() + PAID_KEPT_S
+        self._unread[answer] = time.time() + PAID_KEPT_S
         if len(self._unread) > _UNREAD_MAX:
             del self._unread[next(iter(self._unread))]
 

@@ -40,8 +40,11 @@ class Book:
         return min(self._next, tickets.open_by(self._age_s(now_s)) - 1)
 
     def wait_s(self, now_s: float) -> float:
-        """For the next ticket, if the last gateway was truthful. It is only ever a hint."""
-        number = min(self._next, tickets.TICKETS - 1)
+        """For the next ticket, if the last gateway was truthful. It is only ever a hint.
+
+        We have signed none that has yet to open, so no lie makes it longer than the wait for those.
+        """
+        number = min(self._next, tickets.open_by(self._age_s(now_s)), tickets.TICKETS - 1)
         return max(0.0, tickets.opens_after_s(number) - self._age_s(now_s))
 
     def sign(self, length: int, members: Members, now_s: float) -> Ticket:

@@ -189,19 +189,20 @@ class Client:
             return Query(model, prompt, drawn_seed, max_tokens, temperature, canary is not None)
 
         began_at_s, query = time.monotonic(), await fresh_query()
+        self.unanswered.forget_old(time.time())
         async with contextlib.AsyncExitStack() as stack:
-            poller = stack.enter_context(self._reserve()) if min_crowd or not now else None
-            if poller:
-                if not now:
-                    await self._wait_until_hidden(poller, on_progress)
-                if min_crowd:
-                    await self._wait_for_crowd(poller, min_crowd, on_progress, patience_s)
-                began_at_s, query = time.monotonic(), await fresh_query()
+            if poller := stack.enter_context(self._reserve()) if min_crowd or not now else None:
+                with self.unanswered.awaiting(prompt):
+                    if not now:
+                        await self._wait_until_hidden(poller, on_progress)
+                    if min_crowd:
+                        await self._wait_for_crowd(poller, min_crowd, on_progress, patience_s)
+                    began_at_s, query = time.monotonic(), await fresh_query()
             if second_opinion is None:
                 second_opinion = not self.mirror.config.rules.is_replayed
             with _as_refusal():
                 question = await self._question_for(query, 1 + second_opinion, seed is None, canary)
-            stack.callback(lambda: self.unanswered.put_down(question, time.monotonic()))
+            stack.callback(self._put_down, question)
             if seed is None:
                 on_seed(question.query.seed)
             given = 0
@@ -223,7 +224,6 @@ class Client:
         self, query: Query, opinions: int, any_seed: bool, canary: Replay | None
     ) -> Question:
         """An unanswered one, or else a new one. The caller must put it down."""
-        self.unanswered.forget_old(time.monotonic())
         question = self.unanswered.take(query, opinions, any_seed=any_seed)
         if question is None:
             replay = canary or await self._replay(query)
@@ -238,12 +238,16 @@ class Client:
             try:
                 replay = canary or await self._replay(query)
             except BaseException:
-                self.unanswered.put_down(question, time.monotonic())
+                self._put_down(question)
                 raise
             question.opinions = max(question.opinions, opinions)
             question.shortlist.follow(self.mirror.roster)
             question.change_model(query, question.shortlist, replay)
         return question
+
+    def _put_down(self, question: Question) -> None:
+        waits_s = (request.book.wait_s(time.monotonic()) for request in question.requests)
+        self.unanswered.put_down(question, time.time(), max(waits_s, default=0))
 
     async def _replay(self, query: Query) -> Replay | None:
         if not self.mirror.config.rules.is_replayed:

@@ -4,7 +4,9 @@ They are kept in memory alone. Whatever tells the same words from others can als
 them, so no form of them is safe on a disk that may be searched. There is no I/O here.
 """
 
+import contextlib
 import math
+from collections.abc import Iterator
 from dataclasses import replace
 
 from blindpair.client.query import Query
@@ -19,14 +21,27 @@ _KEPT_MAX = 1024
 
 
 class Unanswered:
-    """A question is under way from `take` or `add` until `put_down`, and nobody else gets it."""
+    """A question is under way from `take` or `add` until `put_down`, and nobody else gets it.
+
+    `now_s` is Unix time, which goes on while a device sleeps.
+    """
 
     def __init__(self) -> None:
         self._kept_until_s: dict[Question, float] = {}
+        self._awaited: list[str] = []
 
     @property
     def holds_credit(self) -> bool:
         return any(map(_is_paid, self._kept_until_s))
+
+    @contextlib.contextmanager
+    def awaiting(self, prompt: str) -> Iterator[None]:
+        """Nothing of these words is forgotten while a new try at them waits to leave."""
+        self._awaited.append(prompt)
+        try:
+            yield
+        finally:
+            self._awaited.remove(prompt)
 
     def take(self, query: Query, opinions: int, *, any_seed: bool) -> Question | None:
         """An earlier try at the same answer. Another model may call for other opinions."""
@@ -50,16 +65,20 @@ class Unanswered:
     def add(self, question: Question) -> None:
         self._kept_until_s[question] = _UNDER_WAY
 
-    def put_down(self, question: Question, now_s: float) -> None:
+    def put_down(self, question: Question, now_s: float, ticket_wait_s: float) -> None:
         # They were kept only for their shortlist, which this one has or has finished with.
         for other in self._resting(question.query.prompt):
             if not other.can_continue:
                 del self._kept_until_s[other]
-        self._kept_until_s[question] = now_s + _worth_keeping_s(question, now_s)
+        self._kept_until_s[question] = now_s + _worth_keeping_s(question, ticket_wait_s)
         self.forget_old(now_s)
 
     def forget_old(self, now_s: float) -> None:
-        kept = {it: until_s for it, until_s in self._kept_until_s.items() if until_s > now_s}
+        kept = {
+            it: until_s
+            for it, until_s in self._kept_until_s.items()
+            if until_s > now_s or it.query.prompt in self._awaited
+        }
         if len(kept) > _KEPT_MAX:  # A paid one is kept for longer, so it goes last.
             del kept[min(kept, key=kept.__getitem__)]
         self._kept_until_s = kept
@@ -73,8 +92,8 @@ def _is_paid(question: Question) -> bool:
     return question.can_continue and not all(each.needs_credit for each in question.requests)
 
 
-def _worth_keeping_s(question: Question, now_s: float) -> float:
+def _worth_keeping_s(question: Question, ticket_wait_s: float) -> float:
     if _is_paid(question):
-        return PAID_KEPT_S + max(each.book.wait_s(now_s) for each in question.requests)
+        return PAID_KEPT_S + ticket_wait_s
     is_of_use = question.shortlist.named or question.can_continue
     return MEMORY_S if is_of_use and not question.is_answered else 0

@@ -21,6 +21,8 @@ from blindpair.base.errors import BadInput, BlindpairError, ModelFault, Refused,
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client
 from blindpair.client.client import Client, Listener
+from blindpair.client.events import Event as Progress
+from blindpair.client.events import Stopped
 from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
 from blindpair.client.query import Query
@@ -49,6 +51,9 @@ _CHORES_EVERY_S = 1.0
 _LOOK_AHEAD_S = 0.01  # keeps a timer that fires early from filling one batch twice
 
 _QUESTIONS = Counter("cover_questions", "Cover questions, by how they ended.", ["ending"])
+_STOPPED = Counter(
+    "cover_stopped_by_device", "Canaries' output that passed the MACs, and was forged."
+)
 
 
 class Settings(client.Settings, kw_only=True):
@@ -271,7 +276,7 @@ class Node:
             query.prompt,
             seed=query.seed,
             max_tokens=query.max_tokens,
-            on_progress=self._on_progress,
+            on_progress=self._hear,
             canary=replay,
             temperature=query.temperature,
         )
@@ -286,6 +291,11 @@ class Node:
         if hangs_up:
             visitor.hang_up()
         return "hung_up" if hangs_up else "answered"
+
+    def _hear(self, event: Progress) -> None:
+        if isinstance(event, Stopped):
+            _STOPPED.inc()
+        self._on_progress(event)
 
     async def _drain(self) -> None:
         self._is_draining = True

@@ -2,130 +2,42 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import os
 import time
-from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 import blindpair
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
-from blindpair.base.signing import Signer
-from blindpair.client.client import Client
 from blindpair.client.agent_socket import stop_in
-from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Failed, Reconnecting
+from blindpair.client.events import (
+    Accepted,
+    AnonymitySet,
+    Attempting,
+    Event,
+    Failed,
+    Paused,
+    Reconnecting,
+)
 from blindpair.client.mirror import Mirror
-from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
+from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.net import http
-from blindpair.net.calls import Caller
 from blindpair.net.member import background
-from blindpair.protocol import ohttp, polls
-from blindpair.protocol.config import Group, Role
+from blindpair.protocol import polls
+from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
-from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, Removal, SignedRoster
+from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Removal, SignedRoster
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
-from tests.client.test_question import offers_then_says_spent
-from tests.support import stand_ins
-from tests.support.amending import with_relays
+from tests.client.test_question import offers_then_says_forged
+from tests.support.front import ANSWER, DEADLINE_S, PERIOD_S, Front, answer, signed_in
 from tests.support.network import COMMAND
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
 from tests.support.web import recorder
-from tests.web.world import World
-
-PERIOD_S, DEADLINE_S = 0.2, 10.0
-ANSWER = "Because " * 12 + "yes."
-
-
-class Front:
-    """Only polls move its committees on, so a busy machine changes nothing."""
-
-    def __init__(self, caller: Caller) -> None:
-        self.caller, self.world = caller, World(volunteers=40, operators=40)
-        self.key, self.federation = self.world.gateway_key, self.world.federation
-        self.set_rules(poll_period_s=PERIOD_S, deadline_s=DEADLINE_S, poll_boundary_s=2.0)
-        self.honest = stand_ins.Gateway(self.world.sealing_secrets, ANSWER)
-        self.say: Callable[[Poll], Reply] = self.honest.say
-        self.epoch, self.registries, self.url = 1, (0, 1), ""
-        self.seen: list[tuple[float, str, int, int]] = []
-        self.listings: dict[int, Listing] = {}
-        self.removals: dict[bytes, Removal] = {}
-        self.downloads = self.certificates = 0
-        self.status = GatewayStatus()
-        self.without_ledger: set[bytes] = set()
-        self.wallet = Wallet("code", caller)
-
-    def set_rules(self, **rules: float) -> None:
-        config = self.federation.config
-        self.federation.config = replace(config, rules=replace(config.rules, **rules))
-
-    def name_relays(self, *urls: str) -> None:
-        """The first is the group `front`'s. Each of the others has a group of its own."""
-        config = with_relays(self.federation.config, front=urls[0])
-        groups = {group.name: group for group in config.groups}
-        for at, url in enumerate(urls[1:]):
-            signer = self.federation.groups.setdefault(name := f"front{at}", Signer.generate())
-            groups[name] = Group(name, signer.public, (Role.RELAY,), url)
-        self.federation.config = replace(config, groups=tuple(groups.values()))
-
-    async def client(self, tokens: int) -> Client:
-        mirror = Mirror(self.federation.config, self.caller)
-        await mirror.refresh()
-        for _ in range(tokens):
-            await self.wallet.give_back(mint(self.world.issuer_key))
-        return Client(mirror, self.wallet, self.caller)
-
-    async def serve_roster(self, _: http.Request) -> http.Reply:
-        self.downloads += 1
-        return http.Reply(encode(self.signed()), "application/octet-stream")
-
-    async def serve_certificate(self, _: http.Request) -> http.Reply:
-        self.certificates += 1
-        return http.Reply(encode(self.signed().certificate), "application/octet-stream")
-
-    def signed(self) -> SignedRoster:
-        listing, config = self.federation.listing(self.epoch), self.key.config.encode()
-        machines = tuple(replace(m, url=self.url, ohttp_config=config) for m in listing.machines)
-        listing = self.listings.setdefault(self.epoch, replace(listing, machines=machines))
-        return self.federation.sign(listing, self.removals, self.registries)
-
-    async def serve_poll(self, request: http.Request) -> http.Reply:
-        plaintext, exchange = self.key.open_request(request.body)
-        gateway = bytes.fromhex(request.path.rpartition("/")[2])
-        poll = polls.unpack_poll(plaintext)
-        reply = self.say(poll.open(gateway)) if poll else None
-        status = dataclasses.replace(self.status, lacks_ledger=gateway in self.without_ledger)
-        response = exchange.seal_response(polls.pack_reply(self.world.config.rules, reply, status))
-        self.seen.append((time.time(), request.path, len(request.body), len(response)))
-        return http.Reply(response, ohttp.RESPONSE_TYPE)
-
-
-@pytest.fixture
-async def front() -> AsyncIterator[Front]:
-    async with Caller() as caller:
-        front = Front(caller)
-        routes = [
-            http.Route("GET", MIRROR_PATH, front.serve_roster),
-            http.Route("GET", CERTIFICATE_PATH, front.serve_certificate),
-            http.Route("POST", ohttp.RELAY_PREFIX + "*", front.serve_poll, None, 9999),
-        ]
-        async with http.serve("127.0.0.1", 0, routes) as port:
-            front.url = f"http://127.0.0.1:{port}"
-            front.name_relays(front.url)
-            yield front
-
-
-async def answer(client: Client, events: list[Event], second_opinion: bool = False) -> str:
-    pieces = client.ask(
-        "why", seed=1, max_tokens=100, on_progress=events.append, second_opinion=second_opinion
-    )
-    return "".join([piece.text async for piece in pieces])
 
 
 async def test_a_client_that_stays_online_polls_no_differently_when_it_asks(front: Front) -> None:
@@ -138,12 +50,6 @@ async def test_a_client_that_stays_online_polls_no_differently_when_it_asks(fron
         client.hang_up()
     times = [at_s for at_s, *_ in front.seen]
     assert (len(times) - 1) * PERIOD_S / (times[-1] - times[0]) < 1.2
-
-
-def signed_in(front: Front, folder: Path) -> None:
-    (config := folder / "config").write_bytes(encode(front.federation.config))
-    settings = Settings(config=str(config), code="code", dir=str(folder))
-    (folder / SETTINGS_FILE).write_bytes(msgspec.toml.encode(settings))
 
 
 async def test_ask_polls_while_its_question_is_typed(front: Front, tmp_path: Path) -> None:
@@ -276,7 +182,7 @@ async def test_a_failure_comes_in_time_and_asking_again_continues_on_the_same_to
 
         with pytest.raises(Failed, match="did not finish"):
             [each async for each in client.ask("why", seed=1, max_tokens=100, on_progress=hear)]
-        assert time.time() - heard_at_s[Accepted()] < 4.0
+        assert time.time() - heard_at_s[Accepted(0, 100)] < 4.0
         front.say, front.honest.lost = front.honest.say, {*front.honest.accepted}
         assert await answer(client, []) == ANSWER
         client.hang_up()
@@ -406,13 +312,15 @@ async def test_a_listing_is_downloaded_once_and_its_removals_still_arrive(
 
 
 async def test_a_token_that_a_gateway_will_not_take_does_not_block_the_wallet(front: Front) -> None:
+    """No gateway's word makes a client drop a token, and none keeps it from being used."""
     client = await front.client(tokens=2)
-    front.say = offers_then_says_spent
-    with pytest.raises(BlindpairError, match="spent"):
+    front.say = offers_then_says_forged
+    with pytest.raises(Refused, match="would not take"):
         await answer(client, [])
+    assert await front.wallet.count() == 2
     front.say = front.honest.say
     assert await answer(client, []) == ANSWER
-    assert await front.wallet.count() == 0
+    assert await front.wallet.count() == 1
     client.hang_up()
 
 
@@ -421,7 +329,7 @@ async def test_half_a_second_opinion_is_not_called_free(front: Front) -> None:
         TRICKS["says BUSY"](poll) if front.honest.accepted else front.honest.say(poll)
     )
     client = await front.client(tokens=2)
-    with pytest.raises(Failed, match="the other may be charged"):
+    with pytest.raises(Paused, match="on this credit"):
         await answer(client, [], second_opinion=True)
     assert await front.wallet.count() == 1
     client.hang_up()

@@ -3,17 +3,17 @@
 import os
 
 import pytest
+from blindpair.client.unfinished import name_of, names_of, pack, unpack_into
+from tests.gateway.test_waste import change_the_model
 
 from blindpair.base.codec import encode
 from blindpair.client.attempt import Query
 from blindpair.client.question import Question
 from blindpair.client.request import State
 from blindpair.client.shortlist import Shortlist
-from blindpair.client.unfinished import name_of, names_of, pack, unpack_into
 from blindpair.model.model import Model
 from blindpair.protocol.config import ModelCard
 from tests.gateway.test_new_model import begin
-from tests.gateway.test_waste import change_the_model
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
 

@@ -14,7 +14,7 @@ from blindpair.protocol.polls import Reply
 from blindpair.protocol.roster import Roster
 from blindpair_lab.cheating.fisher import Fisher
 from tests.client import test_client
-from tests.client.test_client import ANSWER, Front, answer
+from tests.support.front import ANSWER, Front, answer
 from tests.support.amending import amended, roster_under
 
 front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]

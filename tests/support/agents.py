@@ -1,12 +1,35 @@
-"""An agent stays for an hour, so whichever a test has started is stopped with that test."""
+"""Agents in tests. One stays for an hour, so whichever a test starts is stopped with that test."""
 
+import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
 
-from blindpair.client.agent_socket import SOCKET_FILE, stop_in
+from blindpair.client.agent import Agent
+from blindpair.client.agent_socket import SOCKET_FILE, listen, stop_in
+from blindpair.client.client import Client
+from blindpair.client.endpoint import Endpoint
+from blindpair.client.settings import SETTINGS_FILE, Settings
+from blindpair.ops.sites import write_settings
+
+
+@contextlib.asynccontextmanager
+async def agent_for(client: Client, folder: Path, *, is_local: bool = True) -> AsyncIterator[Agent]:
+    """The real agent on its real socket, but in this process and around the test's own client."""
+    write_settings(folder / SETTINGS_FILE, Settings(config="", code="code", dir=str(folder)))
+    agent = Agent(client, is_local)
+    with listen(folder) as listener:
+        async with agent.listening(listener):
+            yield agent
+
+
+@contextlib.asynccontextmanager
+async def served(client: Client, folder: Path) -> AsyncIterator[str]:
+    """The URL of `serve`, in front of that."""
+    async with agent_for(client, folder), Endpoint(folder).listen(0) as url:
+        yield url
 
 
 def stop_agents(under: Path) -> None:

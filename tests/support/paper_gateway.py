@@ -83,10 +83,13 @@ class Gateway:
             return Reply(None, decision)
         is_lost = fetch.manifest in self.lost
         last = fetch.index if is_lost else fetch.index + self.pace
-        later = submit.ticket.length - submit.question.manifest.terms.job.answer_length
-        answer = self.answer[: len(self.answer) - later]
-        stream = stream_of(submit.question, self._secrets, answer, fetch.index, last)
+        stream = stream_of(submit.question, self._secrets, self._output(submit), fetch.index, last)
         return Reply(stream, decision if is_lost else None)
+
+    def _output(self, submit: Submit) -> str:
+        """It ends with the attempt's last token."""
+        later = submit.ticket.length - submit.question.manifest.terms.job.answer_length
+        return self.answer[: len(self.answer) - later]
 
     def _enter(self, submit: Submit) -> NotNow | None:
         manifest, token = submit.question.manifest, submit.token

@@ -11,8 +11,7 @@ from blindpair.client.client import Client
 from blindpair.client.question import Question
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.privacy_pass import Credit
-from tests.client.test_client import Front
-from tests.client.test_client import front as front
+from tests.support.front import Front
 from tests.client.test_question import offers_then_says_spent
 from tests.support.tokens import mint
 from tools import record

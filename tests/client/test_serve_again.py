@@ -18,7 +18,7 @@ from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.polls import Poll, Reply
 from tests.client import test_client
-from tests.client.test_client import ANSWER, Front
+from tests.support.front import ANSWER, Front
 from tests.support.waiting import eventually
 
 front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]

@@ -13,7 +13,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
 from blindpair.protocol.polls import Poll, Reply
 from tests.bugs.clients.conftest import Stage
-from tests.client.test_client import ANSWER, signed_in
+from tests.support.front import ANSWER, signed_in
 from tests.support.network import LocalNetwork
 from tests.support.tokens import mint
 from tests.support.waiting import eventually

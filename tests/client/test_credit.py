@@ -19,8 +19,8 @@ from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.bugs.clients.conftest import Stage
-from tests.client.test_client import signed_in
 from tests.support.amending import amended
+from tests.support.front import signed_in
 from tests.support.network import COMMAND, LocalNetwork, blindpair
 from tests.support.tokens import mint
 

@@ -14,8 +14,8 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import check_enrolment
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, SignedRoster
 from tests.bugs.clients.conftest import Stage
-from tests.client.test_client import ANSWER, answer
 from tests.support.amending import amended, roster_under, with_relays
+from tests.support.front import ANSWER, answer
 
 
 def serving(signed: Any, *prefixes: str) -> Any:

@@ -12,7 +12,7 @@ from blindpair.client.agent_socket import stop_in
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from tests.bugs.clients.conftest import Stage
-from tests.client.test_client import signed_in
+from tests.support.front import signed_in
 from tests.support.network import COMMAND, LocalNetwork
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
