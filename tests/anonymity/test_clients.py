@@ -9,12 +9,11 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from blindpair.client.offered import Offered
 
 from blindpair.client import wallet as wallets
 from blindpair.client.client import Client
 from blindpair.client.completions import Completion
-from blindpair.client.endpoint import Endpoint
+from blindpair.client.replay import Replay
 from blindpair.model import catalogue, reference
 from blindpair.protocol.config import Rules
 from tests.support.issuers import Issuers
@@ -48,16 +47,16 @@ async def test_the_endpoint_draws_a_seed_unless_it_is_given_one() -> None:
     """Its client does, which has no credit token here, so that nothing is sent."""
     world = World(volunteers=40, operators=40)
     mirror = mock.AsyncMock(config=world.config, roster=world.roster)
-    wallet = mock.AsyncMock(offered=Offered(None), held_back_until_s=0)
+    wallet = mock.AsyncMock(held_back_until_s=0)
     wallet.take.side_effect = wallets.OutOfCredit
-    client = Client(mirror, wallet, mock.Mock())
+    replay_by = mock.AsyncMock(return_value=Replay(""))
+    client = Client(mirror, wallet, mock.Mock(), replay_by=replay_by)
 
     async def seed_of(body: bytes) -> int:
-        it = Completion(body, Rules("tiny", bytes(32)), 0, is_chat=False)
-        watching = mock.patch.object(client, "_question_for", wraps=client._question_for)
-        with watching as made, pytest.raises(wallets.OutOfCredit):
-            await anext(Endpoint(client, mock.Mock())._ask(it))
-        return int(made.call_args.args[0].seed)
+        wish = Completion(body, Rules("tiny", bytes(32)), 0, is_chat=False).wish(now=True)
+        with pytest.raises(wallets.OutOfCredit):
+            await anext(client.ask(wish.prompt, seed=wish.seed, max_tokens=wish.max_tokens))
+        return int(replay_by.call_args.args[1].seed)
 
     seeds = {await seed_of(b'{"prompt": "Hello?"}') for _ in range(100)}
     assert len(seeds) == 100
@@ -68,19 +67,16 @@ async def test_the_endpoint_draws_a_seed_unless_it_is_given_one() -> None:
 async def test_a_question_that_finds_no_token_waits_a_random_time_after_the_draw(
     issuers: Issuers, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """That a question obeys the time, and says so, is in tests/client/test_hiding.py."""
     monkeypatch.setattr(wallets, "WAIT_AFTER_DRAW_MAX_S", 2.0)
 
     async def wait_s(number: int) -> float:
-        told: list[tuple[float, float]] = []
-        wallet = wallets.Wallet(
-            *(issuers.code, issuers.caller, tmp_path / str(number), 2),
-            on_wait=lambda wait_s: told.append((time.time(), wait_s)),
-        )
+        wallet = wallets.Wallet(issuers.code, issuers.caller, tmp_path / str(number), 2)
         await wallet.take(issuers.roster)
+        until_s, now_s = wallet.held_back_until_s, time.monotonic()
         await wallet.take(issuers.roster)
-        [(drawn_at_s, announced_s)] = told
-        assert time.time() - drawn_at_s > announced_s - 0.01
-        return announced_s
+        assert wallet.held_back_until_s == until_s
+        return until_s - now_s
 
     waits_s = await asyncio.gather(*map(wait_s, range(30)))
     assert min(waits_s) < 1 < max(waits_s)

@@ -21,6 +21,7 @@ from blindpair.client.events import (
     Failed,
     Paused,
     Reconnecting,
+    Unconfirmed,
 )
 from blindpair.client.mirror import Mirror
 from blindpair.client.settings import WALLET_FILE
@@ -33,7 +34,7 @@ from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Removal, SignedRoster
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.client.test_question import offers_then_says_forged
-from tests.support.front import ANSWER, DEADLINE_S, PERIOD_S, Front, answer, signed_in
+from tests.support.front import ANSWER, DEADLINE_S, PERIOD_S, Front, answer, expected, signed_in
 from tests.support.network import COMMAND
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
@@ -212,7 +213,7 @@ async def test_a_client_leaves_a_gateway_without_the_ledger_only_for_one_that_ha
         assert Reconnecting() not in events
         front.without_ledger = {first}
         await eventually(lambda: Reconnecting() in events)
-        front.honest.pace = 50
+        front.honest.forgotten, front.honest.pace = {*front.honest.accepted}, 50
         assert await answered == ANSWER
         client.hang_up()
     before, after = (each for each in events if isinstance(each, Attempting))
@@ -332,4 +333,94 @@ async def test_half_a_second_opinion_is_not_called_free(front: Front) -> None:
     with pytest.raises(Paused, match="on this credit"):
         await answer(client, [], second_opinion=True)
     assert await front.wallet.count() == 1
+    client.hang_up()
+
+
+async def test_a_copied_wallet_goes_on_with_its_next_token(front: Front) -> None:
+    copied = [mint(front.world.issuer_key) for _ in range(3)]
+    for credit in copied[1:]:
+        await front.wallet.give_back(credit)
+    first = await front.client(tokens=0)
+    for _ in range(2):
+        assert await answer(first, []) == ANSWER
+    first.hang_up()
+    for credit in copied:
+        await front.wallet.give_back(credit)
+    second = await front.client(tokens=0)
+    pieces = second.ask("why not", seed=1, max_tokens=50)
+    assert "".join([piece.text async for piece in pieces]) == expected("why not", 1, 50)
+    assert (front.honest.charges, await front.wallet.count()) == (3, 0)
+    second.hang_up()
+
+
+async def test_a_reader_gets_each_token_once_though_its_credit_expires_in_mid_answer(
+    front: Front, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, text, retired = await front.client(tokens=2), "", set[bytes]()
+    monkeypatch.setattr(
+        "blindpair.client.request._is_retired", lambda book, _: book.credit.token.id in retired
+    )
+    async for piece in client.ask("why", seed=1, max_tokens=100):
+        assert piece.index == len(text)
+        text += piece.text
+        retired = retired or set(front.honest.records)
+    assert (text, front.honest.charges) == (ANSWER, 2)
+    client.hang_up()
+
+
+async def test_a_refused_question_gets_its_own_token_again(front: Front) -> None:
+    """The gateway may have charged it after all. Then it would link whatever else it paid for."""
+    client, tokens = await front.client(tokens=3), dict[int, set[bytes]]()
+
+    def refuse(poll: Poll) -> Reply:
+        if not isinstance(poll.step, polls.Submit):
+            return front.honest.say(poll)
+        tokens.setdefault(poll.step.ticket.length, set()).add(poll.step.token.id)
+        return TRICKS["says BUSY"](poll)
+
+    async def ask(max_tokens: int) -> None:
+        with pytest.raises(Refused):
+            await anext(client.ask("why", seed=1, max_tokens=max_tokens))
+
+    front.say = refuse
+    await asyncio.gather(ask(50), ask(100))
+    for max_tokens in (50, 100):
+        await ask(max_tokens)
+    assert [len(each) for each in tokens.values()] == [1, 1]
+    assert await front.wallet.count() == 3
+    client.hang_up()
+
+
+async def test_a_token_that_the_ledger_may_have_seen_pays_for_no_other_question(
+    front: Front,
+) -> None:
+    front.set_rules(poll_period_s=0.05)
+    client, lost = await front.client(tokens=2), set[bytes]()
+
+    def swallow(poll: Poll) -> Reply:
+        if not isinstance(poll.step, polls.Submit):
+            return front.honest.say(poll)
+        lost.add(poll.step.token.id)
+        return Reply()
+
+    front.say = swallow
+    with pytest.raises(Unconfirmed):
+        await answer(client, [])
+    assert await front.wallet.count() == 1
+    front.say = front.honest.say
+    assert [each async for each in client.ask("why not", seed=1, max_tokens=16)]
+    assert lost.isdisjoint(front.honest.records)
+    assert await answer(client, []) == ANSWER
+    assert lost < front.honest.records.keys()
+    client.hang_up()
+
+
+@pytest.mark.parametrize(("second_opinion", "charges"), [(None, 2), (False, 1)])
+async def test_a_model_that_is_not_replayed_gets_a_second_opinion_by_default(
+    front: Front, second_opinion: bool | None, charges: int
+) -> None:
+    front.set_rules(is_replayed=False, model_digest=bytes(32))
+    client = await front.client(tokens=2)
+    assert await answer(client, [], second_opinion) == ANSWER
+    assert (front.honest.charges, front.model_downloads) == (charges, 0)
     client.hang_up()

@@ -3,9 +3,13 @@
 import asyncio
 import contextlib
 import os
+import socket
 import subprocess
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
+from pathlib import Path
 from typing import Any, cast
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -17,14 +21,19 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
-from blindpair.client.client import Client
+from blindpair.client import loopback
+from blindpair.client.agent import ASKS_AT_ONCE
+from blindpair.client.client import Client, Listener
 from blindpair.client.completions import Completion
-from blindpair.client.endpoint import ASKS_AT_ONCE, Endpoint
-from blindpair.client.events import Failed, Piece, TooLong
+from blindpair.client.endpoint import Endpoint
+from blindpair.client.events import Failed, InParts, Paused, Piece, TooLong
+from blindpair.client.notes import PILOT
+from blindpair.client.unanswered import Unanswered
 from blindpair.client.wallet import OutOfCredit
 from blindpair.model import catalogue, reference
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import Rules, with_model
 from blindpair_lab.local.processes import die_with
+from tests.support import agents
 from tests.support.network import COMMAND, LocalNetwork
 from tests.support.waiting import eventually
 
@@ -49,6 +58,7 @@ def served(network: LocalNetwork) -> Iterator[openai.OpenAI]:
         assert server.stderr
         url = server.stderr.readline().split()[2].rstrip(".")
         assert "their own log" in server.stderr.readline()
+        assert "pilot" in server.stderr.readline()
         listening = [c for c in psutil.Process(server.pid).net_connections() if not c.raddr]
         assert [each.laddr[0] for each in listening] == ["127.0.0.1"]
         yield openai.OpenAI(base_url=url, api_key="unused")
@@ -98,6 +108,8 @@ def test_a_stop_cuts_the_reference_and_what_is_ignored_is_named(served: openai.O
     assert reply.to_dict()["blindpair"] == {
         "ignored": ["temperature", "user"],
         "dropped_messages": 0,
+        "pilot": 1,
+        "warnings": [PILOT.words],
     }
 
 
@@ -105,9 +117,11 @@ class Script:
     """In place of a client: each ask yields these pieces, or raises, or waits for these events."""
 
     def __init__(self) -> None:
-        self.steps: list[str | BlindpairError | asyncio.Event] = ["ab", "c"]
+        self.steps: list[str | BlindpairError | asyncio.Event | InParts] = ["ab", "c"]
         self.asked: list[tuple[str, int | None, int]] = []
         self.url = ""
+        self.mirror, self.unanswered = Mock(config=Mock(rules=RULES)), Unanswered()
+        self.in_parts = True
         self.ends: list[str] = []
 
     @property
@@ -121,9 +135,12 @@ class Script:
         seed: int | None,
         max_tokens: int,
         temperature: float,
-        resumable_s: float,
+        in_parts: bool,
+        on_progress: Listener,
+        **_: object,
     ) -> AsyncIterator[Piece]:
         assert temperature == 1
+        self.in_parts = in_parts
         self.asked.append((prompt, seed, max_tokens))
         try:
             for step in self.steps:
@@ -131,6 +148,8 @@ class Script:
                     raise step
                 if isinstance(step, asyncio.Event):
                     await step.wait()
+                elif isinstance(step, InParts):
+                    on_progress(step)
                 else:
                     yield Piece(0, len(step), step)
         except (asyncio.CancelledError, GeneratorExit):
@@ -140,9 +159,9 @@ class Script:
 
 
 @pytest.fixture
-async def script() -> AsyncIterator[Script]:
+async def script(tmp_path: Path) -> AsyncIterator[Script]:
     script = Script()
-    async with Endpoint(cast(Client, script), lambda: RULES).listen(0) as script.url:
+    async with agents.served(cast(Client, script), tmp_path) as script.url:
         yield script
 
 
@@ -158,16 +177,42 @@ async def test_a_longer_chat_is_one_prompt_and_usual_values_are_taken(script: Sc
     assert script.asked == [("system: Be kind.\nuser: Hi\nassistant: ", 0, 300)]
 
 
+@pytest.mark.parametrize("max_tokens", [None, 300])
+async def test_a_chat_that_does_not_fit_is_refused_and_loses_no_message(
+    script: Script, max_tokens: int | None
+) -> None:
+    sizes = (("user", 600), ("assistant", 300), ("user", 20))
+    turns: Any = [{"role": role, "content": "x" * size} for role, size in sizes]
+    with pytest.raises(openai.BadRequestError, match="truncation") as refusal:
+        await script.api.chat.completions.create(
+            model="tiny", messages=turns, max_tokens=max_tokens
+        )
+    assert (refusal.value.code, script.asked) == ("context_length_exceeded", [])
+    await script.api.chat.completions.create(model="tiny", messages=turns, max_tokens=50)
+    assert script.asked[0][0].count("x") == 920
+
+
+def test_an_endpoint_that_trims_does_so_unless_a_request_forbids_it() -> None:
+    chat = {"messages": [{"role": "user", "content": "x" * 600}] * 2}
+    trimmed = Completion(msgspec.json.encode(chat), RULES, 0, is_chat=True, trims=True)
+    assert trimmed.prompt == "x" * 600
+    body = msgspec.json.encode({**chat, "truncation": "disabled"})
+    with pytest.raises(BadInput, match="context length"):
+        Completion(body, RULES, 0, is_chat=True, trims=True)
+
+
 async def test_a_long_chat_loses_its_oldest_messages_and_says_so(script: Script) -> None:
+    """If it asks for that."""
+    create = partial(script.api.chat.completions.create, extra_body={"truncation": "auto"})
     turns: Any = [{"role": "user", "content": f"{n:0293}", "name": "a"} for n in range(500)]
     turns.insert(0, {"role": "system", "content": "Be kind."})
-    reply = await script.api.chat.completions.create(model="tiny", messages=turns)
+    reply = await create(model="tiny", messages=turns)
     assert reply.to_dict()["blindpair"] == {"ignored": [], "dropped_messages": 498}
     assert (
         script.asked[0][0] == f"system: Be kind.\nuser: {498:0293}\nuser: {499:0293}\nassistant: "
     )
     with pytest.raises(openai.BadRequestError):
-        await script.api.chat.completions.create(model="tiny", messages=turns, max_tokens=900)
+        await create(model="tiny", messages=turns, max_tokens=900)
 
 
 async def test_the_answer_is_fetched_past_a_stop_and_may_then_fail(script: Script) -> None:
@@ -236,6 +281,33 @@ async def test_an_answer_that_could_never_finish_is_400(script: Script) -> None:
     assert "Retry-After" not in refusal.value.response.headers
 
 
+async def test_a_reply_says_that_it_came_in_parts_and_a_program_may_forbid_those(
+    script: Script,
+) -> None:
+    script.steps = [InParts(2, 450), "ab", "c"]
+    stream = await script.api.completions.create(model="tiny", prompt="Hi", stream=True)
+    chunks: Any = [chunk.to_dict() async for chunk in stream]
+    assert {chunk["blindpair"]["parts"] for chunk in chunks} == {2}
+    assert [chunk["choices"][0]["finish_reason"] for chunk in chunks] == [None, None, "length"]
+    assert script.in_parts
+    await script.api.completions.create(model="tiny", prompt="Hi", extra_body={"in_parts": False})
+    assert not script.in_parts
+
+
+async def test_a_reply_says_what_the_model_could_not_see(script: Script) -> None:
+    script.mirror.config.rules = with_model(RULES, catalogue.load("dictionary"))
+    reply: Any = await script.api.completions.create(model="dictionary", prompt="房东" + "1" * 80)
+    assert (reply.blindpair["unseen_bytes"], reply.blindpair["unread_characters"]) == (16, 2)
+    assert len(reply.blindpair["warnings"]) == 2
+
+
+async def test_a_paused_answer_says_when_to_ask_again(script: Script) -> None:
+    script.steps = ["ab", Paused("it did not finish", 31.5)]
+    with pytest.raises(openai.InternalServerError, match="on this credit") as failure:
+        await script.api.completions.create(model="tiny", prompt="Hi")
+    assert failure.value.response.headers["Retry-After"] == "32"
+
+
 async def test_a_completion_streams(script: Script) -> None:
     stream = await script.api.completions.create(model="tiny", prompt="Hi", stream=True)
     seen = [(chunk.choices[0].text, chunk.choices[0].finish_reason) async for chunk in stream]
@@ -265,7 +337,7 @@ async def test_another_model_and_too_long_a_question_are_refused(script: Script)
     with pytest.raises(openai.NotFoundError, match="must be tiny"):
         await script.api.completions.create(model="large", prompt="Hi")
     for length in (1024, 2_000_000):
-        with pytest.raises(openai.BadRequestError):
+        with pytest.raises(openai.BadRequestError, match="context_length_exceeded"):
             await script.api.completions.create(model="tiny", prompt="x" * length)
     assert not script.asked
 
@@ -324,11 +396,37 @@ async def test_a_web_page_cannot_ask(script: Script, headers: dict[str, str], st
         assert "Access-Control-Allow-Origin" not in reply.headers
 
 
-async def test_a_port_in_use_is_explained(script: Script) -> None:
+@pytest.mark.parametrize("is_ours", [True, False])
+async def test_only_the_owners_programs_can_ask_and_any_key_will_do(
+    script: Script, monkeypatch: pytest.MonkeyPatch, is_ours: bool
+) -> None:
+    if not is_ours:
+        monkeypatch.setattr("blindpair.client.endpoint.os", Mock(geteuid=lambda: os.geteuid() + 1))
+    with contextlib.nullcontext() if is_ours else pytest.raises(openai.PermissionDeniedError):
+        await script.api.completions.create(model="tiny", prompt="Hi")
+    assert bool(script.asked) == is_ours
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "::ffff:127.0.0.1"])
+def test_the_caller_is_known_only_while_a_process_holds_its_end(host: str) -> None:
+    """The kernel calls a closed one root's, so anybody could pass for an owner who is root."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        try:
+            caller = socket.create_connection((host, server.getsockname()[1]))
+        except OSError:
+            pytest.skip("this machine has no IPv6")
+        with caller, server.accept()[0] as ours:
+            ends = (ours.getpeername(), ours.getsockname())
+            assert loopback.user_at(*ends) == os.geteuid()
+            caller.close()
+            assert loopback.user_at(*ends) is None
+
+
+async def test_a_port_in_use_is_explained(script: Script, tmp_path: Path) -> None:
     port = urlsplit(script.url).port
     assert port
     with pytest.raises(BadInput, match="in use"):
-        await Endpoint(cast(Client, script), lambda: RULES).listen(port).__aenter__()
+        await Endpoint(tmp_path).listen(port).__aenter__()
 
 
 _NAMES = st.sampled_from(["prompt", "messages", "role", "content", "max_tokens", "stream_options"])

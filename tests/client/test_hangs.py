@@ -11,8 +11,7 @@ import pytest
 from blindpair.client.agent_socket import stop_in
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
-from tests.bugs.clients.conftest import Stage
-from tests.support.front import signed_in
+from tests.support.front import Front, signed_in
 from tests.support.network import COMMAND, LocalNetwork
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
@@ -31,12 +30,12 @@ def test_serve_says_that_its_port_is_in_use(network: LocalNetwork) -> None:
     assert "in use" in ended.stderr
 
 
-async def test_ask_says_that_its_wallet_cannot_be_written(stage: Stage, tmp_path: Path) -> None:
-    """As on a full or read-only disk. The poller closes a copy of its socket, and keeps fd 0."""
-    stage.set_rules(poll_period_s=1.0, deadline_s=90.0, poll_boundary_s=15.0)
-    signed_in(stage, tmp_path)
-    await Wallet("code", stage.caller, tmp_path / WALLET_FILE).give_back(
-        mint(stage.world.issuer_key)
+async def test_ask_says_that_its_wallet_cannot_be_written(front: Front, tmp_path: Path) -> None:
+    """As on a full or read-only disk."""
+    front.set_rules(poll_period_s=1.0, deadline_s=90.0, poll_boundary_s=15.0)
+    signed_in(front, tmp_path)
+    await Wallet("code", front.caller, tmp_path / WALLET_FILE).give_back(
+        mint(front.world.issuer_key)
     )
     (lock := tmp_path / "wallet.edit.lock").unlink()
     lock.mkdir()  # Unlike permissions, this stops root too.
@@ -45,7 +44,7 @@ async def test_ask_says_that_its_wallet_cannot_be_written(stage: Stage, tmp_path
         *COMMAND, "ask", f"--dir={tmp_path}", "-", stdin=terminal
     )
     try:
-        await eventually(lambda: len(stage.seen) > 1)
+        await eventually(lambda: len(front.seen) > 1)
         os.write(keyboard, b"why\n\x04")
         try:
             assert await asyncio.wait_for(asker.wait(), 100)

@@ -7,15 +7,14 @@ import time
 from pathlib import Path
 from typing import Any
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
 import blindpair
 from blindpair.client import settings
-from blindpair.client.agent_socket import stop_in
 from blindpair.model import catalogue, reference
 from blindpair.ops.sites import write_settings
+from tests.support.agents import process_of
 from tests.support.network import LocalNetwork
 
 PROMPT = "May my landlord change the locks?"
@@ -37,8 +36,7 @@ def test_it_answers_and_closes_while_its_polls_go_on(network: LocalNetwork) -> N
             next(first)
         closing_at_s = time.monotonic()
     assert time.monotonic() - closing_at_s < network.config().rules.poll_period_s
-    [listed] = (network.layout.wallet / "polling").iterdir()
-    poller = psutil.Process(int(listed.name))
+    poller = process_of(network.layout.wallet)
     for _ in range(4):  # It wakes for every poll, until well after the last answer has ended.
         woken = poller.num_ctx_switches().voluntary
         time.sleep(2 * network.config().rules.poll_period_s)
@@ -46,8 +44,13 @@ def test_it_answers_and_closes_while_its_polls_go_on(network: LocalNetwork) -> N
 
 
 def test_an_option_that_cannot_be_sent_is_bad_input_and_ends_nothing(network: LocalNetwork) -> None:
-    """The background process may hold a failed question's credit."""
-    wrong: list[dict[str, Any]] = [{"patience_s": math.inf}, {"seed": "7"}, {"min_crowd": object()}]
+    """The agent may hold a failed question's credit."""
+    wrong: list[dict[str, Any]] = [
+        {"patience_s": math.inf},
+        {"seed": "7"},
+        {"min_crowd": object()},
+        {"max_tokens": "7"},
+    ]
     with blindpair.connect(network.root) as connection:
         for options in wrong:
             with pytest.raises(blindpair.BadInput):
@@ -61,7 +64,6 @@ def test_a_wrong_code_is_said(network: LocalNetwork, tmp_path: Path) -> None:
     write_settings(tmp_path / settings.SETTINGS_FILE, stranger)
     with blindpair.connect(tmp_path) as connection, pytest.raises(blindpair.BadInput, match="code"):
         connection.ask(PROMPT)
-    stop_in(tmp_path)
 
 
 def test_a_folder_that_is_not_signed_in_is_bad_input(tmp_path: Path) -> None:

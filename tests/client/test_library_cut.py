@@ -12,8 +12,7 @@ from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
 from blindpair.protocol.polls import Poll, Reply
-from tests.bugs.clients.conftest import Stage
-from tests.support.front import ANSWER, signed_in
+from tests.support.front import ANSWER, Front, expected, signed_in
 from tests.support.network import LocalNetwork
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
@@ -25,7 +24,7 @@ def test_an_answer_is_whole_or_raises(network: LocalNetwork) -> None:
     with blindpair.connect(network.root) as connection:
         pieces = connection.stream(PROMPT, seed=1, max_tokens=300)
         text = next(pieces)
-        connection.idle()  # "Poll until the next question"
+        connection.idle()
         try:
             text += "".join(pieces)
         except blindpair.BlindpairError:
@@ -35,30 +34,30 @@ def test_an_answer_is_whole_or_raises(network: LocalNetwork) -> None:
 
 
 async def test_an_interrupt_leaves_no_gap_and_mixes_no_answers(
-    stage: Stage, tmp_path: Path
+    front: Front, tmp_path: Path
 ) -> None:
     """It comes while a second question waits for the rest of the first to be thrown away."""
-    signed_in(stage, tmp_path)
+    signed_in(front, tmp_path)
     for _ in range(3):
-        credit = mint(stage.world.issuer_key)
-        await Wallet("code", stage.caller, tmp_path / WALLET_FILE).give_back(credit)
+        credit = mint(front.world.issuer_key)
+        await Wallet("code", front.caller, tmp_path / WALLET_FILE).give_back(credit)
 
     def ask() -> None:
         with blindpair.connect(tmp_path) as connection:
-            pieces = connection.stream("why", max_tokens=100)
-            text, readline = next(pieces), connection._line.readline
+            pieces = connection.stream("why", seed=1, max_tokens=100)
+            text, readline = next(pieces), connection._reader.readline
 
             def read_half_a_line() -> bytes:
-                connection._line.read(3)
-                connection._line.readline = readline  # type: ignore[method-assign]
+                connection._reader.read(3)
+                connection._reader.readline = readline  # type: ignore[method-assign]
                 raise KeyboardInterrupt
 
-            connection._line.readline = read_half_a_line  # type: ignore[method-assign,assignment]
+            connection._reader.readline = read_half_a_line  # type: ignore[method-assign,assignment]
             with contextlib.suppress(KeyboardInterrupt):
                 connection.ask("why not", max_tokens=100)
             with contextlib.suppress(blindpair.BlindpairError):
                 assert text + "".join(pieces) == ANSWER
-            assert connection.ask("and then", max_tokens=90) == ANSWER[:90]
+            assert connection.ask("and then", seed=1, max_tokens=90) == expected("and then", 1, 90)
 
     try:
         await asyncio.to_thread(ask)
@@ -67,19 +66,19 @@ async def test_an_interrupt_leaves_no_gap_and_mixes_no_answers(
 
 
 async def test_a_reader_that_leaves_a_second_try_shows_the_gateway_nothing(
-    stage: Stage, tmp_path: Path
+    front: Front, tmp_path: Path
 ) -> None:
     """The fetches go on, or the gateway would see how far the reader had got."""
-    stage.set_rules(poll_period_s=0.05, deadline_s=3.0)
-    signed_in(stage, tmp_path)
-    await Wallet("code", stage.caller, tmp_path / WALLET_FILE).give_back(
-        mint(stage.world.issuer_key)
+    front.set_rules(poll_period_s=0.05, deadline_s=3.0)
+    signed_in(front, tmp_path)
+    await Wallet("code", front.caller, tmp_path / WALLET_FILE).give_back(
+        mint(front.world.issuer_key)
     )
     fetches = list[int]()
 
     def stall(poll: Poll) -> Reply:
         if not (poll.fetch and poll.fetch.index):
-            return stage.honest.say(poll)
+            return front.honest.say(poll)
         fetches.append(poll.fetch.index)
         return Reply()
 
@@ -89,11 +88,11 @@ async def test_a_reader_that_leaves_a_second_try_shows_the_gateway_nothing(
                 connection.ask("why", seed=1, max_tokens=100)
             assert next(connection.stream("why", seed=1, max_tokens=100))
 
-    stage.say = stall
+    front.say = stall
     try:
         await asyncio.to_thread(ask)
-        fetched, polled = len(fetches), len(stage.seen)
-        await eventually(lambda: len(stage.seen) > polled + 20)
+        fetched, polled = len(fetches), len(front.seen)
+        await eventually(lambda: len(front.seen) > polled + 20)
         assert len(fetches) > fetched + 10
     finally:
         stop_in(tmp_path)

@@ -1,27 +1,24 @@
-"""A program sends `serve` the same request again. The endpoint and its client are real."""
+"""A program sends `serve` the same request again. The endpoint and its agent are real."""
 
 import asyncio
 import contextlib
+import itertools
 import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 from urllib.parse import urlsplit
 
 import msgspec
 import pytest
-import pytest_asyncio
 
-from blindpair.client import endpoint
-from blindpair.client.client import Client
-from blindpair.client.settings import WALLET_FILE
-from blindpair.client.wallet import Wallet
-from blindpair.protocol.polls import Poll, Reply
-from tests.client import test_client
-from tests.support.front import ANSWER, Front
+from blindpair.client import agent
+from blindpair.client.agent import Agent
+from blindpair.client.endpoint import Endpoint
+from tests.support import agents
+from tests.support.front import ANSWER, Front, expected, withhold
 from tests.support.waiting import eventually
-
-front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]
 
 
 class Call:
@@ -47,8 +44,8 @@ class Call:
 
 
 class Served:
-    def __init__(self, client: Client, url: str, stack: contextlib.AsyncExitStack) -> None:
-        self.client, self._address, self._stack = client, urlsplit(url), stack
+    def __init__(self, its_agent: Agent, url: str, stack: contextlib.AsyncExitStack) -> None:
+        self.agent, self._address, self._stack = its_agent, urlsplit(url), stack
 
     async def connect(self) -> Call:
         call = Call(*await asyncio.open_connection(self._address.hostname, self._address.port))
@@ -61,45 +58,33 @@ class Served:
 
 
 @contextlib.asynccontextmanager
-async def serving(front: Front, tokens: int) -> AsyncIterator[Served]:
-    async with await front.client(tokens) as client, contextlib.AsyncExitStack() as stack:
+async def serving(front: Front, folder: Path, count: int) -> AsyncIterator[list[Served]]:
+    """They share a folder, and so an agent."""
+    async with await front.client(tokens=4) as client, contextlib.AsyncExitStack() as stack:
         stack.callback(client.hang_up)
-        listening = endpoint.Endpoint(client, lambda: client.mirror.config.rules).listen(0)
-        yield Served(client, await stack.enter_async_context(listening), stack)
+        shared = await stack.enter_async_context(agents.agent_for(client, folder))
+        urls = [await stack.enter_async_context(Endpoint(folder).listen(0)) for _ in range(count)]
+        yield [Served(shared, url, stack) for url in urls]
 
 
 @pytest.fixture
-async def served(front: Front) -> AsyncIterator[Served]:
-    async with serving(front, tokens=4) as served:
+async def served(front: Front, tmp_path: Path) -> AsyncIterator[Served]:
+    async with serving(front, tmp_path, 1) as [served]:
         yield served
 
 
 @pytest.fixture
 async def processes(front: Front, tmp_path: Path) -> AsyncIterator[list[Served]]:
-    """Three that share a folder."""
     front.set_rules(deadline_s=3.0)
-    async with contextlib.AsyncExitStack() as stack:
-        processes = []
-        for _ in range(3):
-            front.wallet = Wallet("code", front.caller, tmp_path / WALLET_FILE)
-            await stack.enter_async_context(front.wallet.offered.shared())
-            processes.append(await stack.enter_async_context(serving(front, tokens=2)))
+    async with serving(front, tmp_path, 3) as processes:
         yield processes
 
 
-def withhold(front: Front, *, from_index: int) -> list[Poll]:
-    """Questions are accepted, and no output comes from that index on. Returns the polls put off."""
-    put_off = list[Poll]()
-
-    def say(poll: Poll) -> Reply:
-        reply = front.honest.say(poll)
-        if poll.fetch and poll.fetch.index >= from_index:
-            put_off.append(poll)
-            return Reply()
-        return reply
-
-    front.say = say
-    return put_off
+@pytest.fixture(autouse=True)
+def _seeds_are_drawn_from_one(monkeypatch: pytest.MonkeyPatch) -> None:
+    """So a test knows the answer that the first question without a seed gets, and no later one."""
+    seeds = itertools.count(1)
+    monkeypatch.setattr("blindpair.client.client.secrets", Mock(randbits=lambda _: next(seeds)))
 
 
 @pytest.mark.parametrize("fields", [{}, {"seed": 7}, {"stream": True}], ids=str)
@@ -113,25 +98,8 @@ async def test_a_program_that_times_out_and_retries_pays_once(
         call.hang_up()
         await asyncio.sleep(0.4)
     front.say = front.honest.say
-    assert await (await served.send(**fields)).text() == ANSWER
+    assert await (await served.send(**fields)).text() == expected(seed=fields.get("seed", 1))
     assert (front.honest.charges, await front.wallet.count()) == (1, 3)
-
-
-async def test_a_whole_answer_does_not_wait_for_a_stuck_process(
-    served: Served, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """A program that timed out meanwhile would lose the answer, and pay again."""
-    is_told = asyncio.Event()
-
-    async def call_others(call: Any, _: object) -> None:
-        if call.is_answered:
-            is_told.set()
-            await asyncio.Future()
-
-    monkeypatch.setattr(served.client.wallet.offered, "_call_others", call_others)
-    text = asyncio.create_task((await served.send()).text())
-    await is_told.wait()
-    assert await asyncio.wait_for(text, 10) == ANSWER
 
 
 @pytest.mark.parametrize("is_connected", [False, True])
@@ -154,12 +122,14 @@ async def test_a_question_that_was_hung_up_on_is_forgotten_in_time(
     front: Front, served: Served, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A person may have stopped it, which looks the same."""
-    monkeypatch.setattr(endpoint, "MEMORY_S", 1)
+    monkeypatch.setattr(agent, "PAID_KEPT_S", 1)
     put_off, call = withhold(front, from_index=40), await served.send()
     await eventually(put_off.__len__)
     call.hang_up()
-    await eventually(lambda: served.client._unanswered)
-    await eventually(lambda: not served.client._unanswered)
+    await eventually(lambda: served.agent._unread)
+    front.say = front.honest.say
+    await eventually(lambda: not served.agent._is_needed())
+    assert await (await served.send()).text() == expected(seed=2)
 
 
 async def fail(front: Front, *requests: tuple[Served, dict[str, Any]]) -> None:
@@ -177,8 +147,9 @@ async def test_a_request_without_a_seed_finds_the_failed_one_of_its_own_length(
 ) -> None:
     requests = [{"max_tokens": 100, "seed": 1}, {"max_tokens": 90, "seed": 2}]
     await fail(front, *((processes[0], fields) for fields in requests))
-    for length in (90, 100):
-        assert await (await processes[again_at].send(max_tokens=length)).text() == ANSWER[:length]
+    for length, seed in ((90, 2), (100, 1)):
+        call = await processes[again_at].send(max_tokens=length)
+        assert await call.text() == expected("why", seed, length)
         assert front.honest.charges == 2
 
 
@@ -192,5 +163,5 @@ async def test_equal_requests_that_are_sent_again_at_once_each_find_their_own(
     calls = [await processes[at].connect() for at in again_at]
     for call in calls:
         call.send()
-    assert [await call.text() for call in calls] == [ANSWER, ANSWER]
+    assert {await call.text() for call in calls} == {expected(seed=0), expected(seed=1)}
     assert front.honest.charges == 2

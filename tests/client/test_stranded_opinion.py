@@ -3,8 +3,8 @@
 from blindpair.client.events import Failed
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.protocol.polls import Poll, Reply
-from tests.client.test_question import Person
 from tests.support.known_bugs import known_bug
+from tests.support.person import Person
 from tests.web.world import World
 
 

@@ -3,12 +3,14 @@ import contextlib
 import dataclasses
 import stat
 import sys
+import time
 from pathlib import Path
 from unittest import mock
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused, Unavailable
@@ -16,7 +18,7 @@ from blindpair.client.wallet import Contents, OutOfCredit, Purse, Wallet
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.members import new_code
 from blindpair.net.http import Reply
-from blindpair.protocol.privacy_pass import TokenKey, keyring
+from blindpair.protocol.privacy_pass import Draw, TokenKey, keyring
 from tests.support.issuers import OPENING_CREDIT, Issuers, issuer_key
 from tests.support.tokens import mint
 
@@ -178,9 +180,51 @@ async def test_an_old_roster_does_not_drop_a_draw_that_was_set_aside(issuers: Is
     assert (await wallet.count(), await issuers.paid()) == (7, 8)
 
 
-async def test_a_wallet_with_no_draw_set_aside_is_one_that_older_code_reads(tmp_path: Path) -> None:
-    await Purse(tmp_path / "wallet").edit(lambda _: Contents(key_epoch=1))
-    assert (tmp_path / "wallet").read_bytes() == encode(((), None, 1))
+@pytest.mark.parametrize("has_set_aside", [False, True])
+async def test_a_wallet_of_the_last_release_opens_whole(
+    issuers: Issuers, tmp_path: Path, has_set_aside: bool
+) -> None:
+    """It left out its last field while that was empty."""
+    held = (mint(issuer_key(0)), mint(issuer_key(0)))
+    draw = Draw(issuer_key(0).public.encoded, bytes(32), 8)
+    fields = (held, None, 0, (draw,)) if has_set_aside else (held, draw, 0)
+    (tmp_path / "wallet").write_bytes(encode(fields))
+    wallet = wallet_of(issuers, tmp_path, batch=1)
+    await wallet.top_up(issuers.roster)
+    assert (await wallet.count(), await issuers.paid()) == (10, 8)
+    assert (await wallet.take(issuers.roster), await wallet.take(issuers.roster)) == held
+
+
+async def test_a_paid_draw_that_was_set_aside_is_collected_by_a_wallet_that_is_full(
+    issuers: Issuers, tmp_path: Path
+) -> None:
+    """A member who seldom asks might not draw again before its key is retired."""
+    issuers.tampers += [lose, lose]
+    with pytest.raises(Refused):
+        await wallet_of(issuers, tmp_path).take(issuers.roster)
+    issuers.publish(0, 1)
+    with without_key(0):
+        await wallet_of(issuers, tmp_path).top_up(issuers.roster)
+    wallet = wallet_of(issuers, tmp_path)
+    assert (await wallet.count(), await issuers.paid()) == (8, 16)
+    await wallet.top_up(issuers.roster)
+    assert (await wallet.count(), await issuers.paid()) == (16, 16)
+    assert (await wallet.take(issuers.roster)).token.key_id == issuer_key(0).public.id
+
+
+@pytest.mark.parametrize(("hours_left", "key_epoch"), [(25, 0), (23, 1), (-1, 1)])
+async def test_no_question_starts_under_a_key_in_its_last_day(
+    issuers: Issuers, hours_left: int, key_epoch: int
+) -> None:
+    """So a second try, even hours later, never finds that its token's key has gone."""
+    wallet, federation = wallet_of(issuers), issuers.federation
+    await wallet.top_up(issuers.roster)
+    issuers.publish(0, 1)
+    since_s = time.time() - federation.config.rules.token_key_s + 3600 * hours_left
+    federation.publication = replace(federation.publication, token_key_since_s=int(since_s))
+    await wallet.top_up(roster := federation.roster())
+    assert await issuers.paid() == 8 * (1 + key_epoch)  # ahead of the question
+    assert (await wallet.take(roster)).token.key_id == issuer_key(key_epoch).public.id
 
 
 async def test_a_wallet_that_has_a_token_does_not_need_an_issuer(issuers: Issuers) -> None:

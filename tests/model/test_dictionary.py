@@ -9,6 +9,7 @@ import pytest
 from scipy.special import softmax
 
 from blindpair.base.errors import BadInput
+from blindpair.client.replay import replay
 from blindpair.cover.questions import Composer
 from blindpair.model import catalogue, reference
 from blindpair_lab.bench.committee import Committee
@@ -75,8 +76,11 @@ def test_cover_asks_at_every_temperature() -> None:
 
 def test_a_canary_expects_every_token_even_after_the_end() -> None:
     composer = Composer(MODEL, [(60, 40)], [], Random(1))
-    canaries = (composer.compose_canary() for _ in range(200))
-    ended = next(each for each in canaries if corpus.END[0] in map(ord, each.expected[:-1]))
-    tokens = reference.generate(MODEL, ended.prompt, ended.seed, 40, ended.temperature)
-    assert ended.expected == "".join(tokens)
-    assert len(ended.expected) == 40
+    queries = (composer.compose() for _ in range(200))
+    outputs = (
+        (it, [*reference.generate(MODEL, it.prompt, it.seed, 40, it.temperature)]) for it in queries
+    )
+    query, tokens = next(each for each in outputs if corpus.END[0] in map(ord, each[1][:-1]))
+    expecting = replay(MODEL, query)
+    assert all(expecting.accepts(index, token) for index, token in enumerate(tokens))
+    assert not expecting.accepts(39, chr(ord(tokens[39]) ^ 1))

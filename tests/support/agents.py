@@ -5,6 +5,7 @@ import os
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
+import psutil
 import pytest
 
 from blindpair.client.agent import Agent
@@ -30,6 +31,21 @@ async def served(client: Client, folder: Path) -> AsyncIterator[str]:
     """The URL of `serve`, in front of that."""
     async with agent_for(client, folder), Endpoint(folder).listen(0) as url:
         yield url
+
+
+def processes_of(home: Path) -> list[psutil.Process]:
+    """Those that are the agent of the wallet in `home`."""
+    return [
+        each
+        for each in psutil.process_iter(["cmdline", "cwd"])
+        if "blindpair.client.agent_process" in (each.info["cmdline"] or ())
+        if each.info["cwd"] == str(home)
+    ]
+
+
+def process_of(home: Path) -> psutil.Process:
+    [process] = processes_of(home)
+    return process
 
 
 def stop_agents(under: Path) -> None:

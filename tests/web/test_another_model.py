@@ -6,15 +6,16 @@ import dataclasses
 import os
 import signal
 from collections.abc import Iterator
+from pathlib import Path
 
 import openai
 import pytest
 from playwright.async_api import expect
 
-from blindpair.client.endpoint import Endpoint
 from blindpair.model import catalogue, reference
 from blindpair.model.model import save
 from blindpair.net.folder import Folder
+from tests.support.agents import served
 from tests.support.browser import Meddler, Visit
 from tests.support.models import DEFINITION, seed_that_ends
 from tests.support.network import LocalNetwork, blindpair
@@ -33,14 +34,16 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalNetwork]:
         yield running
 
 
-async def test_ask_and_the_endpoint_show_nothing_after_the_end(network: LocalNetwork) -> None:
+async def test_ask_and_the_endpoint_show_nothing_after_the_end(
+    network: LocalNetwork, tmp_path: Path
+) -> None:
     seed = seed_that_ends(MODEL, range(3, 12), 0.8)
     due = reference.answer(MODEL, DEFINITION, seed, 16, 0.8)
     options = (f"--dir={network.root}", f"--seed={seed}", "--max-tokens=16", "--temperature=0.8")
     asking = asyncio.create_task(asyncio.to_thread(blindpair, "ask", *options, DEFINITION))
     async with (
         network.client() as client,
-        Endpoint(client, lambda: network.config().rules).listen(0) as url,
+        served(client, tmp_path) as url,
     ):
         reply = await openai.AsyncOpenAI(base_url=url, api_key="unused").chat.completions.create(
             model=MODEL.name,
@@ -50,7 +53,7 @@ async def test_ask_and_the_endpoint_show_nothing_after_the_end(network: LocalNet
             temperature=0.8,
         )
     assert (reply.choices[0].message.content, reply.choices[0].finish_reason) == (due, "stop")
-    assert reply.to_dict()["blindpair"] == {"ignored": [], "dropped_messages": 0}
+    assert reply.model_dump()["blindpair"]["ignored"] == []
     assert (await asking).stdout == due
 
 
