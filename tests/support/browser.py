@@ -1,6 +1,7 @@
 """The page in real Chromium, with everything that it sends and shows on record."""
 
 import contextlib
+import os
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
@@ -45,6 +46,23 @@ def expected(length: int = 100) -> str:
     return reference.answer(catalogue.load("tiny"), PROMPT, SEED, length)
 
 
+async def accessibility_findings(page: Page) -> list[str]:
+    await page.evaluate(_AXE.read_text())
+    report = await page.evaluate("axe.run()")
+    assert report["passes"]
+    return [f"{each['id']}: {each['nodes'][0]['html']}" for each in report["violations"]]
+
+
+async def look_at(page: Page, state: str) -> None:
+    """In each language it is accessible and fits. With `SCREENSHOTS=FOLDER`, pictures are saved."""
+    for language in ("es", "en"):
+        await page.select_option("#language", language)
+        assert not await accessibility_findings(page)
+        assert await page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+        if folder := os.environ.get("SCREENSHOTS"):
+            await page.screenshot(path=Path(folder, f"{state}-{language}.png"))
+
+
 class Visit:
     """Make one with `visiting`."""
 
@@ -58,7 +76,6 @@ class Visit:
         self.launcher = Path(found.launcher).as_uri()
         self.requests: list[Request] = []
         self.errors: list[str] = []
-        page.set_default_timeout(PATIENCE_S * 1000)
         page.on("request", lambda request: self.requests.append(request))
         page.on("pageerror", lambda error: self.errors.append(error.message))
         page.on("console", lambda said: self._note_breach_of_policy(said.text))
@@ -124,10 +141,7 @@ class Visit:
         return [*state["cookies"], *state["origins"], *here]
 
     async def accessibility_findings(self) -> list[str]:
-        await self.page.evaluate(_AXE.read_text())
-        report = await self.page.evaluate("axe.run()")
-        assert report["passes"]
-        return [f"{each['id']}: {each['nodes'][0]['html']}" for each in report["violations"]]
+        return await accessibility_findings(self.page)
 
     def _note_breach_of_policy(self, text: str) -> None:
         if "Content Security Policy" in text or "Trusted" in text:
@@ -135,13 +149,20 @@ class Visit:
 
 
 @contextlib.asynccontextmanager
-async def visiting(browser: Browser, network: LocalNetwork, **device: Any) -> AsyncIterator[Visit]:
+async def new_tab(browser: Browser, **device: Any) -> AsyncIterator[Page]:
     # With no graphics processor, drawing the animations would cost more than all the rest.
     async with await browser.new_context(
         **{"viewport": PHONE, "reduced_motion": "reduce", **device}
     ) as context:
         await context.add_init_script(_RECORD_ANSWERS + SKEWED_CLOCK)
-        visit = Visit(await context.new_page(), network)
+        context.set_default_timeout(PATIENCE_S * 1000)
+        yield await context.new_page()
+
+
+@contextlib.asynccontextmanager
+async def visiting(browser: Browser, network: LocalNetwork, **device: Any) -> AsyncIterator[Visit]:
+    async with new_tab(browser, **device) as tab:
+        visit = Visit(tab, network)
         await visit.launch()
         yield visit
         await visit.page.unroute_all(behavior="ignoreErrors")

@@ -178,6 +178,13 @@ class Scene:
         later = replace(self._world.listing, epoch=4, randomness=bytes(32))
         self.follow(self._world.federation.sign(later))
 
+    def shrink(self) -> None:
+        """Only one committee's members are left."""
+        listing = self._world.listing
+        pairs = listing.pairs[:1]
+        later = replace(listing, epoch=4, pairs=pairs, dealers=listing.pairs[1])
+        self.follow(self._world.federation.sign(later))
+
     def next_model(self) -> None:
         """Its roster lacks a host of each committee so far, and the dealers of the first."""
         federation, listing = self._world.federation, self._world.listing
@@ -401,6 +408,7 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
         "three committees forge",
         [*[_forge] * 3, Scene.turn, again, offer, _forget, again, finish],
     )
+    yield "a small network draws its forgers again", [Scene.shrink, *[_forge, Scene.turn] * 4]
     yield "committee after committee is lost", [begin, _lose_committees, _wait, finish]
     yield "a new gateway before a question has left", [Scene.turn, _move, finish]
     yield "a new gateway while a question is undecided", [offer, Scene.turn, _move, busy, finish]

@@ -27,15 +27,6 @@ def kill(network: LocalNetwork, role: str, key: bytes) -> None:
     os.kill(pid, signal.SIGKILL)
 
 
-async def test_a_second_opinion_comes_from_two_disjoint_committees(visit: Visit) -> None:
-    meddler = await Meddler(visit).start()
-    await visit.enter()
-    await visit.ask(PROMPT, "#second-opinion")
-    assert await visit.answer() == expected()
-    first, second = {each.holder: each.terms.committee for each in meddler.manifests}.values()
-    assert not set(first.members) & set(second.members)
-
-
 async def test_a_host_is_killed_in_mid_answer(visit: Visit) -> None:
     meddler = await Meddler(visit).start()
     await visit.enter()

@@ -123,8 +123,9 @@ async def test_it_goes_on_to_the_next_mirror(driver: Driver, tmp_path: Path) -> 
     async with contextlib.AsyncExitStack() as stack:
         served = [(lie, proof(GENESIS)), (PAGE, proof(GENESIS, life_s=-1)), (PAGE, proof(GENESIS))]
         liar, stale, honest = [await stack.enter_async_context(mirror_of(*each)) for each in served]
-        # The order is random, and with so many the honest one is seldom the first.
-        assert await launch(driver, tmp_path, *[liar, stale, NOBODY] * 10, honest) == "ran"
+        for at in range(4):  # The order goes by the file's place, so each may be first.
+            (folder := tmp_path / str(at)).mkdir()
+            assert await launch(driver, folder, liar, stale, NOBODY, honest) == "ran"
         assert await launch(driver, tmp_path, liar, stale, NOBODY) == "changed"
 
 

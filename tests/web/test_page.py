@@ -216,11 +216,12 @@ async def test_a_question_stopped_while_it_waits_is_not_sent_and_polls_as_long(
 
 async def test_a_failure_is_said_and_the_question_is_kept(visit: Visit) -> None:
     meddler = await Meddler(visit).start()
-    malformed = TRICKS["says MALFORMED"]
-    meddler.instead = lambda poll: malformed(poll) if isinstance(poll.step, Submit) else None
+    meddler.instead = lambda poll: Reply() if isinstance(poll.step, Submit) else None
     await visit.enter()
     await visit.ask(PROMPT)
-    await visit.is_told("could not be finished")
+    await eventually(lambda: meddler.manifests)
+    await visit.page.evaluate("steadySkewMs += 50_000")
+    await visit.is_told("The answer is paused")
     assert not await visit.accessibility_findings()
     await visit.page.click("#back")
     assert await visit.page.input_value("#question") == PROMPT
@@ -236,14 +237,14 @@ async def test_trying_again_continues_the_answer_on_the_same_token(visit: Visit)
         if not meddler.manifests or (reply.stream and reply.stream.index == 0):
             return reply
         stream = reply.stream and replace(reply.stream, sealed=(reply.stream.sealed[0],) * 2)
-        return Reply(stream, None, reply.run)
+        return Reply(stream)
 
     meddler.alter = spoil_and_stall
     await visit.enter()
     await visit.ask(PROMPT, length=300)
     await eventually(lambda: any(poll.objection for poll in meddler.polls))
     await visit.page.evaluate("steadySkewMs += 90_000")
-    await visit.is_told("could not be finished")
+    await visit.is_told("The answer is paused")
     given = len(await visit.page.text_content("#answer") or "")
     meddler.alter = lambda reply: reply
     await visit.page.click("#retry")
@@ -258,12 +259,9 @@ async def test_a_gateway_that_fishes_hears_of_three_committees(visit: Visit) -> 
     """It plays every trick in turn, and the asker tries again whenever it is offered."""
     meddler, fisher = await Meddler(visit).start(), Fisher()
     script = [*TRICKS, "offers", *["forges output"] * 8, *["says UNAVAILABLE"] * 4]
-    condemning = {f"says {reason.name}" for reason in Reason if reason >= Reason.MALFORMED}
     is_over = asyncio.Event()
 
     def fish(poll: Poll) -> Reply:
-        if script and script[0] in condemning and not isinstance(poll.step, Submit):
-            script.insert(0, "offers")  # Only a token that it has been shown can be condemned.
         fisher.tricks = (script.pop(0) if script else "stalls",)
         if fisher.tricks == ("stalls",) and fisher.offered and fisher.shown:
             is_over.set()
@@ -277,7 +275,7 @@ async def test_a_gateway_that_fishes_hears_of_three_committees(visit: Visit) -> 
             await visit.page.click("#retry")
             await visit.skip_wait()
         await visit.poll_on(1)
-    assert len(meddler.holders) > 3
+    assert len(meddler.holders) == 1
     assert len(fisher.offered) == len(fisher.shown) == 3
 
 
@@ -440,7 +438,7 @@ async def test_a_keyboard_will_do_and_axe_finds_nothing(
         await use("Tab", "Tab", "Tab", "Tab", then="#code:focus")
         await use(visit.code, "Enter", then="#question:focus")
         await use(PROMPT, "Tab", "Enter", then="#seed")
-        await use("Tab", "Space", "Tab", "Tab", "Tab", "Tab", "7", "Enter", then="#asked")
+        await use("Tab", "Space", "Tab", "Tab", "Tab", "7", "Enter", then="#asked")
         await visit.skip_wait()
         await use(then="[data-mood=done]")
         await expect(visit.page.get_by_role("status")).to_contain_text(words)

@@ -15,13 +15,13 @@ import type { Request } from "../src/client/request.ts";
 import { Session } from "../src/client/session.ts";
 import { OutOfCredit, Wallet } from "../src/client/wallet.ts";
 import type { Rules } from "../src/protocol/config.ts";
-import { Keyring } from "../src/protocol/keyring.ts";
 import { Credit, TokenKey } from "../src/protocol/tokens.ts";
 import { config, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
 const [first] = item(vectors.conversations, 0).steps;
 const credit = decode(Credit, fromHex(first?.begins?.credits[0] ?? ""));
+const DAY_S = 86_400;
 const listener = { onEvent() {}, onText() {} };
 const WHY = { prompt: "why", seed: 1n, maxTokens: 16, isSeedDrawn: false, inParts: false };
 
@@ -162,21 +162,27 @@ for (const statuses of [
   });
 }
 
-test("a draw whose key no issuer has holds up no other, and comes if the key does", async (t) => {
-  const [roster, purse] = [rosterOf(), new Purse("code")];
+/** A roster whose present token key has so long to live. It also lists one before, which it returns. */
+function withEarlierKey(t: TestContext, leftS: number) {
+  const roster = rosterOf();
+  const { publication, startsAtS } = roster.listing;
+  const encoded = Uint8Array.from(item(publication.tokenKeys, 0));
+  encoded.set([item(encoded, encoded.length - 9) ^ 1], encoded.length - 9);
+  const tokenKeySinceS = startsAtS + leftS - config.rules.tokenKeyS;
+  Object.assign(publication, { tokenKeys: [encoded, ...publication.tokenKeys], tokenKeySinceS });
   const issuer = { ...item(roster.listing.machines, 0), url: "http://127.0.0.1:1" };
-  const current = new Keyring(roster.listing.publication).current;
-  const lost = Object.assign(new TokenKey(item(roster.listing.publication.tokenKeys, 0)), {
-    id: "0".repeat(64),
-  });
-  let isLost = true;
   t.mock.method(roster, "listed", () => [issuer]);
-  t.mock.method(Keyring.prototype, "find", (id: string) => (id === lost.id ? lost : current));
-  t.mock.method(TokenKey.prototype, "finalize", async () => [credit]);
+  t.mock.method(TokenKey.prototype, "finalize", async () => [{ ...credit }]);
+  return { roster, earlier: new TokenKey(encoded) };
+}
+
+test("a draw whose key no issuer has holds up no other, and comes if the key does", async (t) => {
+  const [{ roster, earlier: lost }, purse] = [withEarlierKey(t, 10 * DAY_S), new Purse("code")];
+  let isLost = true;
   const fetched = t.mock.method(globalThis, "fetch", async (url: string) => {
     return new Response("", { status: isLost && url.endsWith(lost.id) ? 503 : 200 });
   });
-  purse.write({ ...purse.read(), pending: await lost.newDraw(1) });
+  purse.write({ ...purse.read(), pending: { keyId: lost.id, blanks: [] } });
   const wallet = new Wallet(purse);
   await wallet.take(roster, 1);
   isLost = false;
@@ -186,3 +192,14 @@ test("a draw whose key no issuer has holds up no other, and comes if the key doe
     [true, false, true, false],
   );
 });
+
+for (const leftS of [DAY_S + 1, DAY_S]) {
+  test(`no question starts under a key in its last day: ${leftS} s are left`, async (t) => {
+    const { roster, earlier } = withEarlierKey(t, leftS);
+    const wallet = new Wallet(new Purse("code"));
+    t.mock.method(globalThis, "fetch", async () => new Response(""));
+    wallet.giveBack([{ ...credit, token: { ...credit.token, keyId: earlier.id } }]);
+    const { token } = item(await wallet.take(roster, 1), 0);
+    assert.equal(token.keyId, leftS > DAY_S ? earlier.id : credit.token.keyId);
+  });
+}

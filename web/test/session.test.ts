@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { item } from "../src/base/bytes.ts";
 import { BUSY_DAY_BATCH, type Route, Session } from "../src/client/session.ts";
+import { MEMORY_S } from "../src/client/shortlist.ts";
 import { inTurns } from "../src/client/turns.ts";
 import { acceptanceS } from "../src/protocol/config.ts";
 import { canServe } from "../src/protocol/polls.ts";
@@ -142,3 +143,15 @@ for (const [anonymitySet, wanted] of [
     assert.deepEqual([...new Set(probed)], wanted);
   });
 }
+
+test("if an answer could come in parts, every session outlasts the longest try", () => {
+  const lengthsS = [9, 17].map((exchangesPerToken) => {
+    const roster = rosterOf();
+    const rules = { ...roster.config.rules, exchangesPerToken };
+    return new Session(Object.assign(roster, { config: { ...roster.config, rules } }), 0).endsAtS;
+  });
+  assert.deepEqual(
+    lengthsS.map((lengthS) => lengthS > MEMORY_S),
+    [false, true],
+  );
+});

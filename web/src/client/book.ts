@@ -75,6 +75,11 @@ export class Book {
     this.#pollsInDoubt--;
   }
 
+  /** If a charge went through unheard of, ticket 1 is next, and that goes before newcomers. */
+  noteNoRoom(): void {
+    if (this.#pollsInDoubt && !this.#next) this.#next = 1;
+  }
+
   noteAccepted(ticket: Ticket): void {
     this.isCharged = true;
     this.#next = ticket.number + 1;

@@ -72,8 +72,6 @@ export class Poller {
         const aboard = this.#nextAboard();
         const sent = aboard ? this.#exchange(route, aboard, atS) : this.#post(route, null, atS);
         void sent.then(() => this.#recheck(atS + this.#mirror.config.rules.pollPeriodS / 2));
-        // For an answer in parts, as if another question were asked.
-        if (this.#aboard.length && this.#session.isOver) this.prolong();
         if (probe) void this.#post(probe, null, atS);
       }
     } finally {

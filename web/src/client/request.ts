@@ -371,6 +371,7 @@ export class Request {
 
   /** A question that may have been charged goes on asking, until its time is up. */
   #findNoRoom(refusal: Refused): void {
+    this.book.noteNoRoom();
     if (this.#isFree) this.#change("stopped", refusal);
   }
 

@@ -18,9 +18,11 @@ import type { Id } from "../base/bytes.ts";
 import { Refused } from "../base/errors.ts";
 import { acceptanceS, type Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
+import { alwaysWhole, USUAL_MAX_TOKENS } from "../protocol/lengths.ts";
 import { nextMultiple } from "../protocol/polls.ts";
 import type { Machine, Roster } from "../protocol/roster.ts";
 import { shuffled, uniform } from "./chance.ts";
+import { MEMORY_S } from "./shortlist.ts";
 import { leastTried } from "./turns.ts";
 
 // Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
@@ -66,8 +68,7 @@ export class Session {
 
   /** Go on until after the answer to a question asked now, however long that might take. */
   prolong(nowS: number): void {
-    const latestS =
-      nowS + acceptanceS(this.#rules) + this.#rules.deadlineS + this.#rules.pollPeriodS;
+    const latestS = nowS + longestTryS(this.#rules) + this.#rules.pollPeriodS;
     const boundaryS = nextMultiple(latestS, this.#rules.pollBoundaryS);
     this.endsAtS = Math.max(this.endsAtS, boundaryS + this.#lingerS);
   }
@@ -191,4 +192,13 @@ export class Session {
     if (!best) throw new Refused("no gateway is online", RETRY_S);
     return best;
   }
+}
+
+/**
+ * Of the longest answer that the page offers. If that could come in parts, every session allows for
+ * them. One that was prolonged only for parts would show the relay who had such an answer.
+ */
+function longestTryS(rules: Rules): number {
+  const mayBeSplit = alwaysWhole(rules.exchangesPerToken) < USUAL_MAX_TOKENS;
+  return mayBeSplit ? MEMORY_S : acceptanceS(rules) + rules.deadlineS;
 }

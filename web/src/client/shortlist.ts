@@ -33,6 +33,8 @@ export class Shortlist {
   readonly #secret: Bytes;
   readonly #named: Choice[] = [];
   readonly #avoidedUntilS = new Map<Choice, number>();
+  // By members, since a small network can draw the same four for another place.
+  readonly #forgers = new Set<string>();
   roster: Roster;
 
   constructor(roster: Roster, secret: Bytes) {
@@ -53,6 +55,7 @@ export class Shortlist {
     const usable = counted.filter(
       (choice) =>
         !operatorsOf(choice).some((operator) => avoided.has(operator)) &&
+        !this.#hasForged(choice) &&
         nowS >= (this.#avoidedUntilS.get(choice) ?? nowS),
     );
     let chosen = usable.find((choice) => choice.place >= place) ?? null;
@@ -62,12 +65,12 @@ export class Shortlist {
 
   /** Every attempt uses a ticket, so a committee that has just failed is given a rest. */
   noteFailure(choice: Choice, nowS: number): void {
-    if (!this.#hasForged(choice)) this.#avoidedUntilS.set(choice, nowS + FAILED_REST_S);
+    this.#avoidedUntilS.set(choice, nowS + FAILED_REST_S);
   }
 
   /** It is never used again. It goes on counting, or colluders could leave to make room. */
   noteForgery(choice: Choice): void {
-    this.#avoidedUntilS.set(choice, Infinity);
+    this.#forgers.add(nameOf(choice));
   }
 
   /** If all three have forged output, the time until another can be drawn. Otherwise 0. */
@@ -84,7 +87,7 @@ export class Shortlist {
   }
 
   #hasForged(choice: Choice): boolean {
-    return this.#avoidedUntilS.get(choice) === Infinity;
+    return this.#forgers.has(nameOf(choice));
   }
 
   #draw(counted: readonly Choice[], avoided: ReadonlySet<string>, nowS: number): Choice | null {
@@ -100,10 +103,14 @@ export class Shortlist {
     if (!drawn) return null;
     const choice = { ...drawn, place, roster, namedAtS: nowS };
     this.#named.push(choice);
-    return choice;
+    return this.#hasForged(choice) ? null : choice;
   }
 
   #isWhole({ roster, members }: Choice): boolean {
     return roster.allows(members) && this.roster.allows(members);
   }
+}
+
+function nameOf({ members }: Drawn): string {
+  return members.map(({ key }) => key).join();
 }

@@ -7,7 +7,7 @@
  */
 
 import { BadInput, BlindpairError, expected, Refused, Unavailable } from "../base/errors.ts";
-import { Keyring } from "../protocol/keyring.ts";
+import { Keyring, lastingKeys } from "../protocol/keyring.ts";
 import type { Roster } from "../protocol/roster.ts";
 import type { Credit, Draw, TokenKey } from "../protocol/tokens.ts";
 import { BATCH_PREFIX, BATCH_REQUEST_TYPE, MODULUS_BYTES } from "../protocol/tokens.ts";
@@ -37,7 +37,7 @@ export class Wallet {
 
   /** Draws until it holds `count` tokens, and says whether it had to. */
   async topUp(roster: Roster, count: number): Promise<boolean> {
-    const isShort = () => this.#unexpired(roster).credits.length < count;
+    const isShort = () => this.#usable(roster).length < count;
     const wasShort = isShort();
     while (isShort()) await inTime(this.#draw(roster));
     return wasShort;
@@ -49,17 +49,28 @@ export class Wallet {
    */
   async take(roster: Roster, count: number, own: readonly Credit[] = []): Promise<Credit[]> {
     await this.topUp(roster, count);
-    const contents = this.#unexpired(roster);
     const rank = (credit: Credit) => Number(!own.includes(credit));
-    const credits = [...contents.credits].sort((a, b) => rank(a) - rank(b));
-    this.#purse.write({ ...contents, credits: credits.slice(count) });
-    return credits.slice(0, count);
+    const taken = this.#usable(roster)
+      .sort((a, b) => rank(a) - rank(b))
+      .slice(0, count);
+    const contents = this.#unexpired(roster);
+    this.#purse.write({
+      ...contents,
+      credits: contents.credits.filter((each) => !taken.includes(each)),
+    });
+    return taken;
   }
 
   /** Return tokens that no gateway can have charged. They are the next to be taken. */
   giveBack(credits: readonly Credit[]): void {
     const contents = this.#purse.read();
     this.#purse.write({ ...contents, credits: [...credits, ...contents.credits] });
+  }
+
+  /** In the order in which they expire. */
+  #usable(roster: Roster): Credit[] {
+    const { credits } = this.#purse.read();
+    return lastingKeys(roster).flatMap((key) => credits.filter(({ token }) => token.keyId === key));
   }
 
   #unexpired(roster: Roster): Contents {
@@ -99,7 +110,7 @@ export class Wallet {
       this.#settle([]);
     }
     for (const draw of this.#setAside) {
-      const key = ring.find(draw.keyId);
+      const key = lastingKeys(roster).includes(draw.keyId) && ring.find(draw.keyId);
       const drawn = key && (await this.#fromAnyIssuer(roster, key, draw).catch(expected));
       if (!Array.isArray(drawn)) continue;
       this.#setAside.delete(draw);

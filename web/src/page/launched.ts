@@ -10,9 +10,14 @@ import type { Config } from "../protocol/config.ts";
 
 const PROOF_PATH = "/proof.json";
 
-export function hasCalledFormerMirror({ groups }: Config): boolean {
+/** The browser may list a call only after the page has begun to run, so this tells when it does. */
+export function watchForFormerMirror({ groups }: Config, onCalled: () => void): void {
   const mirrors = groups.flatMap(({ mirrorUrl }) => mirrorUrl || []);
   const current = mirrors.map((url) => new URL(url + PROOF_PATH).href);
-  const called = performance.getEntriesByType("resource").map(({ name }) => name);
-  return called.some((url) => url.endsWith(PROOF_PATH) && !current.includes(url));
+  const isFormer = ({ name }: PerformanceEntry) =>
+    name.endsWith(PROOF_PATH) && !current.includes(name);
+  const observer = new PerformanceObserver(
+    (calls) => calls.getEntries().some(isFormer) && onCalled(),
+  );
+  observer.observe({ type: "resource", buffered: true });
 }

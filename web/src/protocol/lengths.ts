@@ -2,7 +2,7 @@
 
 import { CONTEXT_TOKENS } from "../model/tokenizer.ts";
 
-const USUAL_MAX_TOKENS = 300;
+export const USUAL_MAX_TOKENS = 300;
 const TINY_EXCHANGES_PER_TOKEN = 9;
 const STEP = 50;
 const STEPS = Array.from({ length: CONTEXT_TOKENS / STEP }, (_, index) => (index + 1) * STEP);

@@ -58,7 +58,7 @@ export const en = {
   answerTitle: "Your answer",
   youAsked: "You asked:",
   inParts: "Get it in parts",
-  shorter: "Shorter answer ({n}% as long)",
+  shorter: "Shorter ({n}% as long)",
   retry: "Try again",
   stop: "Stop and clear",
   followUp: "Follow up",
@@ -75,7 +75,7 @@ export const en = {
   waitingAfterDraw: "Waiting two minutes at most, so that it is hard to tell when you asked.",
   waitingForCrowd: "Waiting for more people to ask. Your question has not been sent.",
   offerParts:
-    "The network is slow just now. The whole answer would come in {n} parts, in about {m} minutes at most, for the same credit. Nothing has been charged yet.",
+    "The network is slow just now. The whole answer would come in {n} parts, and could take {m} minutes. It costs the same. Nothing has been charged yet.",
   comesInParts: "This answer comes in {n} parts. It is not finished yet.",
   nextPart: "Asking for the next part…",
   unfinished: "This is only the start of the answer.",

@@ -76,7 +76,7 @@ export const es: Phrases = {
     "Esperando dos minutos como mucho, para que sea difícil saber cuándo preguntaste.",
   waitingForCrowd: "Esperando a que pregunte más gente. Tu pregunta no se ha enviado.",
   offerParts:
-    "La red va lenta ahora. La respuesta completa llegaría en {n} partes, en unos {m} minutos como mucho, por el mismo crédito. Aún no se ha cobrado nada.",
+    "La red va lenta ahora. La respuesta completa llegaría en {n} partes y podría tardar {m} minutos. Cuesta lo mismo. Aún no se ha cobrado nada.",
   comesInParts: "Esta respuesta llega en {n} partes. Todavía no ha terminado.",
   nextPart: "Pidiendo la siguiente parte…",
   unfinished: "Esto es solo el principio de la respuesta.",

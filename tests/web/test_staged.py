@@ -1,45 +1,23 @@
-"""The page, in Chromium."""
+"""The page in Chromium, against servers that lie and an asker who changes her mind."""
 
 import asyncio
 import contextlib
-from pathlib import Path
 
 import pytest
 from playwright.async_api import Error, Page
 
 from blindpair.net import http
-from blindpair.ops.page import render_launcher
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair_lab.local import control
-from tests.bugs.clients.conftest import Stage
 from tests.support.browser import PROMPT, Meddler, expected, visiting
 from tests.support.known_bugs import known_bug
 from tests.support.network import LocalNetwork
 from tests.support.waiting import eventually
+from tests.web.stage import Stage, enter, prepare_to_ask, press
 
-
-async def enter(tab: Page, url: str) -> None:
-    await tab.goto(url)
-    await tab.fill("#code", "code")
-    for box in await tab.locator("#code-form [type=checkbox]:visible").all():  # to be remembered
-        await box.check()
-    await tab.click("#enter")
-
-
-async def first_way_in(stage: Stage, tab: Page, folder: Path) -> str:
-    """The stage is also a website that serves the page. Only there did the page use storage."""
-    await tab.goto(stage.url)
-    return stage.url if await tab.is_visible("#code") else stage.launcher(folder)
-
-
-async def prepare_to_ask(tab: Page) -> None:
-    await tab.fill("#question", "why")
-    await tab.click("#options summary")
-    await tab.select_option("#length", "100")
-    await tab.uncheck("#take-time")
-    await tab.evaluate("skewMs += 30_000")
+pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 
 async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
@@ -64,7 +42,7 @@ async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
 
 
 async def test_the_only_relay_cannot_have_the_page_ask_in_a_past_epoch(
-    stage: Stage, tab: Page, tmp_path: Path
+    stage: Stage, tab: Page
 ) -> None:
     """It withholds the next roster, but cannot hide the gateway's word that there is one."""
     epochs: set[int] = set()
@@ -75,23 +53,20 @@ async def test_the_only_relay_cannot_have_the_page_ask_in_a_past_epoch(
 
     stage.set_rules(poll_period_s=0.5, deadline_s=60.0)
     stage.say, stage.status = note_epoch, GatewayStatus(epoch=stage.epoch + 1)
-    await enter(tab, stage.launcher(tmp_path))
-    await tab.fill("#question", "why")
-    await tab.click("#options summary")
-    await tab.select_option("#length", "100")
-    await tab.uncheck("#take-time")
-    await tab.evaluate("skewMs += 30_000")
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab)
     await tab.click("#ask")
+    await tab.evaluate("skewMs += 30_000")
     await tab.wait_for_selector("#status [data-text=sending]")
-    polled = len(stage.seen)
-    await eventually(lambda: len(stage.seen) > polled + 4)
+    polled = len(stage.polls)
+    await eventually(lambda: len(stage.polls) > polled + 4)
     assert not epochs
     stage.epoch += 1
     await tab.wait_for_selector("[data-mood=done]")
     assert epochs == {stage.epoch}
 
 
-async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page, tmp_path: Path) -> None:
+async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page) -> None:
     """Its roster is 2,000 nested array headers, each of which claims 16 MB."""
     size = MAX_ROSTER_BYTES - 1
     bomb = ((b"\xdd" + size.to_bytes(4)) * 2000).ljust(size, b"\xc0")
@@ -104,49 +79,39 @@ async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page, tmp_path
     routes = [http.Route("GET", path, lie) for path in (MIRROR_PATH, CERTIFICATE_PATH)]
     async with http.serve("127.0.0.1", 0, routes) as port:
         stage.name_relays(stage.url, f"http://127.0.0.1:{port}")  # The first is honest.
-        await enter(tab, stage.launcher(tmp_path))
+        await enter(tab, stage.launcher())
         try:
             await tab.wait_for_selector("#question:focus", timeout=120_000)
         except Exception as error:
             pytest.fail(f"crashed: {crashed.is_set()}; {str(error).splitlines()[0]}")
 
 
-async def test_a_full_storage_costs_one_credit_at_most(
-    stage: Stage, tab: Page, tmp_path: Path
-) -> None:
+async def test_a_full_storage_costs_one_credit_at_most(stage: Stage, tab: Page) -> None:
     """A token that cannot be stored must not be drawn again and again."""
-    await enter(tab, url := await first_way_in(stage, tab, tmp_path))
+    await enter(tab, stage.launcher())
     await prepare_to_ask(tab)
-    await tab.click("#ask")
-    await tab.wait_for_selector("[data-mood=done]")
+    assert await press(tab, "#ask") == "done"
     await tab.evaluate("""
         for (let size = 2 ** 22, n = 0; size; )
             try { localStorage.setItem(n++, "x".repeat(size)); } catch { size >>= 1; }""")
     before = len(stage.draws)
-    await tab.reload()
-    if url != stage.url:  # Only a page that remembered the code would sign in by itself.
-        await enter(tab, url)
+    await enter(tab, stage.launcher())
     await asyncio.sleep(15)
     assert len(stage.draws) - before <= 1, f"{len(stage.draws) - before} credits drawn in 15 s"
 
 
-async def test_two_tabs_never_hold_the_same_token(stage: Stage, tab: Page, tmp_path: Path) -> None:
+async def test_two_tabs_never_hold_the_same_token(stage: Stage, tab: Page) -> None:
     """If they did, both could take it at the same instant."""
-    url = await first_way_in(stage, tab, tmp_path)
-    await enter(tab, url)
+    await enter(tab, stage.launcher())
     await tab.wait_for_selector("#question:focus")
-    await (other := await tab.context.new_page()).goto(url)
-    if url != stage.url:
-        await enter(other, url)
+    await enter(other := await tab.context.new_page(), stage.launcher())
     await other.wait_for_selector("#question:visible")
     assert len(stage.draws) == 2
 
 
-async def test_a_cleared_question_cannot_be_brought_back(
-    stage: Stage, tab: Page, tmp_path: Path
-) -> None:
+async def test_a_cleared_question_cannot_be_brought_back(stage: Stage, tab: Page) -> None:
     """The guide says that Clear erases it. Whoever has the device next presses Undo, then Redo."""
-    await enter(tab, stage.launcher(tmp_path))
+    await enter(tab, stage.launcher())
     await tab.wait_for_selector("#question:focus")
     await tab.keyboard.insert_text("He hits me")  # as a phone's keyboard, or pasting, does
     await tab.click("#ask")
@@ -168,7 +133,7 @@ async def test_a_mirrors_address_opens_no_page_that_takes_a_code(
 
 @known_bug("C13", r"the same words were offered to \d+ committees")
 async def test_a_page_that_is_opened_again_names_no_more_committees(
-    stage: Stage, tab: Page, tmp_path: Path
+    stage: Stage, tab: Page
 ) -> None:
     """A gateway refuses each committee in turn, and the asker reloads and types the same."""
     offered: list[Committee] = []
@@ -180,62 +145,32 @@ async def test_a_page_that_is_opened_again_names_no_more_committees(
     stage.set_rules(poll_period_s=0.3, deadline_s=60.0)
     stage.say = refuse
     for _ in range(3):
-        await enter(tab, stage.launcher(tmp_path))
+        await enter(tab, stage.launcher())
         await prepare_to_ask(tab)
-        await tab.click("#ask")
-        await tab.wait_for_selector("[data-mood=failed]")
+        assert await press(tab, "#ask") == "stillBusy"
     assert len(set(offered)) <= 3, f"the same words were offered to {len(set(offered))} committees"
 
 
-@known_bug("N-clients-1", r"the former mirror got \d+ calls")
-async def test_a_saved_launcher_stops_calling_a_former_mirror(
-    stage: Stage, tab: Page, tmp_path: Path
-) -> None:
-    """The launcher names it and the configuration does not. Its group may now run a gateway."""
-    calls = list[int]()
-
-    async def note(request: http.Request) -> http.Reply:
-        calls.append(1)
-        return await stage.serve_page(request)
-
-    async with http.serve("127.0.0.1", 0, [http.Route("GET", "/", note)]) as port:
-        mirrors = [f"http://127.0.0.1:{port}", stage.url]
-        (saved := tmp_path / "old.html").write_bytes(
-            render_launcher(stage.federation.config, mirrors)
-        )
-        for opening in range(30):  # It picks a mirror by lot.
-            await tab.goto(saved.as_uri())
-            await tab.wait_for_selector("#code:visible")
-            if not opening:  # The first time, it could not have known.
-                calls.clear()
-            assert not calls, f"the former mirror got {len(calls)} calls"
-
-
-async def fail_once(stage: Stage, tab: Page, folder: Path) -> None:
+async def fail_once(stage: Stage, tab: Page) -> None:
     """The question is charged, and gets only the start of its answer."""
     stage.set_rules(deadline_s=4.0)
     stage.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else stage.honest.say(poll)
-    await enter(tab, stage.launcher(folder))
+    await enter(tab, stage.launcher())
     await prepare_to_ask(tab)
-    await tab.click("#ask")
-    await tab.wait_for_selector("[data-mood=failed]")
+    assert await press(tab, "#ask") == "paused"
     assert stage.honest.charges == 1
 
 
 async def charges_once_answered(stage: Stage, tab: Page) -> int:
     stage.say, stage.honest.pace = stage.honest.say, 100
-    await tab.click("#ask")
-    while not await tab.is_visible("#status[data-mood=done]"):
-        if await tab.is_visible("#status [data-text=waitingAfterDraw]"):
-            await tab.evaluate("skewMs += 10_000")
-        await asyncio.sleep(0.2)
+    assert await press(tab, "#ask") == "done"
     return stage.honest.charges
 
 
 async def test_a_failed_question_that_is_edited_back_continues_on_its_credit(
-    stage: Stage, tab: Page, tmp_path: Path
+    stage: Stage, tab: Page
 ) -> None:
-    await fail_once(stage, tab, tmp_path)
+    await fail_once(stage, tab)
     await tab.click("#back")
     await tab.check("#wait-for-crowd")
     await tab.uncheck("#wait-for-crowd")
@@ -245,24 +180,47 @@ async def test_a_failed_question_that_is_edited_back_continues_on_its_credit(
 
 
 async def test_the_words_of_a_cleared_question_do_not_bring_its_answer_back(
-    stage: Stage, tab: Page, tmp_path: Path
+    stage: Stage, tab: Page
 ) -> None:
     """Whoever has the device next could test a guess at them."""
-    await fail_once(stage, tab, tmp_path)
+    await fail_once(stage, tab)
     await tab.click("#retry")
     await tab.click("#clear")
     await tab.fill("#question", "why")
-    assert await charges_once_answered(stage, tab) == 2
+    await charges_once_answered(stage, tab)
+    first, *_, last = stage.honest.draws
+    assert len(last) == len(first)
+    assert last != first
 
 
-@known_bug("N-clients-6", "2 credits were drawn for nothing")
-async def test_a_visit_that_gives_up_on_a_second_opinion_wastes_one_credit_at_most(
-    stage: Stage, tab: Page, tmp_path: Path
+async def test_a_failed_question_keeps_its_credit_when_another_is_cleared(
+    stage: Stage, tab: Page
 ) -> None:
-    await enter(tab, stage.launcher(tmp_path))
+    await fail_once(stage, tab)
+    await tab.click("#back")
+    await tab.fill("#question", "why not")
+    assert await charges_once_answered(stage, tab) == 2
+    await tab.click("#clear")
+    await tab.fill("#question", "why")
+    assert await charges_once_answered(stage, tab) == 2
+    first, *_, last = stage.honest.draws
+    assert len(last) == len(first)  # Nor does its old answer come back.
+    assert last != first
+
+
+@pytest.mark.parametrize(
+    "is_replayed",
+    [True, pytest.param(False, marks=known_bug("N-clients-6", "2 credits were drawn for nothing"))],
+)
+async def test_a_visit_that_gives_up_on_a_second_opinion_wastes_one_credit_at_most(
+    stage: Stage, tab: Page, is_replayed: bool
+) -> None:
+    """Every box is ticked. Only a model that is too large to replay takes a second opinion."""
+    stage.set_rules(is_replayed=is_replayed)
+    await enter(tab, stage.launcher())
     await prepare_to_ask(tab)
-    await tab.check("#second-opinion")
-    await tab.check("#wait-for-crowd")
+    for box in await tab.locator("#options [type=checkbox]:visible").all():
+        await box.check()
     await tab.click("#ask")
     await tab.wait_for_selector("[data-mood=waiting]")
     await tab.click("#clear")

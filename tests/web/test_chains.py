@@ -8,15 +8,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain, Quorum, Root, SignedRoot
 from blindpair.protocol.config import Config
 from tests.support.amending import amended
 from tests.support.federation import Federation
+from tests.web.node import WEB
 
-WEB = Path(__file__).parents[3] / "web"
 OPEN_CHAIN = """
 import { readFileSync } from "node:fs";
 import { fromHex } from "./src/base/bytes.ts";
@@ -33,7 +32,7 @@ try {
 
 
 def page_takes(known: Config, chain: Chain) -> bool:
-    parts = (encode(known), amendments.lineage(known)[-1], chain.config, chain.roots)
+    parts = (known.stored, amendments.lineage(known)[-1], chain.config, chain.roots)
     command = [str(Path(sys.executable).with_name("node")), "--input-type=module", "-e", OPEN_CHAIN]
     given = json.dumps([part.hex() for part in parts])
     ran = subprocess.run(command, cwd=WEB, input=given, capture_output=True, text=True, check=True)

@@ -24,11 +24,13 @@ from blindpair.protocol import ohttp, polls
 from blindpair.protocol.assignment import in_order
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Roster
-from tests.bugs.clients.conftest import Stage
 from tests.support.browser import CHROMIUM
 from tests.support.drivers import DRIVERS, Driver
 from tests.support.peers import nginx
 from tests.support.web import raw_post, raw_reply, recorder
+from tests.web.stage import Stage
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 
 def smuggled(body: bytes, *headers: str) -> bytes:
@@ -42,7 +44,7 @@ async def answer(stage: Stage, gateway: bytes, reader: asyncio.StreamReader) -> 
     plaintext, exchange = stage.key.open_request(await reader.readexactly(int(size[1])))  # type: ignore[index]
     signed = polls.unpack_poll(plaintext)
     poll = signed and signed.open(gateway)
-    reply = polls.pack_reply(stage.world.config.rules, poll and stage.say(poll), stage.status)  # type: ignore[arg-type]
+    reply = polls.pack_reply(stage.federation.config.rules, poll and stage.say(poll), stage.status)  # type: ignore[arg-type]
     return poll, exchange.seal_response(reply)
 
 
@@ -52,8 +54,8 @@ def move_relay(stage: Stage, url: str) -> None:
     stage.listings[stage.epoch] = replace(listing, machines=machines)
 
 
-async def ask(driver: Driver, stage: Stage, folder: Path) -> str:
-    await driver.open(stage.launcher(folder))
+async def ask(driver: Driver, stage: Stage) -> str:
+    await driver.open(stage.launcher())
     await driver.until("$('welcome')?.hidden === false")
     await driver.evaluate("$('code').value = 'code', $('enter').click()")
     await driver.until("!$('compose').hidden")
@@ -104,7 +106,7 @@ async def test_a_gateway_cannot_make_webkit_call_it(stage: Stage, tmp_path: Path
     async with nginx(tmp_path / "relay", gateway, gateway_port) as (port, _):
         move_relay(stage, f"http://127.0.0.1:{port}")
         async with DRIVERS["webkit"](tmp_path) as driver:
-            mood = await ask(driver, stage, tmp_path)
+            mood = await ask(driver, stage)
     for server in servers:
         server.close()
     assert stage.honest.accepted
@@ -146,7 +148,7 @@ async def test_over_tls_a_gateway_cannot_make_chromium_call_it(
             tmp_path / "profile", executable_path=CHROMIUM, args=["--disable-gpu", trust]
         ) as browser:
             page = await browser.new_page()
-            mood = await ask(Driver(page.goto, page.evaluate, page.screenshot), stage, tmp_path)
+            mood = await ask(Driver(page.goto, page.evaluate, page.screenshot), stage)
     server.close()
     assert stage.honest.accepted
     with contextlib.suppress(BlockingIOError):

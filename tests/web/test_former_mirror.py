@@ -1,0 +1,85 @@
+"""A saved launcher names a mirror that has left. Its group may now run a gateway."""
+
+import contextlib
+import itertools
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from playwright.async_api import Page, expect
+
+from blindpair.base.hashing import digest
+from blindpair.net import http
+from blindpair.ops.page import render_launcher
+from blindpair.protocol.launching import PROOF_PATH
+from tests.support.browser import look_at
+from tests.support.drivers import Driver
+from tests.support.known_bugs import known_bug
+from tests.web.stage import Stage
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+@contextlib.asynccontextmanager
+async def former_mirror(stage: Stage, *, serves: bool) -> AsyncIterator[tuple[str, list[str]]]:
+    """Yields its URL and the calls that it got. One that `serves` passes on the genuine page."""
+    calls: list[str] = []
+
+    async def note(request: http.Request) -> http.Reply:
+        calls.append(request.path)
+        return await stage.serve(request) if serves else http.Reply(b"", "text/plain")
+
+    routes = [http.Route("GET", path, note) for path in ("/", PROOF_PATH)]
+    async with http.serve("127.0.0.1", 0, routes) as port:
+        yield f"http://127.0.0.1:{port}", calls
+
+
+def save(stage: Stage, folder: Path, first: str, second: str) -> str:
+    """Under a name for which the lot puts the mirrors in that order."""
+
+    def lot(path: Path, mirror: str) -> bytes:
+        return digest("mirror", path.as_uri().removeprefix("file://").encode(), mirror.encode())
+
+    paths = (folder / f"old-{number}.html" for number in itertools.count())
+    path = next(path for path in paths if lot(path, first) < lot(path, second))
+    path.write_bytes(render_launcher(stage.federation.config, sorted([first, second])))
+    return path.as_uri()
+
+
+@pytest.mark.parametrize(
+    "is_first",
+    [False, pytest.param(True, marks=known_bug("N-clients-1", r"the former mirror got \d+ calls"))],
+)
+async def test_a_saved_launcher_stops_calling_a_former_mirror(
+    stage: Stage, tab: Page, tmp_path: Path, is_first: bool
+) -> None:
+    """A copy always tries the same mirror first, so only the copies that drew this one call it."""
+    async with former_mirror(stage, serves=False) as (former, calls):
+        saved = save(stage, tmp_path, *((former, stage.url) if is_first else (stage.url, former)))
+        for opening in range(30):
+            await tab.goto(saved)
+            await tab.wait_for_selector("#code:visible")
+            if not opening:  # The first time, it could not have known.
+                calls.clear()
+            assert not calls, f"the former mirror got {len(calls)} calls"
+
+
+@pytest.mark.parametrize("serves", [False, True])
+async def test_whoever_has_called_one_is_told_to_replace_the_file(
+    stage: Stage, driver: Driver, tmp_path: Path, serves: bool
+) -> None:
+    async with former_mirror(stage, serves=serves) as (former, calls):
+        await driver.open(save(stage, tmp_path, stage.url, former))
+        await driver.until("$('welcome')?.hidden === false")
+        await driver.until("performance.getEntriesByType('resource').length >= 2")
+        assert not await driver.evaluate("$('old-file').offsetHeight")
+        assert not calls
+        await driver.open(save(stage, tmp_path, former, stage.url))
+        await driver.until("$('old-file')?.offsetHeight")
+
+
+async def test_the_warning_can_be_read(stage: Stage, tab: Page, tmp_path: Path) -> None:
+    async with former_mirror(stage, serves=True) as (former, _):
+        await tab.goto(save(stage, tmp_path, former, stage.url))
+        await expect(tab.get_by_text("Ask your group for a new file")).to_be_visible()
+        await look_at(tab, "old-file")

@@ -1,0 +1,188 @@
+"""The page checks each token against the reference, and no relay can tell that it does."""
+
+import contextlib
+import logging
+import statistics
+from collections.abc import Iterator
+
+import pytest
+from playwright.async_api import Page, expect
+
+from blindpair.model import catalogue, reference
+from blindpair.net import http
+from blindpair.protocol.roster import CERTIFICATE_PATH
+from blindpair_lab.cheating.colluders import Ring
+from blindpair_lab.local.notes import Notes
+from blindpair_lab.trial.faults import collude
+from tests.support.browser import PROMPT, SEED, Meddler, Visit, expected, look_at
+from tests.support.network import LocalNetwork
+from tests.support.waiting import eventually
+from tests.web.stage import Stage, enter, outcome, prepare_to_ask, press
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+DICTIONARY = catalogue.load("dictionary")
+SLOWDOWN = 6
+
+# Chromium slows only a page's own thread. So the worker is made to do each replay six times.
+_SLOW_WORKER = f"""
+    window.replaysMs = [];
+    Worker = class extends Worker {{
+        postMessage(task) {{
+            [this.left, this.sinceMs] = [task.query ? {SLOWDOWN} : 0, performance.now()];
+            for (let copy = 0; copy < (this.left || 1); copy++) super.postMessage(task);
+        }}
+        set onmessage(hear) {{
+            super.onmessage = (event) => {{
+                if (--this.left) return;
+                replaysMs.push(performance.now() - this.sinceMs);
+                hear(event);
+            }};
+        }}
+    }};
+"""
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalNetwork]:
+    root = tmp_path_factory.mktemp("network")
+    with contextlib.closing(LocalNetwork(root, "--volunteers=12")) as running:
+        yield running
+
+
+async def test_with_every_volunteer_colluding_no_wrong_token_is_shown(visit: Visit) -> None:
+    layout, names = visit.network.layout, [node.name for node in visit.network.nodes("volunteer")]
+    before, meddler = await visit.network.audit(), await Meddler(visit).start()
+    collude(layout, names)
+    await visit.enter()
+    await visit.ask(PROMPT)
+    assert await outcome(visit.page) == "pausedLong"
+    await expect(visit.page.locator("#forgery")).to_be_visible()
+    assert await visit.was_always_right()
+    assert await visit.page.text_content("#answer") != expected()
+
+    sealed = {manifest.id().hex(): manifest.terms.committee for manifest in meddler.manifests}
+    forged = {manifest for name in names for _, manifest in Notes(layout, name).forgeries()}
+    assert len({sealed[manifest] for manifest in forged}) == len({*sealed.values()}) == 3
+    assert not any(poll.objection for poll in meddler.polls)  # It would expose the question.
+
+    Ring(layout.ring).recruit(None, [])
+    await visit.page.evaluate("steadySkewMs += 600_000")
+    assert await press(visit.page, "#retry") == "done"
+    assert await visit.answer() == expected()
+    assert (await visit.network.audit()).charged == before.charged + 1
+
+
+@pytest.mark.parametrize("at", [0, 42, 99])
+async def test_forged_output_is_stopped_and_said_and_another_committee_finishes(
+    stage: Stage, tab: Page, at: int
+) -> None:
+    stage.honest.forges = lambda _: at if len(stage.honest.accepted) == 1 else None
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab, PROMPT, seed=str(SEED))
+    assert await press(tab, "#ask") == "done"
+    assert await tab.text_content("#answer") == expected()
+    assert all(map(expected().startswith, await tab.evaluate("shown")))
+    first, second = (each.question.manifest.terms for each in stage.honest.accepted.values())
+    assert first.committee != second.committee
+    assert (second.job.answer_length, stage.honest.charges) == (100 - at, 1)
+    await expect(tab.locator("#forgery")).to_contain_text("caught volunteers changing the answer")
+    await look_at(tab, "forgery")
+    await tab.click("#clear")
+    await prepare_to_ask(tab)
+    assert await press(tab, "#ask") == "done"
+    await expect(tab.locator("#forgery")).to_be_hidden()
+
+
+async def test_the_model_is_fetched_with_no_question_and_again_when_it_changes(
+    stage: Stage, tab: Page
+) -> None:
+    await enter(tab, stage.launcher())
+    await eventually(lambda: stage.models_fetched)
+    stage.amend(DICTIONARY)
+    await eventually(lambda: len(stage.models_fetched) > 1)
+    await prepare_to_ask(tab, PROMPT, seed=str(SEED))
+    assert await press(tab, "#ask") == "done"
+    assert await tab.text_content("#answer") == reference.answer(DICTIONARY, PROMPT, SEED, 100)
+    assert stage.models_fetched == [catalogue.SHIPPED[name] for name in ("tiny", "dictionary")]
+
+
+async def test_a_relays_wrong_model_is_not_used_and_no_question_leaves_unchecked(
+    stage: Stage, tab: Page
+) -> None:
+    stage.alter_model = lambda file: file[:-1] + bytes([file[-1] ^ 1])
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab)
+    assert await press(tab, "#ask") == "unreachable"
+    assert not stage.honest.accepted
+    stage.alter_model = lambda file: file
+    assert await press(tab, "#retry") == "done"
+
+
+async def test_one_relay_that_withholds_the_model_stops_nobody(stage: Stage, tab: Page) -> None:
+    async def lie(_: http.Request) -> http.Reply:
+        return http.Reply(DICTIONARY.file, "application/octet-stream")
+
+    async with http.serve("127.0.0.1", 0, [http.Route("GET", "/*", lie)]) as port:
+        # It has three names, so that it is likely to be asked first.
+        stage.name_relays(stage.url, *(f"http://127.0.0.1:{port}/{at}" for at in range(3)))
+        await enter(tab, stage.launcher())
+        await prepare_to_ask(tab)
+        assert await press(tab, "#ask") == "done"
+
+
+async def test_a_model_too_large_to_replay_gets_a_second_opinion(stage: Stage, tab: Page) -> None:
+    stage.set_rules(is_replayed=False)
+    await enter(tab, stage.launcher())
+    await expect(tab.locator("#two-teams")).to_be_visible()
+    await look_at(tab, "two-teams")
+    await prepare_to_ask(tab, PROMPT, seed=str(SEED))
+    assert await press(tab, "#ask") == "doneByTwo"
+    assert await tab.text_content("#answer") == expected()
+    first, second = (set(each.ticket.members) for each in stage.honest.accepted.values())
+    assert first.isdisjoint(second)
+    assert not stage.models_fetched
+
+    stage.honest.forges = lambda _: 42 if len(stage.honest.accepted) == 3 else None
+    await tab.click("#clear")
+    await prepare_to_ask(tab, PROMPT, seed=str(SEED))
+    assert await press(tab, "#ask") == "disagreed"
+    assert all(map(expected().startswith, await tab.evaluate("shown")))
+
+
+async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
+    stage: Stage, tab: Page
+) -> None:
+    """The polls keep their rhythm through the replay, the sealing and the answer."""
+    stage.set_model(DICTIONARY)
+    stage.set_rules(poll_period_s=1.0, deadline_s=90.0)
+    prompt = ("My landlord says that he will change the locks tomorrow. " * 11)[:600]
+    await tab.add_init_script(_SLOW_WORKER)
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab, prompt, length=300, seed=str(SEED))
+    await eventually(lambda: stage.models_fetched and stage.polls)
+    devtools = await tab.context.new_cdp_session(tab)
+    await devtools.send("Emulation.setCPUThrottlingRate", {"rate": SLOWDOWN})
+
+    stage.calls.clear()
+    await eventually(lambda: len(stage.polls) >= 12)
+    idle = len(stage.polls)
+    await tab.evaluate("skewMs += 120_000, document.getElementById('ask').click()")
+    await eventually(lambda: stage.honest.accepted)
+    begun = len(stage.polls)
+    await eventually(lambda: len(stage.polls) > begun + 300 // stage.honest.pace)
+    polls, others = stage.polls, {call.path for call in stage.calls if call not in stage.polls}
+
+    assert await outcome(tab) == "done"
+    assert await tab.text_content("#answer") == reference.answer(DICTIONARY, prompt, SEED, 300)
+    assert others == {CERTIFICATE_PATH}
+    assert len({(poll.path, poll.size) for poll in polls}) == 1
+    late_ms = [1000 * (poll.at_s - polls[0].at_s - at) for at, poll in enumerate(polls)]
+    usual_ms = statistics.median(late_ms[:idle])
+    off_ms = [each - usual_ms for each in late_ms]
+    asking_ms = [*map(abs, off_ms[idle:])]
+    [replay_ms] = await tab.evaluate("replaysMs")
+    logging.info("replay %d ms; asked at poll %d: %s", replay_ms, idle, [*map(round, off_ms)])
+    assert replay_ms > 500  # so on the polls' thread it would have been seen
+    assert max(asking_ms) < 100
+    assert statistics.median(asking_ms) < 15
