@@ -82,6 +82,7 @@ class Attempt:
         self.ending: Ending | None = None
         self.is_objected_to = False  # which can happen after it has ended
         self.queued_at_s = now_s
+        self.due_at_s = now_s  # It leaves on the first boundary from then on.
         self.left_at_s = self.started_at_s = self.ended_at_s = math.inf
         self.deadline_s = now_s + submit.left_s
         self.fetched_at_s = -math.inf
@@ -97,6 +98,9 @@ class Attempt:
             members[seat].seats[self.manifest] = (seat, self.length)
 
     # Its life
+
+    def hold_until(self, at_s: float) -> None:
+        self.due_at_s = max(self.due_at_s, at_s)
 
     def leave(self, now_s: float) -> None:
         self._move(_Event.BOUNDARY)
@@ -178,6 +182,11 @@ class Attempt:
     def tickets_open(self, now_s: float) -> int:
         """How many more its client could use at once."""
         return tickets.open_by(now_s - self._charged_at_s) - self.number - 1
+
+    def is_part_after(self, earlier: "Attempt") -> bool:
+        """Its ticket asks for just what that one left, so its client has read all of it."""
+        rest = earlier.use.entry.ticket.length - earlier.length
+        return earlier.ending is Ending.FINISHED and self.use.entry.ticket.length == rest
 
     def has_failed(self, index: int) -> bool:
         """For a client that has just been sent the output from `index`: there will be no more."""

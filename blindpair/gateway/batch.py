@@ -19,6 +19,7 @@ _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
 _MOST_UNDER_WAY = 2  # batches, which last a ledger until it counts as lost
 _POLL_JITTER_S = 0.05
+_POLLS_BETWEEN_PARTS = 15  # to fetch, ask and submit, if each is held for as long as a client bears
 _FEWEST_PLACES = 4  # for restarts, at each volunteer
 _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each have more to restart
 
@@ -58,6 +59,15 @@ class Queue:
     def add(self, attempt: Attempt, *, is_restart: bool) -> None:
         self._arrivals.append((attempt, is_restart))
 
+    def add_next_part(self, attempt: Attempt, earlier: Attempt) -> None:
+        """It leaves a fixed time after the part before, which no deadline counts.
+
+        Otherwise a relay could hold one client's polls, and a host or a replica would see whose
+        next ticket came a batch late.
+        """
+        attempt.hold_until(earlier.ended_at_s + _POLLS_BETWEEN_PARTS * self.rules.poll_period_s)
+        self.add(attempt, is_restart=False)
+
     def offers_from_s(self, lost_at_s: float) -> float:
         """When to tell clients of a loss, so that their retries all leave in one batch.
 
@@ -74,12 +84,13 @@ class Queue:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
         self.was_frozen = now_s - self._gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
         self._gathered_at_s = now_s
-        self._random.shuffle(self._arrivals)
-        for attempt, is_restart in self._arrivals:
+        due = [each for each in self._arrivals if each[0].due_at_s <= now_s]
+        self._arrivals = [each for each in self._arrivals if each[0].due_at_s > now_s]
+        self._random.shuffle(due)
+        for attempt, is_restart in due:
             (self._held_back if is_restart else self._ready).append(attempt)
             if not self.was_frozen:
-                self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.queued_at_s)
-        self._arrivals.clear()
+                self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.due_at_s)
         self._count(self._started)
         self._started = 0
 

@@ -135,7 +135,7 @@ class Core:
             return Reply(stream)
         if fetch and attempt and not self._should_move(attempt, fetch.index, now_s):
             return Reply(stream)
-        return Reply(stream, self._ask(holder, step, attempt, now_s))
+        return Reply(stream, self._ask(step, attempt, now_s))
 
     def _accepted(self, holder: bytes, manifest: bytes) -> Attempt | None:
         attempt = self.attempts.get(manifest)
@@ -145,15 +145,9 @@ class Core:
         if attempt.state is State.RUNNING:
             is_too_slow = attempt.is_stalled or attempt in self.admission.slow
             return is_too_slow and attempt.tickets_open(now_s) > 0
-        return attempt.has_failed(index) and not self._is_too_soon_after(attempt, now_s)
-
-    def _is_too_soon_after(self, attempt: Attempt, now_s: float) -> bool:
-        """Its successor must leave in the batch that every client can reach, however it polls."""
-        if attempt.state is not State.ENDED or attempt.is_objected_to:
-            return False
-        # A client asks for its next part only after the poll that brought the last output.
-        reading_s = self._rules.poll_period_s if attempt.ending is Ending.FINISHED else 0.0
-        return now_s < self.queue.offers_from_s(attempt.ended_at_s + reading_s)
+        # After a loss its successor must leave in the batch that every client can reach.
+        is_told = attempt.is_objected_to or now_s >= self.queue.offers_from_s(attempt.ended_at_s)
+        return is_told and attempt.has_failed(index)
 
     def _object(self, holder: bytes, objection: TagMismatch | Expose, now_s: float) -> None:
         """Each attempt is objected to once, since that costs others far more than the client."""
@@ -169,12 +163,8 @@ class Core:
 
     # Admit
 
-    def _ask(
-        self, holder: bytes, ask: Ask, current: Attempt | None, now_s: float
-    ) -> Offer | Refusal:
+    def _ask(self, ask: Ask, current: Attempt | None, now_s: float) -> Offer | Refusal:
         """`current` is the attempt that the client is reading, if we know it."""
-        if (latest := self._latest.get(holder)) and self._is_too_soon_after(latest, now_s):
-            return self._refusal(Reason.STALE)
         members = self._vet(ask, now_s)
         if isinstance(members, Refusal):
             return members
@@ -288,7 +278,10 @@ class Core:
         self.admission.count_start(attempt, earlier)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = earlier is not None and self._was_left_by_choice(earlier)
-        self.queue.add(attempt, is_restart=attempt.is_retry and not is_own_doing)
+        if earlier and attempt.is_part_after(earlier):
+            self.queue.add_next_part(attempt, earlier)
+        else:
+            self.queue.add(attempt, is_restart=attempt.is_retry and not is_own_doing)
 
     def _was_left_by_choice(self, attempt: Attempt) -> bool:
         if attempt.state is State.RUNNING:

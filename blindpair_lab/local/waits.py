@@ -16,16 +16,17 @@ def watch_waits(note: Callable[[float, float, float], None]) -> None:
     """`note` gets the steady time at which it was queued, and its waits for the batch and ledger.
 
     A restart may be held back over further boundaries, until its committee has room. That is a
-    wait for volunteers, and is in neither.
+    wait for volunteers, and is in neither. Nor is the fixed rest between two parts of an answer.
     """
     first_boundary_s = WeakKeyDictionary[Attempt, float]()
 
     def ticked(core: Core, now_s: float, *_: object) -> None:
         for attempt in core.in_flight:
-            first_boundary_s.setdefault(attempt, now_s)
+            if attempt.due_at_s <= now_s:
+                first_boundary_s.setdefault(attempt, now_s)
 
     def started(attempt: Attempt, now_s: float, *_: object) -> None:
-        queued_at_s = attempt.queued_at_s
+        queued_at_s = attempt.due_at_s
         note(queued_at_s, first_boundary_s[attempt] - queued_at_s, now_s - attempt.left_at_s)
 
     after(Core, "tick", ticked)

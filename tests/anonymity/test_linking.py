@@ -76,9 +76,7 @@ def test_a_relay_cannot_mark_an_answer_whose_pair_is_lost() -> None:
     assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their retries"
 
 
-@pytest.mark.parametrize(
-    "marks", [False, pytest.param(True, marks=known_bug("N-parts-1", "marked by their parts"))]
-)
+@pytest.mark.parametrize("marks", [False, True])
 def test_a_relay_cannot_mark_an_answer_in_parts(marks: bool) -> None:
     outcome = play(replace(LONGER, long_share=1, stays_s=IN_PARTS.stays_s, marks=marks), seed=0)
     linked = outcome.linking.request

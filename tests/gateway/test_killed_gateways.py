@@ -1,66 +1,102 @@
-"""Kept output passes from a killed gateway to another, through a real ledger and its gates."""
+"""Every gateway is killed five times in one answer. All nodes are real processes."""
 
 import asyncio
-import signal
-from collections.abc import Callable
+from pathlib import Path
+from random import Random
+from typing import Any
 
-from blindpair.client.request import Request, State
-from blindpair.net.folder import Folder
-from blindpair.protocol.config import Role
-from blindpair.protocol.polls import Reply
-from blindpair.protocol.roster import Machine
-from blindpair_lab.local.processes import Process
-from tests.gateway.test_network import Outsider, expected, outsider  # noqa: F401
-from tests.support.network import LocalNetwork
-from tests.support.waiting import PATIENCE_S
+from blindpair.base.errors import Unavailable
+from blindpair.client import settings as client_settings
+from blindpair.client.client import Client
+from blindpair.client.events import Attempting, Event, Paused
+from blindpair.client.mirror import follow
+from blindpair.client.wallet import Wallet
+from blindpair.ledger.audit import take_audit
+from blindpair.model import catalogue, reference
+from blindpair.net.calls import Caller
+from blindpair.net.folder import read_file
+from blindpair.ops.office import Office
+from blindpair.protocol import ohttp
+from blindpair.protocol.config import decode_config
+from blindpair_lab.local import disks
+from blindpair_lab.local.network import Network, launch
+from blindpair_lab.local.plan import Plan
+from tests.support.waiting import PATIENCE_S, eventually
+
+PROMPT, TOKENS = "May my landlord change the locks?", 300
+DISKS = (disks.wipe, disks.rewind, None, disks.wipe, disks.rewind)
 
 
-async def hear_until(
-    member: Outsider, gateway: Machine, request: Request, is_last: Callable[[Reply], object]
-) -> Reply:
-    """That reply is not heard. The client's clock stands still, and it leaves no slow pair."""
-    async with asyncio.timeout(PATIENCE_S):
+class PoorLine(Caller):
+    """It loses the reply to one poll in five, and to all while it `is_down`."""
+
+    is_down = False
+    dice = Random(1)
+
+    async def post(self, url: str, *rest: Any, **named: Any) -> bytes:
+        response = await super().post(url, *rest, **named)
+        if ohttp.RELAY_PREFIX in url and (self.is_down or self.dice.random() < 0.2):
+            raise Unavailable("the reply was lost")
+        return response
+
+
+class Asker:
+    def __init__(self, client: Client) -> None:
+        self._client, self.text, self.events = client, "", list[Event]()
+
+    async def persist(self) -> None:
+        """After a pause it asks the same again, and is given the answer from its start."""
         while True:
-            assert not request.is_over, request.error
-            if reply := await member.poll(gateway, request):
-                if is_last(reply):
-                    return reply
-                request.hear(request.turn, Reply(reply.stream) if reply.stream else reply, 0)
-            await asyncio.sleep(0.2)
+            text = ""
+            try:
+                async for piece in self._client.ask(
+                    PROMPT, seed=1, max_tokens=TOKENS, on_progress=self.events.append
+                ):
+                    text += piece.text
+                    assert text.startswith(self.text) or self.text.startswith(text)
+                    self.text = max(self.text, text, key=len)
+                return
+            except Paused as pause:
+                await asyncio.sleep(pause.retry_after_s)
 
 
-async def test_a_token_without_spare_outlives_a_lost_reply_and_its_gateways_death(
-    network: LocalNetwork,
-    outsider: Outsider,  # noqa: F811
+async def kill_all_gateways(network: Network, on_disk: disks.Change | None) -> None:
+    gateways = network.of_role("gateway")
+    await asyncio.gather(*(node.power_off() for node in gateways))
+    for node in gateways:
+        if on_disk:
+            on_disk(network.layout, node.name)
+        await network.start(node)
+
+
+async def test_an_answer_is_exact_on_one_charge_though_all_gateways_die_five_times(
+    tmp_path: Path,
 ) -> None:
-    before, (living, doomed) = await network.audit(), outsider.mirror.roster.listed(Role.GATEWAY)
-    request = outsider.request(await outsider.wallet.take(outsider.mirror.roster))
+    async with launch(tmp_path, Plan(volunteers=8, round_trip_ms=30)) as network:
+        for node in network.of_role("gateway"):
+            disks.keep_old_copy(network.layout, node.name)
+        settings = client_settings.load(network.layout.client_file)
+        async with (
+            PoorLine() as line,
+            follow(decode_config(read_file(settings.config)), line) as mirror,
+            Client(mirror, Wallet(settings.code, line, batch=1), line) as client,
+            asyncio.TaskGroup() as tasks,
+        ):
+            asking = tasks.create_task((asker := Asker(client)).persist())
+            had = 0
+            for on_disk in DISKS:
+                await eventually(lambda: len(asker.text) > had, 2 * PATIENCE_S)  # noqa: B023
+                line.is_down = True
+                await asyncio.sleep(3)
+                await kill_all_gateways(network, on_disk)
+                line.is_down, had = False, len(asker.text)
+                assert had < TOKENS
+            await asking
+            client.hang_up()
+        async with Office(network.layout.office).store() as store:
+            audit = await take_audit(store)
 
-    def has_output(reply: Reply) -> object:
-        return reply.stream and reply.stream.count
-
-    # As if the last 120 that left the first gateway had been lost, which leaves 8 of the spare.
-    last = await hear_until(
-        outsider, living, request, lambda it: it.stream and it.stream.index + it.stream.count > 120
-    )
-    assert last.stream
-    had = last.stream.index + last.stream.count - 120
-    request.output = request.output[:had]
-
-    lost = await hear_until(outsider, doomed, request, has_output)
-    nodes = network.nodes("gateway")
-    [victim] = (it for it in nodes if Folder(it.dir).signer().public == doomed.key)
-    Process.of(victim.pid).send(signal.SIGKILL)
-
-    kept = await hear_until(outsider, living, request, has_output)
-    assert lost.stream
-    assert kept.stream
-    assert (kept.stream.manifest, kept.stream.index) == (lost.stream.manifest, 0)
-    request.hear(request.turn, kept, 0)
-    assert len(request.output) >= had + lost.stream.count
-
-    assert (await outsider.finish(living, request)).state is State.FINISHED
-    assert request.text == expected(1, len(request.text))
-    after = await network.audit()
-    assert after.charged == before.charged + 1
-    assert not after.violations()
+    assert asker.text == reference.answer(catalogue.load("tiny"), PROMPT, 1, TOKENS)
+    assert (audit.charged, audit.paid, audit.violations()) == (1, TOKENS, [])
+    attempts = sum(isinstance(event, Attempting) for event in asker.events)
+    assert len(DISKS) < audit.writes <= attempts

@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 from unittest import mock
 
 import pytest
-from blindpair.ledger.meter import SPARE_TOKENS
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -15,10 +14,12 @@ from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
 from blindpair.client.agent_socket import stop_in
-from blindpair.client.attempt import Query
+from blindpair.client.book import Book
 from blindpair.client.client import Client
 from blindpair.client.events import Accepted, BadToken, Event
 from blindpair.client.mirror import Mirror
+from blindpair.client.query import Query
+from blindpair.client.replay import replay
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
@@ -36,10 +37,10 @@ from blindpair.protocol.roster import Machine
 from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.tokens import mint
-from tests.support.waiting import PATIENCE_S, wait_until
+from tests.support.waiting import PATIENCE_S, eventually, wait_until
 
 PROMPT = "May my landlord change the locks?"
-_TOKENS = 150  # more than the spare balance, which could otherwise buy the answer again
+_TOKENS = 150
 
 
 def expected(seed: int, max_tokens: int) -> str:
@@ -80,8 +81,15 @@ class Outsider:
         return self.mirror.roster.listed(Role.GATEWAY)
 
     def request(self, credit: Credit) -> Request:
-        query = Query(catalogue.load("tiny"), PROMPT, 1, _TOKENS)
-        return Request(query, credit, Shortlist(self.mirror.roster, os.urandom(32)), 0, os.urandom)
+        """Its clock stands still."""
+        model = catalogue.load("tiny")
+        query, shortlist = (
+            Query(model, PROMPT, 1, _TOKENS),
+            Shortlist(self.mirror.roster, os.urandom(32)),
+        )
+        request = Request(query, Book(credit), shortlist, os.urandom, replay(model, query))
+        request.begin(0)
+        return request
 
     async def post(self, gateway: Machine, body: bytes) -> bytes:
         url = self.mirror.roster.listed(Role.RELAY)[0].url + ohttp.relay_path(gateway.key)
@@ -95,8 +103,12 @@ class Outsider:
         return polls.unpack_reply(exchange.open_response(responses[-1]))
 
     async def poll(self, gateway: Machine, request: Request, times: int = 1) -> Reply | None:
-        poll = request.poll(gateway.key, self.mirror.roster, 0)
-        return await self.exchange(gateway, polls.pack_poll(self.mirror.config.rules, poll), times)
+        sent = request.poll(gateway.key, self.mirror.roster, 0)
+        plaintext = polls.pack_poll(self.mirror.config.rules, sent.poll if sent else None)
+        reply = await self.exchange(gateway, plaintext, times)
+        if sent and reply:
+            request.hear(sent, reply, 0)
+        return reply
 
     async def converse(self, gateway: Machine, credit: Credit) -> Request:
         return await self.finish(gateway, self.request(credit))
@@ -104,8 +116,7 @@ class Outsider:
     async def finish(self, gateway: Machine, request: Request) -> Request:
         async with asyncio.timeout(PATIENCE_S):
             while not request.is_over:
-                if reply := await self.poll(gateway, request):
-                    request.hear(request.turn, reply, 0)
+                await self.poll(gateway, request)
                 await asyncio.sleep(0.2)
         return request
 
@@ -123,7 +134,7 @@ async def test_fifty_at_once_all_get_the_reference_and_pay_once(network: LocalNe
     async def persist(seed: int) -> Result:
         async with network.client() as client:
             while isinstance((result := await ask(client, seed, 12)).error, Refused):
-                assert Accepted() not in result.events
+                assert not any(isinstance(event, Accepted) for event in result.events)
                 await asyncio.sleep(result.error.retry_after_s)
             return result
 
@@ -143,19 +154,19 @@ async def test_one_token_at_two_gateways_at_once_buys_one_answer(
         *(outsider.converse(each, credit) for each in outsider.gateways)
     )
     texts = sorted(request.text for request in requests)
-    assert len(texts[0]) <= SPARE_TOKENS
+    assert not texts[0]
     assert texts[1] == expected(1, _TOKENS)
     assert (await network.audit()).charged == before.charged + 1
     for gateway in outsider.gateways:
-        assert "spent" in str((await outsider.converse(gateway, credit)).error)
+        assert isinstance((await outsider.converse(gateway, credit)).error, BadToken)
 
 
 async def test_forged_and_unknown_tokens_are_named(outsider: Outsider) -> None:
     real, foreign = await outsider.wallet.take(outsider.mirror.roster), mint(IssuerKey.generate())
     forged = replace(real, token=replace(real.token, signature=foreign.token.signature))
     for credit, kind, complaint in (
-        (forged, BadToken, "forged"),
-        (foreign, Refused, "other token"),
+        (forged, Refused, "would not take"),
+        (foreign, BadToken, "expired"),
     ):
         error = (await outsider.converse(outsider.gateways[0], credit)).error
         assert isinstance(error, kind)
@@ -201,12 +212,11 @@ async def test_a_stranger_may_not_advertise_slots(outsider: Outsider) -> None:
 
 
 async def test_a_reader_that_stops_holds_up_nothing(network: LocalNetwork) -> None:
-    before = await network.audit()
     async with network.client() as client:
         pieces = client.ask(PROMPT, seed=3, max_tokens=100)
         first = await anext(pieces)
-        await network.audit(lambda audit: audit.debited >= before.debited + 100)
-        await asyncio.sleep(10)  # The last block is debited before it is made, or fetched.
+        [request] = (each.request for poller in client._pollers for each in poller._aboard)
+        await eventually(lambda: request.is_over, PATIENCE_S)
         assert first.text + (await anext(pieces)).text == expected(3, 100)
 
 
@@ -231,7 +241,7 @@ def test_the_command_rejects_a_bad_prompt(network: LocalNetwork, prompt: str) ->
 
 
 async def test_the_requests_seed_never_picks_the_masks(network: LocalNetwork) -> None:
-    with mock.patch("blindpair.client.attempt.Asker", wraps=Asker) as askers:
+    with mock.patch("blindpair.client.query.Asker", wraps=Asker) as askers:
         for _ in range(2):
             async with network.client() as client:
                 assert (await ask(client, 1, 2)).text == expected(1, 2)
