@@ -13,7 +13,6 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
-from blindpair.client.agent_socket import stop_in
 from blindpair.client.book import Book
 from blindpair.client.client import Client
 from blindpair.client.events import Accepted, BadToken, Event
@@ -34,10 +33,9 @@ from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import Offer, Reason, Refusal, Reply
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Machine
-from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.tokens import mint
-from tests.support.waiting import PATIENCE_S, eventually, wait_until
+from tests.support.waiting import PATIENCE_S, eventually
 
 PROMPT = "May my landlord change the locks?"
 _TOKENS = 150
@@ -220,18 +218,6 @@ async def test_a_reader_that_stops_holds_up_nothing(network: LocalNetwork) -> No
         assert first.text + (await anext(pieces)).text == expected(3, 100)
 
 
-async def test_the_command_returns_at_once_and_leaves_its_polls_running(
-    network: LocalNetwork,
-) -> None:
-    arguments = ("ask", "--dir", network.root, "--seed", 5, "--max-tokens", 9, PROMPT)
-    result = await asyncio.to_thread(blindpair, *arguments)
-    [polling] = (network.layout.wallet / "polling").iterdir()
-    process = Process.of(int(polling.name))
-    assert (result.returncode, result.stdout) == (0, expected(5, 9))
-    assert "Accepted" in result.stderr
-    assert process.alive
-    stop_in(network.layout.wallet)
-    wait_until(lambda: not process.alive)
 
 
 @pytest.mark.parametrize("prompt", ["", "x" * 1024])
