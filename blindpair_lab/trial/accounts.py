@@ -7,7 +7,7 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from blindpair_lab.trial.history import Books, Charge, History, Record, Ticket
+from blindpair_lab.trial.history import Books, Charge, History, Piece, Record, Ticket
 from blindpair_lab.trial.violations import Findings, Kind
 
 OPENS_AFTER_S = (
@@ -42,7 +42,6 @@ def _check_bound(history: History, record: Record) -> Findings:
     """
     attempts = record.every_attempt
     started = [(at, each) for each in attempts for at in history.starts.get(each.manifest, ())]
-    pieces = [piece for asking in record.askings for piece in asking.pieces]
     if any(count > 1 for count in Counter(each.number for _, each in started).values()):
         yield Kind.OVERSPEND, "started two attempts on one ticket"
     for books in history.books:
@@ -53,7 +52,9 @@ def _check_bound(history: History, record: Record) -> Findings:
         if not all(any(map(each.has, tickets)) for each in begun):
             yield kind, "started an attempt whose ticket was not saved"
             return
-        had = sum(len(piece.text) for piece in pieces if piece.at < books.from_at)
+        # A question that is asked again is first shown what it had before.
+        had = max(_output_by(books.from_at, each.pieces) for each in record.tries)
+        had += sum(_output_by(books.from_at, each.pieces) for each in record.replays)
         if had > sum(ticket.length for ticket in tickets):
             yield kind, f"got {had} output tokens, which is more than its tickets are for"
             return
@@ -63,6 +64,10 @@ def _check_bound(history: History, record: Record) -> Findings:
         if charge and charge.at < record.sent_at - _ROUNDING_S:
             yield Kind.OVERSPEND, "has a charge that is dated before it was asked"
             return
+
+
+def _output_by(at: float, pieces: list[Piece]) -> int:
+    return sum(len(piece.text) for piece in pieces if piece.at < at)
 
 
 def _check_changes(record: Record, readings: list[Books]) -> Findings:
