@@ -64,6 +64,7 @@ class Chances:
         self.crowded_out: list[Record] = []
         self.stranded: list[Record] = []  # by the known bug N-pace-4
         self._names = {key: each.name for each in history.volunteers for key in each.keys}
+        self._colluders = {each.name for each in history.volunteers if each.colludes}
         self._outages = [*_outages(played), *self._exclusions()]
         self._restarts = [(at_s, name) for at_s, each, name in played if each.harm in _RESTARTS]
 
@@ -147,6 +148,8 @@ class Chances:
 
     def _is_struck(self, record: Record, at_s: float) -> bool:
         """Whether a machine that it may be using has just failed, or it has just met one."""
+        if any(at_s - _STEP_S < stop.at <= at_s for stop in record.stops):
+            return True
         in_use = dict.fromkeys((*self._of("gateway"), *self._of("relay")), -math.inf)  # since when
         for attempt in [each for each in record.attempts if each.at <= at_s][-1:]:
             in_use |= {self._names[key]: attempt.at for key in attempt.committee}
@@ -172,7 +175,8 @@ class Chances:
                     lost = {name for at, name in self._restarts if from_s - RECOVERY_S < at <= at_s}
                     known = ({self._names[key] for key in it.committee} for it in record.attempts)
                     return gateway not in lost and any(each <= well - lost for each in known)
-            return len(well) >= MEMBERS and needed <= well
+            can_seat = len(well) >= MEMBERS and len(well - self._colluders) >= MEMBERS - 1
+            return can_seat and needed <= well
 
         return any(
             meet(f"client-{record.ask}", relay) and meet(relay, gateway)
