@@ -74,7 +74,6 @@ def test_false_alarms_crowd_out_no_canary(false_alarms: int) -> None:
 
     with (
         mock.patch("blindpair.gateway.node.Core"),
-        mock.patch("blindpair.gateway.node.meter"),
         mock.patch("blindpair.gateway.node.decode_findings", return_value=()),
     ):
         on_paper(prosecute())
