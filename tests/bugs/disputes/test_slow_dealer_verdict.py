@@ -47,6 +47,6 @@ def test_a_dealer_gets_no_work_30_s_after_it_signed_a_false_chunk(
     monkeypatch.setenv("PYTHONPATH", f"{Path(__file__).parent}:{Path.cwd()}")
     [result] = simulate([1], 1, f"{Path(__file__).stem}:{judges}")
     [(lied_at, liar, _)] = [line.split() for line in result.timeline if line.endswith(" lies")]
-    work = [line for line in result.timeline if re.search(rf" seals for .*{liar}\b", line)]
+    work = [line for line in result.timeline if re.search(rf" seals .* for .*{liar}\b", line)]
     took_s = float(work[-1].split()[0]) - float(lied_at)
     assert took_s <= EXCLUSION_S, f"it was given work {took_s:.0f} s after its lie"
