@@ -23,6 +23,7 @@ from blindpair.cover.phrases import PHRASES_FILE
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.replica import tether
+from blindpair.ledger.replica.settings import FEWEST_SEATS
 from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
@@ -175,19 +176,28 @@ class Supervisor:
         files = [Credentials(folder).certificate, folder / PHRASES_FILE]
         if tls and "http" in PORTS[role]:
             files.append(Path(tls))
-        settings = _own_seat if role == "ledger" else _content
-        return [settings(folder / SETTINGS_FILE), *map(_content, files)]
+        return [_settings_to_restart_for(role, folder / SETTINGS_FILE), *map(_content, files)]
 
 
 def _duties_now(group: GroupFolder) -> list[str]:
     return [] if group.config.awaits_upgrade else group.duties()
 
 
-def _own_seat(file: Path) -> bytes:
-    """A replica's settings without the others' addresses, which it follows as it runs."""
+def _settings_to_restart_for(role: str, file: Path) -> bytes:
+    """Without those addresses of the ledger that the role can do without, so that a new seat
+    interrupts no asker.
+
+    A replica follows the others as it runs. A gateway or an issuer needs only three, since one of
+    them is up whenever a ledger of five works. A registry tells every replica of the amendments.
+    """
     with contextlib.suppress(BadInput, OSError, IndexError):
-        saved = read_settings(file, module_of("ledger").Settings)
-        return encode(replace(saved, replicas=(saved.advertised,)))
+        if role == "ledger":
+            saved = read_settings(file, module_of(role).Settings)
+            return encode(replace(saved, replicas=(saved.advertised,)))
+        if role in ("gateway", "issuer"):
+            saved = read_settings(file, module_of(role).Settings)
+            store = replace(saved.store, replicas=saved.store.replicas[:FEWEST_SEATS])
+            return encode(replace(saved, store=store))
     return _content(file)
 
 

@@ -20,8 +20,6 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client.wallet import Purse
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
-from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue, reference
@@ -134,7 +132,7 @@ def _ask(apart: Apart, member: Path | None = None) -> TokenId:
     folder = member or _new_member(apart)
 
     def is_answered() -> bool:
-        result = blindpair("ask", "--dir", folder, "--seed", 1, "--max-tokens", 8, "Hello?")
+        result = blindpair("ask", "--dir", folder, "--now", "--seed=1", "--max-tokens=8", "Hello?")
         assert result.returncode == 75 or result.stdout == ANSWER, result.stderr
         return result.returncode == 0
 
@@ -142,7 +140,7 @@ def _ask(apart: Apart, member: Path | None = None) -> TokenId:
     wait_until(is_answered)
     after = _audit(apart)
     assert after.charged == before.charged + 1
-    (spent,) = after.meters.keys() - before.meters.keys()
+    (spent,) = after.tokens.keys() - before.tokens.keys()
     return spent
 
 
@@ -178,10 +176,10 @@ def test_no_role_makes_a_key_that_a_copy_from_founding_would_lack(apart: Apart) 
 def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
     _ask(apart)
     assert re.search(r"alder +100 +16 +84", apart.office("balances"))
-    payouts, debited = apart.office("payouts"), _audit(apart).debited
-    assert debited >= len(ANSWER)
+    payouts, paid = apart.office("payouts"), _audit(apart).paid
+    assert paid >= len(ANSWER)
     for person in PEOPLE:
-        assert re.search(rf"{apart.inviter(person)}/{person} +\w{{8}} +{debited}\n", payouts)
+        assert re.search(rf"{apart.inviter(person)}/{person} +\w{{8}} +{paid}\n", payouts)
 
 
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
@@ -227,9 +225,9 @@ def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -
     wait_until(lambda: not apart.status().problems)
     apart.stop("cedar")
     shutil.rmtree(apart.root / "cedar" / "ledger" / "replica")
-    wait_until(lambda: apart.status().figures["ledger_replicas"] == 2)
+    wait_until(lambda: apart.status().figures["ledger_replicas"] == 4)
     apart.status("office", "--page", page := apart.root / "status.html")
-    assert "A ledger replica is missing" in page.read_text()
+    assert "Only 4 of the ledger" in page.read_text()
     assert "No registry answers at: cedar." in page.read_text()
     assert apart.status("cedar").problems.keys() == {"ledger", "registry", "judge"}
     apart.supervise("cedar")
@@ -279,7 +277,7 @@ def test_a_volunteer_leaves_at_its_data_cap_and_remembers_why(apart: Apart) -> N
 def test_later_rotations_clear_the_first_keys_records(apart: Apart) -> None:
     """This is all that bounds the ledger."""
     before = _audit(apart)
-    wait_until(lambda: not _audit(apart).meters)
+    wait_until(lambda: not _audit(apart).tokens)
     after = _audit(apart)
     assert (after.charged, after.payouts) == (2, before.payouts)
     # The first records may have gone before this test began, so the totals are stated outright.
@@ -295,11 +293,11 @@ def test_an_amendment_voids_a_stolen_token_key_at_once(apart: Apart) -> None:
     assert stolen.isdisjoint(_publication(apart).token_keys)
 
 
-def test_a_restored_ledger_honours_no_token_spent_since_the_backup(apart: Apart) -> None:
+def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apart: Apart) -> None:
     member = _new_member(apart)
     apart.office("backup", copy := apart.root / "backup")
     before, balances = _audit(apart), apart.office("balances")
-    spent = _ask(apart, member)
+    spent, keys = _ask(apart, member), _publication(apart).token_keys
     with pytest.raises(BadInput, match="only into a new ledger"):
         apart.office("restore", copy)
 
@@ -313,9 +311,10 @@ def test_a_restored_ledger_honours_no_token_spent_since_the_backup(apart: Apart)
 
     for group in GROUPS:
         apart.accept(group)
-    assert asyncio.run(_admit(apart, spent)) == [Refusal.EXPIRED]
-    wait_until(lambda: _publication(apart).token_key_floor > 10**9)
-    _ask(apart)
+    wait_until(lambda: not apart.status().problems)
+    assert _ask(apart, member).epoch == spent.epoch
+    assert _publication(apart).token_keys == keys
+    assert _audit(apart).violations() == []
 
 
 def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> None:
@@ -351,7 +350,7 @@ def _replace_ledger(apart: Apart) -> None:
     apart.office("new-ledger", "--yes")
     with pytest.raises(BadInput, match="stop it first"):
         apart.accept("alder")
-    apart.stop(*(keepers := ("alder", "birch", "cedar")))
+    apart.stop(*(keepers := [node.partition("/")[0] for node in apart.nodes("ledger")]))
     for group in GROUPS:
         apart.accept(group)
     apart.supervise(*keepers)
@@ -370,12 +369,6 @@ def _is_reachable(apart: Apart, folder: str) -> bool:
         return False
 
     return asyncio.run(reach())
-
-
-async def _admit(apart: Apart, token: TokenId) -> list[Meter | Refusal]:
-    attempt = Attempt(1, b"", (bytes(32), bytes(32), bytes(32), bytes(32)))
-    async with _store(apart, "alder/gateway") as store:
-        return await write_batch(store, [Debit(token, attempt, 16, 16)])
 
 
 def test_the_status_weighs_the_real_ledger(apart: Apart, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -417,7 +410,8 @@ def test_a_new_group_takes_over_a_registry_and_a_replica(apart: Apart) -> None:
     wait_until(lambda: "Serving" in apart.said("maple"))  # Only a replica that commits says so.
     wait_until(lambda: apart.said("cedar").rpartition("RoleStarted")[2].count("RoleExited") >= 3)
     roster = asyncio.run(Office(apart.root / "office").roster())
-    assert [each.operator for each in roster.config.replicas] == ["alder", "birch", "maple"]
+    seats = [each.operator for each in roster.config.replicas]
+    assert seats == ["alder", "birch", "maple", "gorse", "hazel"]
     assert roster.listing.publication.token_key_floor >= keys > 0
     for role in ("ledger", "registry"):
         assert asyncio.run(_may_use_ledger(apart, f"maple/{role}"))

@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import re
 import shutil
-import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -99,14 +98,14 @@ def before(apart: Apart, earlier: EarlierRelease) -> Before:
     def succeeds(*arguments: object) -> bool:
         return earlier.run(*arguments, within=apart.root).returncode == 0
 
-    for person in (*PEOPLE, "late"):
+    for person in (*PEOPLE, "late", "gone"):
         run("group", "invite", person, "--dir", apart.inviter(person))
     for person in PEOPLE:
-        folder, host = apart.root / person, apart.new_host()
-        apart.spawn(person, "join", invitation(apart, person), "--dir", folder, "--address", host)
+        join(apart, person)
     wait_until(lambda: succeeds("office", "grant", "alder", 1000, "--reference=1", "--dir=office"))
     wait_until(lambda: succeeds("status", "--dir=office"))
     code, unused, revoked = run("office", "codes", "alder", "--count=3", "--dir=office").split()
+    run("group", "withdraw", "gone", "--dir", apart.inviter("gone"))
     run("office", "revoke", revoked, "--dir=office")
     wait_until(lambda: succeeds("sign-in", "alder/federation.card", "--dir=member", "--code", code))
     wait_until(
@@ -135,8 +134,15 @@ def before(apart: Apart, earlier: EarlierRelease) -> Before:
     )
 
 
-def invitation(apart: Apart, person: str) -> Path:
-    return apart.root / apart.inviter(person) / "invitations" / f"{person}.invitation"
+def join(apart: Apart, person: str) -> None:
+    invitation = apart.root / apart.inviter(person) / "invitations" / f"{person}.invitation"
+    options = ("--dir", apart.root / person, "--address", apart.new_host())
+    apart.spawn(person, "join", invitation, *options)
+
+
+def is_serving(folder: Path) -> bool:
+    status = read_status(folder)
+    return status is not None and status.state is State.SERVING
 
 
 def tokens_in(member: Path) -> set[bytes]:
@@ -178,7 +184,7 @@ def test_before_the_upgrade_the_new_release_says_what_to_do(apart: Apart, before
 
 
 def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: EarlierRelease) -> None:
-    backup, propose, sign, publish, run, join, status = commands_in(GUIDE, "## From", "## Grow")
+    backup, propose, sign, publish, run, rejoin, status = commands_in(GUIDE, "## From", "## Grow")
     earlier.output(*backup, within=apart.root)
     apart.stop("alder")
     apart.stop(*SERVERS[1:])
@@ -202,7 +208,7 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     for person in ("ana", "ben", "cy"):
         assert apart.running.pop(person).wait(PATIENCE_S) == 1
         assert "install blindpair 0.5.0" in apart.said(person)
-        apart.spawn(person, *join[:-1], apart.root / person)
+        apart.spawn(person, *rejoin[:-1], apart.root / person)
     wait_until(lambda: apart.status(status[-1]).problems.keys() == {"ledger_seats"})
 
 
@@ -228,11 +234,11 @@ def test_old_cards_codes_and_invitations_work(apart: Apart, before: Before) -> N
     ask(apart.root / "newcomer")
     with pytest.raises(BadInput, match="code is not known"):
         command("sign-in", card, "--dir", apart.root / "thief", "--code", before.revoked_code)
-    late = apart.root / "late"
-    apart.spawn(
-        "late", "join", invitation(apart, "late"), "--dir", late, "--address", apart.new_host()
-    )
-    wait_until(lambda: (status := read_status(late)) and status.state is State.SERVING)
+    for person in ("late", "gone"):
+        join(apart, person)
+    wait_until(lambda: is_serving(apart.root / "late"))
+    wait_until(lambda: "withdrawn" in apart.said("gone"))
+    apart.stop("gone")
 
 
 async def test_a_saved_launcher_runs_the_new_page(apart: Apart, before: Before) -> None:
@@ -247,17 +253,20 @@ async def test_a_saved_launcher_runs_the_new_page(apart: Apart, before: Before) 
 
 
 async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None:
-    charged, answers = (await audit(apart)).charged, list[bool]()
+    charged, gateway = (await audit(apart)).charged, apart.pid("alder/gateway")
+    answers, refusals = list[bool](), list[Refused]()
     config = read_card(before.saved / "federation.card").config
     async with Caller() as caller, follow(config, caller) as mirror, asyncio.TaskGroup() as asks:
         wallet = Wallet(before.unused_code, caller)
 
         async def ask_once(seed: int) -> None:
             async with Client(mirror, wallet, caller) as client:
-                with contextlib.suppress(Refused):  # while the only gateway restarts
+                try:
                     pieces = client.ask("Why?", seed=seed, max_tokens=30)
                     text = "".join([piece.text async for piece in pieces])
                     answers.append(text == reference.answer(TINY, "Why?", seed, 30))
+                except Refused as refusal:
+                    refusals.append(refusal)
                 client.hang_up()
 
         async def arrive() -> None:
@@ -272,6 +281,8 @@ async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None
                 await eventually(lambda: len(answers) > so_far + 3)  # noqa: B023
     found = await audit(apart)
     assert all(answers)
+    assert len(refusals) <= len(answers) / 10, refusals
+    assert apart.pid("alder/gateway") == gateway
     assert (found.charged, list(found.violations())) == (charged + len(answers), [])
 
 
@@ -281,10 +292,7 @@ def add_seat(apart: Apart, group: str, roles: str) -> None:
         words = [own.get(word, word.replace("gorse", group)) for word in line]
         signers = (group, *LENDERS, "alder", "birch") if words[1] == "sign" else ("alder",)
         for each in signers:
-            # Not in this process, whose working directory the askers share.
-            arguments = (*for_group(words, each), *["--yes"] * (words[1] == "sign"))
-            done = subprocess.run([*COMMAND, *arguments], cwd=apart.root, capture_output=True)
-            assert done.returncode == 0, done.stderr
+            run_here(apart, for_group(words, each))
     wait_until(lambda: asyncio.run(commits(apart, group)))
 
 
@@ -303,10 +311,6 @@ async def commits(apart: Apart, group: str) -> bool:
 def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(
     apart: Apart, before: Before
 ) -> None:
-    def knows_five(role: str) -> bool:
-        return (apart.root / role / "settings.toml").read_text().count(":7400") == 5
-
-    wait_until(lambda: all(map(knows_five, ("alder/gateway", "dunes/issuer"))))
     wait_until(lambda: not apart.status().problems)
     earlier = asyncio.run(audit(apart))
     apart.stop("birch", "cedar")
@@ -324,5 +328,20 @@ def test_a_group_that_joins_later_starts_from_the_old_genesis(apart: Apart) -> N
     apart.accept("maple")
     apart.supervise("maple")
     apart.amend(f"join={apart.root / 'maple/maple.application'}")
-    judge = apart.root / "maple/judge"
-    wait_until(lambda: (status := read_status(judge)) and status.state is State.SERVING)
+    wait_until(lambda: is_serving(apart.root / "maple/judge"))
+
+
+def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: Before) -> None:
+    keepers = [each.operator for each in Office(apart.root / "office").config.replicas]
+    apart.office("new-ledger", "--yes")
+    apart.stop(*keepers)
+    for group in keepers:
+        apart.accept(group)
+    apart.supervise(*keepers)
+    wait_until(lambda: asyncio.run(commits(apart, "alder")))
+    apart.office("restore", apart.root / "accounts.backup")
+    for group in SERVERS:
+        apart.accept(group)
+    wait_until(lambda: not apart.status().problems)
+    assert (apart.office("balances"), apart.office("payouts")) == (before.balances, before.payouts)
+    ask(apart.root / "member")
