@@ -1,6 +1,7 @@
 """Real replicas are killed, frozen, cut off, wiped and rewound while tokens are being spent."""
 
 import dataclasses
+import shutil
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -9,20 +10,61 @@ import pytest
 
 from blindpair.ledger.audit import Audit
 from blindpair.ledger.records import Group, Totals, Transfer
+from blindpair.ledger.replica.disk import Disk
 from blindpair_lab.bench.books import MEMBERS, Book
-from blindpair_lab.bench.ledger_load import History, check
-from tests.support.ledger_faults import FAULTS, endure
+from blindpair_lab.bench.ledger_load import History, check, loaded
+from tests.support.ledger import LocalLedger
+from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress
+from tests.support.ledger_storm import DAMAGES
+from tests.support.ledger_trials import storm, two_bad_disks, under_load
 
 BOOK = Book.made_up()
 TOKEN = BOOK.id
 CHARGE, RETRY = BOOK.use(0), BOOK.use(1)
 
 
-async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path) -> None:
-    findings = await endure(tmp_path, FAULTS, rate=100)
+@pytest.mark.parametrize("seats", [3, 5])
+async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path, seats: int) -> None:
+    findings = await endure(tmp_path, FAULTS, rate=100, seats=seats)
     assert findings.violations == []
     assert findings.respends_refused > 0
     assert not any("DatabasesDiffer" in log.read_text() for log in tmp_path.glob("ledger-*/log"))  # noqa: ASYNC240
+
+
+@pytest.mark.parametrize("is_total", [False, True])
+async def test_pairs_of_bad_disks_lose_or_double_no_charge(tmp_path: Path, is_total: bool) -> None:
+    """A few cells of the table in `ledger_trials.py`."""
+    async with under_load(tmp_path) as (rig, load):
+        for pair in (
+            ("wiped", "rewound"),
+            ("log bit", "rewound"),
+            ("database bit", "database bit"),
+        ):
+            await two_bad_disks(pair, is_total, rig, load)
+
+
+async def test_random_faults_lose_or_double_no_charge(tmp_path: Path) -> None:
+    async with under_load(tmp_path) as (rig, load):
+        await storm(0, 3, rig, load, damages=tuple(each for each in DAMAGES if each != "full"))
+
+
+async def test_a_ledger_grows_from_three_to_five_under_load(tmp_path: Path) -> None:
+    """Then the newcomers and one founder have all of it."""
+    with LocalLedger(tmp_path) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with loaded(ledger.settings, 100, PERIOD_S) as load:
+            for _ in range(2):
+                await progress(load)
+                ledger.start(ledger.grow())
+                await ledger.serving(*ledger.everyone)
+            ledger.kill(*ledger.everyone)
+            for each in ledger.replicas[:2]:
+                shutil.rmtree(Disk(each.folder).root)
+            ledger.start(*ledger.everyone)
+            await progress(load)
+            assert (await load.finish()).violations == []
+        assert [ledger.said(each).count('"join"') for each in (2, 3, 4)] == [0, 1, 1]
 
 
 @pytest.mark.parametrize(

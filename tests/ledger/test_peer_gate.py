@@ -8,6 +8,7 @@ from typing import cast
 import pytest
 
 from blindpair.ledger.membership import Membership
+from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.peer_gate import _pass_on
 
 
@@ -20,7 +21,9 @@ async def test_a_connection_that_is_open_at_the_end_logs_no_traceback(
     async with await asyncio.start_unix_server(lambda _, end: accepted.put_nowait(end), "raft"):
         reader, writer = await asyncio.open_unix_connection("raft")
         peer = await accepted.get()
-        passing = asyncio.create_task(_pass_on(everyone, "raft", reader, writer))
+        passing = asyncio.create_task(
+            _pass_on(everyone, Standing(lambda: None), "raft", reader, writer)
+        )
         etcd = await accepted.get()
         passing.cancel()
         await asyncio.wait([passing])
@@ -40,8 +43,10 @@ async def test_a_peer_cannot_dial_an_unused_port_without_pause(
     accepted = asyncio.Queue[asyncio.StreamWriter]()
     async with await asyncio.start_unix_server(lambda _, end: accepted.put_nowait(end), "gate"):
         reader, writer = await asyncio.open_unix_connection("gate")
-        peer = await accepted.get()
-        passing = asyncio.create_task(_pass_on(everyone, "raft", reader, writer))
+        (peer := await accepted.get()).write(b"GET /raft/stream")
+        passing = asyncio.create_task(
+            _pass_on(everyone, Standing(lambda: None), "raft", reader, writer)
+        )
         await asyncio.sleep(0.05)
         assert not writer.is_closing(), "it was closed at once"
         path = "raft" if starts else "elsewhere"

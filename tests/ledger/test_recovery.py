@@ -1,337 +1,173 @@
 """The supervisors' decisions, with no processes: each plan, then random schedules of faults."""
 
 import contextlib
+import itertools
 import random
-from collections.abc import Iterator
-from pathlib import Path
+from collections.abc import Iterable, Iterator
 
+import google_crc32c
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
-from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.meter import decode_meter
 from blindpair.ledger.replica import recovery
-from blindpair.ledger.replica.etcd import Disk, is_suitable
-from blindpair.ledger.replica.recovery import Past, Report, Step
-from blindpair.ledger.replica.wal import (
-    Log,
-    Reach,
-    reach_past_damage,
-    read_log,
-    readable_end,
-    written_reach,
-)
+from blindpair.ledger.replica.etcd import is_suitable
+from blindpair.ledger.replica.recovery import Flaw, Report, Step
+from blindpair.ledger.replica.wal import Damaged, Log, read_log
 from tests.support.known_bugs import known_bug
-from tests.support.log_copy import encode_segments
 
-RESUME, WAIT, STAND_IN, OPERATOR = Step.RESUME, Step.WAIT, Step.STAND_IN, Step.WAIT_FOR_OPERATOR
-SCHEDULES = 500
-STARTS = (Step.FOUND, RESUME, STAND_IN)
-BLANK = Report(bytes(32), None, Past.UNKNOWN)
-NEW = replace(BLANK, past=Past.FOUNDING)
-JOINING = replace(BLANK, past=Past.HANDED_OVER)
-
-
-def disk(member: int, term: int, index: int, voters: tuple[int, ...] = (1, 2, 3)) -> Report:
-    return replace(BLANK, log=Log(member, term, index, frozenset(voters), frozenset()))
-
-
-def steps(*given_reports: Report | None) -> list[Step]:
-    reports = {index: each for index, each in enumerate(given_reports) if each}
-    for index in reports:
-        if recovery.next_step(index, reports) is Step.AGREE:
-            reports[index] = replace(reports[index], agreed=recovery.tickets(reports))
-    return [recovery.next_step(index, reports) for index in reports]
+SCHEDULES = 300
+SEATS = range(5)
+STEPS = {
+    Step.FOUND: "f",
+    Step.RESUME: "r",
+    Step.STAND_IN: "s",
+    Step.WAIT: "-",
+    Step.WAIT_FOR_OPERATOR: "!",
+}
+WIPED, FULL, COPY = (Report(bytes(32), it) for it in (Flaw.EMPTY, Flaw.FULL, Flaw.UNCHECKED_COPY))
+NEW = replace(WIPED, is_founding=True)
+GONE, ABSENT = "written off", "absent"
 
 
-def snapshotted(report: Report) -> Report:
-    assert report.log
-    return replace(report, log=replace(report.log, snapshot_at=8, snapshot_term=2))
+def disk(member: int, index: int = 9, voters: Iterable[int] = SEATS, term: int = 2) -> Report:
+    return Report(bytes(32), Log(member, term, index, frozenset(voters), frozenset()))
 
 
-def without_first(report: Report) -> Report:
-    return replace(report, written_off=0)
+def sound(count: int, voters: Iterable[int] = SEATS) -> list[Report]:
+    return [disk(member, voters=voters) for member in range(count)]
 
 
-PLANS = {
-    "founding": ((NEW, NEW, NEW), [Step.FOUND] * 3),
-    "the furthest two": ((disk(1, 2, 5), disk(2, 2, 9), disk(3, 2, 7)), [WAIT, RESUME, RESUME]),
-    "term first": ((disk(1, 3, 5), disk(2, 2, 9), disk(3, 2, 7)), [RESUME, RESUME, WAIT]),
-    "one wiped": ((disk(1, 2, 9), BLANK, disk(3, 2, 7)), [RESUME, WAIT, RESUME]),
-    "an ex-member's disk": ((disk(1, 2, 9), disk(8, 2, 8), disk(3, 2, 7)), [RESUME, WAIT, RESUME]),
-    "a learner cannot lead": (
-        (disk(1, 2, 9, (2, 3)), disk(2, 2, 8, (2, 3)), disk(3, 2, 8, (2, 3))),
-        [WAIT, RESUME, RESUME],
-    ),
-    "wiped during a join": ((JOINING, BLANK, disk(3, 2, 8, (2, 3))), [WAIT, STAND_IN, RESUME]),
-    "a helper that cannot start": (
-        (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True), disk(3, 2, 7)),
-        [RESUME, WAIT, RESUME],
-    ),
-    "an equal log that can start": (
-        (replace(disk(1, 2, 9), will_not_start=True), disk(2, 2, 9), disk(3, 2, 7)),
-        [WAIT, RESUME, RESUME],
-    ),
-    "the furthest log, though it will not start": (
-        (replace(disk(1, 2, 9), will_not_start=True), disk(2, 2, 8), disk(3, 2, 7)),
-        [RESUME, RESUME, WAIT],
-    ),
-    "no second disk is given up": (
-        (disk(1, 2, 9), replace(disk(2, 2, 9), will_not_start=True), BLANK),
-        [RESUME, WAIT, STAND_IN],
-    ),
-    "a helper that keeps its database, though it must wait for room": (
-        (snapshotted(disk(1, 2, 9)), replace(disk(2, 2, 8), will_not_start=True), disk(3, 2, 7)),
-        [RESUME, RESUME, WAIT],
-    ),
-    "and no copy in its place during a join": (
-        (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True), JOINING),
-        [RESUME, RESUME, WAIT],
-    ),
-    "a log that is damaged from its start, and went furthest": (
-        (disk(1, 2, 9), replace(BLANK, past_damage=(2, 10)), disk(3, 2, 9)),
-        [OPERATOR] * 3,
-    ),
-    "a damaged log that a later term has overtaken": (
-        (disk(1, 3, 8), replace(disk(2, 2, 5), past_damage=(2, 10)), disk(3, 2, 7)),
-        [RESUME, WAIT, RESUME],
-    ),
-    "a commit that the furthest log has": (
-        (disk(1, 2, 9), replace(BLANK, committed=(2, 9)), disk(3, 2, 7)),
-        [RESUME, WAIT, RESUME],
-    ),
-    "a commit that a deposed leader's longer log lacks": (
-        (disk(1, 2, 7), replace(BLANK, committed=(3, 9)), disk(3, 2, 20)),
-        [OPERATOR] * 3,
-    ),
-    "a commit that only a copy shared": (
-        (disk(1, 2, 7), replace(BLANK, committed=(2, 9)), replace(JOINING, copied_at=6)),
-        [RESUME, STAND_IN, WAIT],
-    ),
-    "two wiped": ((disk(1, 2, 9), BLANK, BLANK), [OPERATOR] * 3),
-    "two back at founding": ((disk(1, 2, 9), NEW, NEW), [OPERATOR] * 3),
-    "all wiped": ((BLANK, BLANK, BLANK), [OPERATOR] * 3),
-    "founding with one absent": ((None, NEW, without_first(NEW)), [WAIT, WAIT]),
-    "founding without one": ((None, without_first(NEW), without_first(NEW)), [Step.FOUND] * 2),
-    "one absent": ((None, disk(2, 2, 8), disk(3, 2, 7)), [WAIT, WAIT]),
-    "one consent": ((None, without_first(disk(2, 2, 8)), disk(3, 2, 7)), [WAIT, WAIT]),
-    "two consents": (
-        (None, without_first(disk(2, 2, 8)), without_first(BLANK)),
-        [RESUME, STAND_IN],
-    ),
+def steps(*seats: Report | str) -> str:
+    """Of those that are present, once they have agreed."""
+    gone = frozenset(seat for seat, each in enumerate(seats) if each == GONE)
+    present = ((seat, each) for seat, each in enumerate(seats) if isinstance(each, Report))
+    reports = {seat: replace(each, written_off=gone) for seat, each in present}
+    for seat in reports:
+        if recovery.next_step(seat, len(seats), reports) is Step.AGREE:
+            reports[seat] = replace(reports[seat], agreed=recovery.tickets(reports))
+    return "".join(STEPS[recovery.next_step(seat, len(seats), reports)] for seat in reports)
+
+
+PLANS: dict[str, tuple[list[Report | str], str]] = {
+    "founding": ([NEW] * 5, "fffff"),
+    "founding without two": ([NEW, NEW, NEW, GONE, GONE], "fff"),
+    "no founding by a minority": ([NEW, NEW, GONE, GONE, GONE], "!!"),
+    "no founding beside one that has served": ([disk(0), NEW, NEW, NEW, NEW], "!!!!!"),
+    "all sound": ([*sound(5)], "rrrrr"),
+    "one absent": ([*sound(4), ABSENT], "----"),
+    "one written off": ([*sound(4), GONE], "rrrr"),
+    "two bad": ([*sound(3), WIPED, FULL], "rrr--"),
+    "a write-off and a bad disk": ([*sound(3), WIPED, GONE], "rrr-"),
+    "a write-off and two bad disks": ([*sound(2), WIPED, WIPED, GONE], "!!!!"),
+    "three bad": ([*sound(2), WIPED, WIPED, FULL], "!!!!!"),
+    "a former member's disk": ([*sound(4), disk(8, 3, [8])], "rrrr-"),
+    "that is a bad one": ([*sound(2), WIPED, WIPED, disk(8, 3, [8])], "!!!!!"),
+    "a copy is not": ([*sound(2), WIPED, FULL, COPY], "rrs-s"),
+    "four voters": ([*sound(3, range(4)), WIPED, COPY], "rrr--"),
+    "three seats, one bad": ([*sound(2, range(3)), WIPED], "rr-"),
+    "three seats, two bad": ([*sound(1, range(3)), WIPED, GONE], "!!"),
+    "a fourth seat that has yet to join": ([*sound(3, range(3)), WIPED], "rrr-"),
+    "four seats, two bad": ([*sound(2, range(4)), WIPED, WIPED], "rrss"),
 }
 
 
 @pytest.mark.parametrize("name", PLANS)
 def test_plan(name: str) -> None:
-    reports, expected = PLANS[name]
-    assert steps(*reports) == expected
+    seats, expected = PLANS[name]
+    assert steps(*seats) == expected
 
 
-@pytest.mark.parametrize(
-    ("third", "may_cut"),
-    [(disk(3, 2, 5), True), (JOINING, True), (BLANK, False), (disk(8, 2, 5), False), (None, False)],
+def test_the_term_counts_before_the_index() -> None:
+    best = recovery.furthest({0: disk(0, 9), 1: disk(1, 5, term=3), 2: WIPED})
+    assert best
+    assert best[0] == 1
+
+
+@pytest.mark.parametrize("seats", [3, 4, 5, 6, 7])
+def test_no_plan_starts_without_a_write_that_a_majority_saved(seats: int) -> None:
+    """It is entry 9. Every choice of bad disks, each of which shows or does not."""
+    saved = [disk(each, 9 if each <= seats // 2 else 5, range(seats)) for each in range(seats)]
+    for bad in itertools.combinations(range(seats), seats // 2):
+        for shows in itertools.product((False, True), repeat=len(bad)):
+            reports = dict(enumerate(saved))
+            for seat, is_wiped in zip(bad, shows, strict=True):
+                reports[seat] = WIPED if is_wiped else disk(seat, 7, range(seats))
+            best = recovery.furthest(reports)
+            assert best
+            assert (best[1].index, steps(*reports.values())[best[0]]) == (9, "r")
+
+
+@known_bug("L12", "rrrrr")
+def test_a_replica_with_an_old_log_is_not_started_as_a_voter() -> None:
+    """The letter of the rule. It can vote only for the furthest log, which needs its vote."""
+    assert steps(disk(0, 900), *(disk(each, 30) for each in range(1, 5))) == "r----"
+
+
+def _varint(number: int) -> bytes:
+    rest, low = divmod(number, 128)
+    return bytes([low | 128]) + _varint(rest) if rest else bytes([low])
+
+
+def encode_segments(*segments: Iterable[tuple[int, bytes]]) -> Iterator[bytes]:
+    """From the kind and data of each record."""
+    checksum = 0
+    for segment in segments:
+        frames = []
+        for kind, data in segment:
+            checksum = google_crc32c.extend(checksum, data)
+            record = b"\x08" + _varint(kind) + b"\x10" + _varint(checksum)
+            record += b"\x1a" + _varint(len(data)) + data
+            padding = -len(record) % 8
+            header = len(record) | ((128 | padding) << 56 if padding else 0)
+            frames.append(header.to_bytes(8, "little") + record + bytes(padding))
+        yield b"".join(frames).ljust(4096, b"\0")
+
+
+def entry(index: int, size: int = 4) -> tuple[int, bytes]:
+    return 2, bytes([16, 2, 24, index, 34]) + _varint(size) + b"x" * size
+
+
+MEMBER = 1, b"\x08\x07"
+SEATED = 2, b"\x08\x01\x10\x01\x18\x01\x22\x02\x18\x07"  # The first entry makes it a voter.
+STATE = 3, b"\x08\x02\x10\x07\x18\x04"  # In term 2 it has voted for itself, and committed entry 4.
+SEGMENTS = list(
+    encode_segments(
+        [MEMBER, SEATED, entry(2), entry(3)],
+        [(4, b""), MEMBER, entry(4), STATE, entry(5), entry(6, size=1500)],
+    )
 )
-def test_a_log_is_cut_only_if_no_other_disk_is_lost(third: Report | None, may_cut: bool) -> None:
-    reports = {0: disk(1, 2, 9), 1: disk(2, 2, 8)} | ({2: third} if third else {})
-    assert recovery.may_cut_log(reports, (2, 9)) is may_cut
 
 
-@pytest.mark.parametrize("written", [None, (2, 10), (3, 9)])
-def test_a_log_is_not_cut_if_it_may_have_reached_furthest(written: Reach | None) -> None:
-    reports = {0: disk(1, 2, 9), 1: disk(2, 2, 8), 2: JOINING}
-    assert not recovery.may_cut_log(reports, written)
+def test_no_flipped_bit_makes_a_log_seem_longer() -> None:
+    assert read_log(SEGMENTS, []) == Log(7, 2, 6, frozenset({7}), frozenset())
+    for position, segment in enumerate(SEGMENTS):
+        for at, bit in itertools.product(range(300), range(8)):
+            spoilt = [*SEGMENTS]
+            spoilt[position] = segment[:at] + bytes([segment[at] ^ 1 << bit]) + segment[at + 1 :]
+            with contextlib.suppress(Damaged):
+                assert (log := read_log(spoilt, [])) is None or log.reach <= (2, 6)
 
 
-STARTS_WITHOUT = known_bug("N-ledger-10", "starts without a saved write")
+@pytest.mark.parametrize("position", [0, 1])
+def test_a_changed_value_is_damage(position: int) -> None:
+    spoilt = [*SEGMENTS]
+    spoilt[position] = b"y".join(spoilt[position].rsplit(b"x", 1))
+    with pytest.raises(Damaged):
+        read_log(spoilt, [])
 
 
-@pytest.mark.parametrize(
-    ("is_rewound", "damage"),
-    [
-        (True, None),
-        (False, "a record"),
-        (False, "its end is gone"),
-        (False, "its end and its note"),
-        (True, "a record"),
-        (True, "its end is gone"),
-        pytest.param(True, "its end and its note", marks=STARTS_WITHOUT),
-        pytest.param(True, "its end, before a note", marks=STARTS_WITHOUT),
-        pytest.param(True, "its end, beside a copy", marks=STARTS_WITHOUT),
-    ],
-)
-def test_no_plan_starts_without_a_write_that_two_replicas_saved(
-    is_rewound: bool, damage: str | None
-) -> None:
-    """Entry 9, while the third was away. A damaged log is reported as far as it can be read."""
-    first = disk(1, 2, 7 if is_rewound else 9)
-    second = replace(disk(2, 2, 5), will_not_start=True) if damage else disk(2, 2, 9)
-    if damage == "a record":
-        second = replace(second, past_damage=(2, 9))
-    elif damage == "its end, before a note":
-        second = replace(second, committed=(2, 7))
-    elif damage != "its end and its note":
-        second = replace(second, committed=(2, 9))
-    third = replace(JOINING, copied_at=6) if damage == "its end, beside a copy" else disk(3, 2, 3)
-    reports = (first, second, third)
-    plan = zip(reports, steps(*reports), strict=True)
-    ends = [each.log.index for each, step in plan if each.log and step is RESUME]
-    assert ends or (is_rewound and damage), "one bad disk stops the ledger"
-    assert not ends or max(ends) == 9, "it starts without a saved write"
-
-
-def test_no_damage_to_its_note_invents_a_commit(tmp_path: Path) -> None:
-    (authority := Credentials(tmp_path).trusted_replicas).write_bytes(b"one ledger")
-    (own := Disk(tmp_path)).claim()
-    assert own.noted_commit() is None
-    own.note_commit((2, 9))
-    assert own.noted_commit() == (2, 9)
-    whole = (note := own.data / "committed").read_bytes()
-    for at, old in enumerate(whole):
-        flipped = (whole[:at] + bytes([old ^ 1 << bit]) + whole[at + 1 :] for bit in range(8))
-        for spoilt in (whole[:at], *flipped):
-            note.write_bytes(spoilt)
-            assert own.noted_commit() is None
-    note.write_bytes(whole)
-    authority.write_bytes(b"the next ledger")
-    assert own.noted_commit() is None
-    own.note_commit((2, 10))  # Its etcd is still the former ledger's.
-    assert own.noted_commit() is None
-
-
-def entries(*indexes: int) -> list[tuple[int, bytes]]:
-    return [(2, bytes([16, 2, 24, index, 34, 4]) + b"x%03d" % index) for index in indexes]
-
-
-TWO_SEGMENTS = list(encode_segments([entries(1, 2), [(4, b""), *entries(3, 4, 5), (3, b"\x18\4")]]))
-
-
-@pytest.mark.parametrize(("index", "reach"), [(1, (2, 5)), (2, (2, 5)), (4, (2, 5)), (5, None)])
-def test_a_log_shows_how_far_it_reached_unless_its_last_entry_is_damaged(
-    index: int, reach: Reach | None
-) -> None:
-    spoilt = [each.replace(b"x%03d" % index, b"oops") + bytes(64) for each in TWO_SEGMENTS]
-    assert written_reach(spoilt) == reach
-
-
-def test_no_flipped_bit_or_zeroed_word_makes_a_log_that_is_cut_seem_shorter() -> None:
-    first, last = TWO_SEGMENTS[0], TWO_SEGMENTS[1] + bytes(64)
-    end = readable_end([first, last])
-    for at, old in enumerate(last):
-        for new in (*(bytes([old ^ 1 << bit]) for bit in range(8)), bytes(8)):
-            spoilt = [first, last[:at] + new + last[at + len(new) :]]
-            assert written_reach(spoilt) in (None, (2, 5)) or readable_end(spoilt) == end
-
-
-STATE = (3, b"\x18\1")
-
-
-def long_entries(*indexes: int, payload: bytes = b"x" * 700) -> list[tuple[int, bytes]]:
-    length = bytes([len(payload) % 128 | 128, len(payload) // 128])
-    return [(2, bytes([16, 2, 24, index, 34]) + length + payload) for index in indexes]
-
-
-def segment_of(*records: tuple[int, bytes]) -> bytes:
-    return next(encode_segments([records]))
-
-
-def test_no_flipped_bit_hides_the_last_entry_or_invents_a_later_one() -> None:
-    """Except in that entry's own frame, or in a record's kind, which no checksum covers."""
-    records = [(4, b""), *entries(1, 2), STATE, *entries(3, 4), STATE, *entries(5)]
-    whole = segment_of(*records) + bytes(1024)
-    starts = [len(segment_of(*records[:count])) for count in range(len(records))]
-    last_data = whole.index(records[-1][1])
-    assert reach_past_damage([whole]) is None
-    for at in {*range(starts[-1]), *range(last_data, last_data + 10)} - {s + 9 for s in starts}:
-        for bit in range(8):
-            spoilt = [whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :]]
-            is_readable = readable_end(spoilt) == readable_end([whole])
-            found = reach_past_damage(spoilt)
-            assert found == (2, 5) or (found is None and is_readable), (at, bit)
-
-
-def test_entries_are_found_in_the_segments_after_a_damaged_one() -> None:
-    first, last = TWO_SEGMENTS
-    assert reach_past_damage([first, last]) is None
-    assert reach_past_damage([first.replace(b"x001", b"oops"), last]) == (2, 5)
-    assert reach_past_damage([first[: len(first) // 2], last]) == (2, 5)
-    assert reach_past_damage([last]) is None
-
-
-def test_no_torn_write_passes_for_damage() -> None:
-    """Any of the sectors that were written since the last sync may be blank."""
-    synced = [*long_entries(1), STATE]
-    whole, start = segment_of(*synced, STATE, *long_entries(2, 3, 4), STATE), segment_of(*synced)
-    sectors = range(512, len(whole), 512)
-    for blanks in range(1 << len(sectors)):
-        torn = bytearray(whole + bytes(1024))
-        for number, at in enumerate(sectors):
-            if blanks >> number & 1:
-                torn[at : at + 512] = bytes(512)
-        assert reach_past_damage([start + torn[len(start) :]]) is None
-    assert not any(reach_past_damage([whole[:end]]) for end in sectors)
-
-
-def test_a_blank_sector_is_damage_if_the_log_was_synced_after_it() -> None:
-    whole = segment_of(*long_entries(1, 2, 3), STATE, *long_entries(4))
-    assert reach_past_damage([whole[:512] + bytes(512) + whole[1024:]], applied=1) == (2, 4)
-    whole = segment_of(*long_entries(1, 2, payload=b"x" * 1200), STATE, *entries(3))
-    assert reach_past_damage([whole[:512] + bytes(512) + whole[1024:]]) == (2, 3)
-
-
-@pytest.mark.parametrize("synced", [entries(1), [(5, b"\x08\1\x10\2")]], ids=["entry", "snapshot"])
-def test_no_value_makes_a_torn_write_pass_for_damage(synced: list[tuple[int, bytes]]) -> None:
-    """A writer's false records come to light if the sector with their entry's frame is lost."""
-    forged = segment_of(*entries(100), STATE, *entries(101)) * 20
-    start = segment_of(*synced, STATE)
-    whole = segment_of(*synced, STATE, *long_entries(2, 3, payload=forged), STATE)
-    sectors = range(0, len(whole), 512)
-    for blanks in range(1 << len(sectors)):
-        torn = bytearray(whole + bytes(1024))
-        for number, at in enumerate(sectors):
-            if blanks >> number & 1:
-                torn[at : at + 512] = bytes(512)
-        assert reach_past_damage([start + torn[len(start) :]], applied=1) is None
-
-
-def test_a_false_index_past_the_damage_still_fits_in_a_report() -> None:
-    highest = segment_of((2, b"\x10\2\x18" + b"\xff" * 9 + b"\1"))
-    found = reach_past_damage([b"x" * 8 + highest + segment_of(*entries(1))])
-    assert found
-    assert recovery.decode_report(encode(replace(BLANK, past_damage=found))).past_damage == found
-
-
-def test_records_inside_a_writers_value_are_not_taken_for_the_logs() -> None:
-    forged = segment_of(*entries(100, 101), STATE, *entries(102)) + b"x" * 1024
-    whole = segment_of(*entries(1), *long_entries(2, payload=forged), *entries(3))
-    assert reach_past_damage([whole[:512]]) is None
-    assert reach_past_damage([whole.replace(b"x001", b"oops")]) == (2, 3)
-
-
-@pytest.mark.parametrize(
-    ("spoilt", "kept"),
-    [(b"none", None), (b"four", (4, 3)), (b"three", (4,)), (b"two", (3,))],
-)
-def test_a_log_is_cut_after_its_last_readable_entry(
-    tmp_path: Path, spoilt: bytes, kept: tuple[int, ...] | None
-) -> None:
-    """`kept` counts each segment's records. One that would keep only its heading goes whole."""
-    heading = [(4, b""), (1, b"member")]
-    records = [[*heading, (2, b"one"), (2, b"two")], [*heading, (2, b"three"), (2, b"four")]]
-    (folder := Disk(tmp_path).data / "member/wal").mkdir(parents=True)
-    whole = [image + bytes(64) for image in encode_segments(records)]
-    for number, image in enumerate(whole):
-        (folder / f"{number}.wal").write_bytes(image.replace(spoilt, spoilt.upper()))
-    assert Disk(tmp_path).cut_log() is (kept is not None)
-    if kept:
-        cut = list(encode_segments(each[:n] for each, n in zip(records, kept, strict=False)))
-        whole = [*whole[: len(cut) - 1], cut[-1]]
-    assert [file.read_bytes() for file in sorted(folder.iterdir())] == whole
+@pytest.mark.parametrize("rest", [b"", bytes(3584), bytes(512) + SEGMENTS[1][1024:]])
+def test_no_torn_write_passes_for_damage(rest: bytes) -> None:
+    """The file ends early, or a sector is blank. In any but the last file, that is damage."""
+    log = read_log([SEGMENTS[0], torn := SEGMENTS[1][:512] + rest], [])
+    assert log
+    assert log.reach == (2, 5)
+    with pytest.raises(Damaged):
+        read_log([SEGMENTS[0], torn, SEGMENTS[1]], [])
 
 
 class World:
@@ -339,95 +175,100 @@ class World:
 
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)
-        self.reach = [self.random.randrange(9) for _ in range(3)]
-        self.saved = sorted(self.reach)[1]
+        self.reach = [self.random.randrange(9) for _ in SEATS]
+        self.saved = sorted(self.reach)[2]
         self.reports: dict[int, Report] = {}
-        self.planned: set[bytes] = set()  # the tickets on which a replica started by a plan
-        self.lives = [self._live(me) for me in range(3)]
+        self.sole_peer: dict[int, int] = {}  # of those that a plan started, until they commit
+        self.lives = [self._live(me) for me in SEATS]
 
     def advance(self, me: int) -> None:
         next(self.lives[me])
 
     def crash(self, me: int) -> None:
         """It loses its disk too, whenever that leaves one copy of what was saved."""
-        if any(self.reach[other] >= self.saved for other in {0, 1, 2} - {me}):
+        if any(self.reach[other] >= self.saved for other in SEATS if other != me):
             self.reach[me] = self.random.randint(0, self.reach[me])
         self.reports.pop(me, None)
         self.lives[me] = self._live(me)
 
     def running(self) -> list[int]:
-        return [index for index, report in self.reports.items() if report.running]
+        return [seat for seat, report in self.reports.items() if report.started]
 
     def _live(self, me: int) -> Iterator[None]:
         while True:
-            ticket = self.random.randbytes(32)
-            self.reports[me] = replace(disk(me + 1, 2, self.reach[me]), ticket=ticket)
+            self.reports[me] = replace(disk(me, self.reach[me]), ticket=self.random.randbytes(32))
+            self.sole_peer.pop(me, None)
             keeps_ticket = True
             while keeps_ticket:
                 seen: dict[int, Report] = {}
-                for other in {0, 1, 2} - {me}:
+                for other in set(SEATS) - {me}:
                     yield
                     seen |= {other: self.reports[other]} if other in self.reports else {}
                 yield
                 keeps_ticket = self._act(me, seen | {me: self.reports[me]})
 
     def _act(self, me: int, seen: dict[int, Report]) -> bool:
-        if seen[me].running:
-            return self._serve(me, seen)
-        step = recovery.next_step(me, seen)
-        if step is Step.AGREE:
-            self.reports[me] = replace(seen[me], agreed=recovery.tickets(seen))
-        if joins := step is Step.JOIN and len(self.running()) == 2:
-            self._commit(*self.running())
+        if seen[me].started:
+            return self._commit(me) or not recovery.should_stop(me, len(SEATS), seen)
+        step = recovery.next_step(me, len(SEATS), seen)
+        if step is Step.RESUME and (best := recovery.furthest(seen)):
+            self.sole_peer[me] = best[0]
+            self.reports[me] = replace(seen[me], started=step)
+            plans = (it.agreed for it in self.reports.values() if it.started is Step.RESUME)
+            assert all(each == seen[me].agreed for each in plans), "two started on different plans"
+        elif step is not Step.NEW_TICKET and any(map(self._commit, self.running())):
             self.reach[me] = self.saved
-        if step in STARTS:
-            self.planned.add(seen[me].ticket)
-        if joins or step in STARTS:
-            self.reports[me] = replace(seen[me], running=True)
+            self.reports[me] = replace(seen[me], started=Step.JOIN)
+        elif step is Step.AGREE:
+            self.reports[me] = replace(seen[me], agreed=recovery.tickets(seen))
         return step is not Step.NEW_TICKET
 
-    def _serve(self, me: int, seen: dict[int, Report]) -> bool:
-        running = self.running()
-        if len(running) == 1:
-            return not recovery.should_stop(me, seen)
-        self._check_plan([each for each in running if self.reports[each].ticket in self.planned])
-        self._commit(me, self.random.choice([each for each in running if each != me]))
-        return True
-
-    def _check_plan(self, starters: list[int]) -> None:
-        """A breach of these loses an entry only in rare schedules, so it is caught by itself."""
-        assert len(starters) <= 2, "all three started from their own disks"
-        if len(starters) == 2:
-            first, second = (self.reports[each].agreed for each in starters)
-            assert first == second, "two started on different plans"
-        if len(starters) == len(self.running()):
-            furthest = max(self.reach[each] for each in starters)
-            assert furthest == max(self.reach), "the furthest log was left out"
-
-    def _commit(self, *majority: int) -> None:
-        furthest = max(self.reach[each] for each in majority)
-        assert furthest >= self.saved, "a saved entry was lost"
-        self.saved = furthest + 1
-        for each in majority:
+    def _commit(self, leader: int) -> bool:
+        """If two others can hear it, and would vote for it."""
+        followers = [
+            each
+            for each in self.running()
+            if each != leader
+            and self.reach[each] <= self.reach[leader]
+            and (self.sole_peer.get(each, leader) == leader or leader not in self.sole_peer)
+        ]
+        if len(followers) < 2:
+            return False
+        assert self.reach[leader] >= self.saved, "a saved entry was lost"
+        self.saved = self.reach[leader] + 1
+        for each in (leader, *self.random.sample(followers, 2)):
             self.reach[each] = self.saved
+            self.sole_peer.pop(each, None)
+        return True
 
 
 def play(seed: int) -> World:
     world = World(seed)
     for _ in range(8):
-        stalled = world.random.randrange(4)  # 3 is nobody
-        awake = [each for each in range(3) if each != stalled]
-        for _ in range(world.random.randrange(60)):
-            action = world.crash if world.random.random() < 0.04 else world.advance
+        stalled = world.random.randrange(6)  # 5 is nobody
+        awake = [each for each in SEATS if each != stalled]
+        for _ in range(world.random.randrange(200)):
+            action = world.crash if world.random.random() < 0.02 else world.advance
             action(world.random.choice(awake))
-    for _ in range(300):
-        world.advance(world.random.randrange(3))
+    for _ in range(800):
+        world.advance(world.random.choice(SEATS))
     return world
 
 
 def test_no_schedule_loses_a_saved_entry_or_stops_recovery() -> None:
     for seed in range(SCHEDULES):
-        assert len(play(seed).running()) == 3, f"seed {seed}"
+        assert len(play(seed).running()) == len(SEATS), f"seed {seed}"
+
+
+def test_the_schedules_catch_supervisors_that_do_not_wait_for_all(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def hasty(_me: int, _seats: int, reports: recovery.Reports) -> set[int]:
+        return set() if len(reports) >= 4 else set(SEATS)
+
+    monkeypatch.setattr(recovery, "awaited", hasty)
+    with pytest.raises(AssertionError, match=r"saved entry was lost|different plans"):
+        list(map(play, range(SCHEDULES)))
 
 
 def test_the_schedules_catch_supervisors_that_start_without_agreeing(
@@ -435,12 +276,13 @@ def test_the_schedules_catch_supervisors_that_start_without_agreeing(
 ) -> None:
     careful = recovery.next_step
 
-    def hasty(me: int, reports: recovery.Reports) -> Step:
-        agreed = recovery.tickets(reports) if len(reports) == 3 else None
-        return careful(me, {index: replace(each, agreed=agreed) for index, each in reports.items()})
+    def hasty(me: int, seats: int, reports: recovery.Reports) -> Step:
+        agreed = recovery.tickets(reports) if len(reports) == seats else None
+        return careful(
+            me, seats, {at: replace(each, agreed=agreed) for at, each in reports.items()}
+        )
 
     monkeypatch.setattr(recovery, "next_step", hasty)
-    monkeypatch.setattr(World, "_check_plan", lambda *_: None)
     with pytest.raises(AssertionError, match="saved entry was lost"):
         list(map(play, range(SCHEDULES)))
 
@@ -450,10 +292,10 @@ def test_the_schedules_catch_supervisors_that_take_the_others_agreement_for_gran
 ) -> None:
     careful = recovery.next_step
 
-    def trusting(me: int, reports: recovery.Reports) -> Step:
+    def trusting(me: int, seats: int, reports: recovery.Reports) -> Step:
         if (agreed := reports[me].agreed) == recovery.tickets(reports):
-            reports = {index: replace(each, agreed=agreed) for index, each in reports.items()}
-        return careful(me, reports)
+            reports = {at: replace(each, agreed=agreed) for at, each in reports.items()}
+        return careful(me, seats, reports)
 
     monkeypatch.setattr(recovery, "next_step", trusting)
     with pytest.raises(AssertionError, match="different plans"):
@@ -470,10 +312,10 @@ def test_only_sound_releases_of_etcd_are_used(version: str, suitable: bool) -> N
 
 @given(st.binary())
 def test_decoders_survive_noise(data: bytes) -> None:
-    assert read_log([len(data).to_bytes(8, "little") + data, data], [data]) is None
+    with contextlib.suppress(Damaged):
+        assert read_log([len(data).to_bytes(8, "little") + data, data], [data]) is None
     for decode in (
         recovery.decode_report,
-        decode_meter,
         records.decode_group,
         records.decode_transfer,
         records.decode_totals,

@@ -140,12 +140,12 @@ class Rig:
                 await asyncio.sleep(1)
 
 
-_LITTER = ("*.tmp", ".*")
+_LITTER = ("last-matched-db", "*.tmp", ".*")
 
 
 @contextlib.asynccontextmanager
 async def rigged(
-    folder: Path, program: str = SUPERVISED, seats: int = FULL_SEATS
+    folder: Path, program: str = SUPERVISED, seats: int = FULL_SEATS, serving: tuple[int, ...] = ()
 ) -> AsyncIterator[Rig]:
     wire = await Helper.start("blindpair_lab.local.wire")
     try:
@@ -154,7 +154,7 @@ async def rigged(
                 for ports in zip(_ports(each.advertised), _ports(each.listen), strict=True):
                     await wire.call(Forward(str(each.index), *ports))
             ledger.start(*ledger.everyone)
-            await ledger.serving(*ledger.everyone)
+            await ledger.serving(*(serving or ledger.everyone))
             yield Rig(ledger, wire)
     finally:
         await wire.stop()

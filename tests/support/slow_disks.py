@@ -68,7 +68,11 @@ async def _try(folder: Path, seconds: float, whose: str, delay_s: str, blow: str
         async with loaded(ledger.settings, _TOKENS_A_SECOND, PERIOD_S) as load:
             await progress(load)
             leader = await ledger.leader()
-            slow = {"leader": [leader], "follower": [(leader + 1) % 3], "all": EVERYONE}[whose]
+            slow = {
+                "leader": [leader],
+                "follower": [(leader + 1) % len(EVERYONE)],
+                "all": EVERYONE,
+            }[whose]
             if blow == "restart":
                 ledger.kill(*EVERYONE)
                 ledger.start(*EVERYONE)

@@ -24,6 +24,7 @@ from blindpair.ledger.replica.witness import alert
 from blindpair.net.logs import Event, log
 
 _CHECK_EVERY_S = 3600.0  # at most. Replicas that started together should not check together.
+_RETRY_S = 5.0  # after a comparison that too few have answered
 _REST_PER_CHECK = 3  # times as long as it took, since hashing holds up the others
 _MOST_UNUSED_BYTES = 256 << 20
 
@@ -64,7 +65,7 @@ class Checker:
         verdict = await self._compare() if await self._knows_file() else Verdict.UNKNOWN
         self._rest_until_s = time.monotonic() + _REST_PER_CHECK * (time.monotonic() - began_s)
         if verdict is Verdict.UNKNOWN:
-            standing.is_in_doubt |= bool(self._differing)
+            self._due_at_s = time.monotonic() + _RETRY_S
             return False
         standing.is_matched = verdict is Verdict.SOUND
         if standing.is_matched:
@@ -113,6 +114,7 @@ class Checker:
 
     async def _tidy(self) -> None:
         await asyncio.to_thread(self._disk.drop_spare)
+        self._disk.keep_database()
         with contextlib.suppress(Unavailable):
             await self._own.disarm()  # Under 0.4.0, etcd's own quota may have raised an alarm.
             status = await self._own.status()

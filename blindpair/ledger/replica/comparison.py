@@ -80,7 +80,7 @@ def judge(
         return Verdict.SOUND
     # No more than the bad disks can differ from a sound database, and no two rot alike.
     is_alone = dissent.total() > bad_disks_survived(seats) or for_copy is not None
-    if is_alone and max(dissent.values(), default=0) > 1:
+    if is_alone and max(dissent.values(), default=0) >= min(2, for_copy or 2):
         return Verdict.DAMAGED
     return Verdict.SPLIT if dissent.total() > seats - majority(seats) else Verdict.UNKNOWN
 

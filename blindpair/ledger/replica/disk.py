@@ -124,6 +124,12 @@ class Disk:
             return self.database.stat().st_ino
         return None
 
+    def keep_database(self) -> None:
+        """Under a second name, so that it is still there if the leader's takes its place and turns
+        out to be damaged. Until then that takes no room."""
+        (kept := self.data / "last-matched-db").unlink(missing_ok=True)
+        kept.hardlink_to(self.database)
+
     def is_copy(self, log: Log) -> bool:
         note = _read(self.data / _CHECKED_NOTE)
         return bool(note) and not (note.isdecimal() and log.copied_at <= int(note))

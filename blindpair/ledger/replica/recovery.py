@@ -27,7 +27,7 @@ from blindpair.ledger.replica.wal import Log
 
 
 class Flaw(enum.Enum):
-    """Why a disk is known to be bad. One that was rewound only a little looks sound."""
+    """Why a replica will not start from its disk. One that is only a little old looks sound."""
 
     EMPTY = "empty"
     FULL = "full"
@@ -35,6 +35,8 @@ class Flaw(enum.Enum):
     DAMAGED_DATABASE = "damaged database"  # It was outvoted, or etcd crashed on it.
     REWOUND = "rewound"  # to before its last join
     WRITTEN_OFF = "written off"
+    # Alone of these, it is no bad disk. The others had committed all that it holds without it.
+    UNCHECKED_COPY = "unchecked copy"
 
 
 class Database(enum.Enum):
@@ -106,10 +108,9 @@ def awaited(me: int, seats: int, reports: Reports) -> set[int]:
 
 
 def furthest(reports: Reports) -> tuple[int, Log] | None:
-    """Among those that can be elected. The tickets break a tie, so each plan may try another."""
-    logs = {seat: each.disk for seat, each in reports.items() if isinstance(each.disk, Log)}
-    electable = [(seat, log) for seat, log in logs.items() if log.is_voter]
-    return max(electable, key=lambda each: (each[1].reach, reports[each[0]].ticket), default=None)
+    """The tickets break a tie, so that each plan may try another."""
+    logs = [(seat, each.disk) for seat, each in reports.items() if isinstance(each.disk, Log)]
+    return max(logs, key=lambda each: (each[1].reach, reports[each[0]].ticket), default=None)
 
 
 def bad_disks(seats: int, reports: Reports) -> dict[int, Flaw]:
@@ -118,9 +119,9 @@ def bad_disks(seats: int, reports: Reports) -> dict[int, Flaw]:
         disk = reports[seat].disk if seat in reports else Flaw.WRITTEN_OFF
         if isinstance(disk, Flaw):
             flaws[seat] = disk
-        elif best and disk.is_voter and disk.member not in best[1].voters | best[1].learners:
+        elif best and disk.member not in best[1].voters | best[1].learners:
             flaws[seat] = Flaw.REWOUND
-    return flaws
+    return {seat: flaw for seat, flaw in flaws.items() if flaw is not Flaw.UNCHECKED_COPY}
 
 
 def _plan(seats: int, reports: Reports) -> Mapping[int, Step]:
@@ -138,6 +139,6 @@ def _plan(seats: int, reports: Reports) -> Mapping[int, Step]:
     }
     if len(resuming) >= majority(len(voters)):
         return resuming
-    # Beside the bad disks, a join has died half way. etcd changes its voters only by a commit.
+    # Beside the bad disks, a join was under way. etcd changes its voters only by a commit.
     with_room = (seat for seat, each in reports.items() if each.disk is not Flaw.FULL)
     return dict.fromkeys(with_room, Step.STAND_IN) | resuming

@@ -87,15 +87,18 @@ class Supervisor:
     # Before etcd starts
 
     async def _draw_ticket(self) -> None:
-        self.report, disk = None, self._disk
+        earlier, self.report, disk = self.report, None, self._disk
         found = await asyncio.to_thread(disk.read)
-        is_founding = disk.is_founding(found)
-        if self._is_damaged and isinstance(found, Log):
-            found = Flaw.DAMAGED_DATABASE
-        if isinstance(found, Flaw):
-            kind = Database.LOST
-        else:
-            kind = Database.OWN if found.is_voter and not disk.is_copy(found) else Database.COPY
+        is_founding, kind = disk.is_founding(found), Database.LOST
+        if isinstance(found, Log) and (disk.is_copy(found) or found.member not in found.voters):
+            found, kind = (
+                Flaw.UNCHECKED_COPY,
+                earlier.database.replaced if earlier else Database.COPY,
+            )
+        elif isinstance(found, Log):
+            found, kind = (
+                (Flaw.DAMAGED_DATABASE, kind) if self._is_damaged else (found, Database.OWN)
+            )
         if not disk.has_room():
             found = Flaw.FULL
         if isinstance(found, Flaw) and not is_founding:
@@ -245,18 +248,24 @@ class Supervisor:
             # If nobody commits, we have only been cut off, or wait for a replica to come back.
             is_late = time.monotonic() > served_at_s + self._patience_s
             if is_late and (not has_committed or await self._peers.sponsor()):
-                self._patience_s *= 2
+                self._patience_s *= 1 if has_committed else 2
                 return
-            await self._rest(0 if failures else _PROBE_EVERY_S)
+            # One that has just started tries again soon. One that is stuck must not fill the log.
+            closed_s = time.monotonic() - served_at_s
+            await self._rest(
+                _PROBE_EVERY_S
+                if self.standing.is_open and not failures
+                else min(_PROBE_EVERY_S, closed_s / 10)
+            )
         self._is_damaged |= self._etcd.has_crashed and self._disk.has_room()
 
     async def _rest(self, at_most_s: float) -> None:
-        until_s, standing = time.monotonic() + at_most_s, self.standing
-        await asyncio.sleep(_POLL_S)
-        while self._etcd.alive and standing.is_open and not standing.is_in_doubt:
-            if time.monotonic() > until_s:
-                return
+        until_s, was_open = time.monotonic() + at_most_s, self.standing.is_open
+        while self._etcd.alive:
             await asyncio.sleep(_POLL_S)
+            has_news = was_open and (self.standing.is_in_doubt or not self.standing.is_open)
+            if has_news or time.monotonic() > until_s:
+                return
 
     async def _lead_only_if_able(self, failures: int) -> None:
         """A slow leader's heartbeats still prevent an election, while every call times out. Raft

@@ -44,10 +44,6 @@ class Log(Message):
         """Raft's order: a log that reaches further holds every committed entry of the other."""
         return self.term, self.index
 
-    @property
-    def is_voter(self) -> bool:
-        return self.member in self.voters
-
 
 class Damaged(Exception):
     """The log has a bad record that no power cut explains, or lacks its beginning."""
