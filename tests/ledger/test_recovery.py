@@ -19,7 +19,7 @@ from blindpair.ledger.replica.recovery import Flaw, Report, Step
 from blindpair.ledger.replica.wal import Damaged, Log, read_log
 from tests.support.known_bugs import known_bug
 
-SCHEDULES = 300
+SCHEDULES = 500
 SEATS = range(5)
 STEPS = {
     Step.FOUND: "f",
@@ -245,10 +245,12 @@ class World:
 def play(seed: int) -> World:
     world = World(seed)
     for _ in range(8):
+        for each in world.random.sample(SEATS, world.random.randrange(6)):
+            world.crash(each)
         stalled = world.random.randrange(6)  # 5 is nobody
         awake = [each for each in SEATS if each != stalled]
-        for _ in range(world.random.randrange(200)):
-            action = world.crash if world.random.random() < 0.02 else world.advance
+        for _ in range(world.random.randrange(150)):
+            action = world.crash if world.random.random() < 0.04 else world.advance
             action(world.random.choice(awake))
     for _ in range(800):
         world.advance(world.random.choice(SEATS))
