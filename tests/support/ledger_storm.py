@@ -128,7 +128,7 @@ class Storm:
         for index in (each for each, damage in bad.items() if damage == "rewound"):
             rig.back_up(index)
         await progress(self._load)
-        acts = [*chance.sample(_FAULTS, 4), *bad]
+        acts: list[str | int] = [*chance.sample(_FAULTS, 4), *bad]
         chance.shuffle(acts)
         with contextlib.ExitStack() as filled:
             for act in acts:

@@ -182,7 +182,8 @@ def _trials(kind: str, count: int, first_seed: int) -> dict[str, Trial | None]:
     if kind == "storm":
         seeds = range(first_seed, first_seed + (count or 200) // _ROUNDS_PER_LEDGER)
         return {f"storm {seed}": partial(storm, seed, _ROUNDS_PER_LEDGER) for seed in seeds}
-    return {"leader": {kind: partial(_leader, count or 20)}, "idle": {kind: None}}[kind]
+    others: dict[str, Trial | None] = {"leader": partial(_leader, count or 20), "idle": None}
+    return {kind: others[kind]}
 
 
 def _main(kinds: str = "idle,leader,table,storm", count: str = "0", first_seed: str = "0") -> int:

@@ -32,6 +32,7 @@ _ELECTION_PATIENCE_S = 4.0  # Without a commit for this long, an election is not
 _LEADERS_TRIES = 3  # A leader that fails so many probes in a row lets another lead.
 _START_PATIENCE_S = 60.0  # It doubles each time that it runs out: a large ledger is slow to load.
 _CATCH_UP_PATIENCE_S = 600.0
+_TURN_PAUSE_S = 0.5  # Each look has all the others commit.
 _DISK_PAUSE_S = 2.0
 
 
@@ -45,6 +46,12 @@ class Awaiting(Event):
     replicas: tuple[int, ...]
 
 
+class Furthest(Event):
+    """The recovery starts from this replica's log."""
+
+    replica: int
+
+
 class BadDisk(Event):
     replica: int
     flaw: Flaw
@@ -56,6 +63,10 @@ class LeadGivenUp(Event):
 
 class DiskFailed(Event):
     error_number: int
+
+
+def _has_passed(since_s: float, seconds: float) -> bool:
+    return time.monotonic() > since_s + seconds
 
 
 class Supervisor:
@@ -89,16 +100,14 @@ class Supervisor:
     async def _draw_ticket(self) -> None:
         earlier, self.report, disk = self.report, None, self._disk
         found = await asyncio.to_thread(disk.read)
-        is_founding, kind = disk.is_founding(found), Database.LOST
+        is_founding = disk.is_founding(found)
         if isinstance(found, Log) and (disk.is_copy(found) or found.member not in found.voters):
-            found, kind = (
-                Flaw.UNCHECKED_COPY,
-                earlier.database.replaced if earlier else Database.COPY,
-            )
-        elif isinstance(found, Log):
-            found, kind = (
-                (Flaw.DAMAGED_DATABASE, kind) if self._is_damaged else (found, Database.OWN)
-            )
+            found = Flaw.UNCHECKED_COPY
+        elif isinstance(found, Log) and self._is_damaged:
+            found = Flaw.DAMAGED_DATABASE
+        kind = Database.OWN if isinstance(found, Log) else Database.LOST
+        if found is Flaw.UNCHECKED_COPY:
+            kind = earlier.database.replaced if earlier else Database.COPY
         if not disk.has_room():
             found = Flaw.FULL
         if isinstance(found, Flaw) and not is_founding:
@@ -121,6 +130,7 @@ class Supervisor:
                 if self._disk.has_room() and await seating.is_our_turn(reports):
                     await self._return_to(sponsor, seating, reports[self._me].disk)
                     return
+                await asyncio.sleep(_TURN_PAUSE_S)
             elif step is Step.AGREE:
                 self._amend(agreed=recovery.tickets(reports))
             elif step is Step.WAIT_FOR_OPERATOR:
@@ -142,8 +152,9 @@ class Supervisor:
     async def _follow_plan(self, step: Step, reports: Reports) -> None:
         self._begin(step)
         seats, (leader, _) = self._peers.seats, recovery.furthest(reports) or (self._me, None)
-        if step is not Step.FOUND and leader != self._me:
-            self.standing.sole_peer = seats[leader].client
+        if step is not Step.FOUND:
+            log(Furthest(leader))
+            self.standing.sole_peer = None if leader == self._me else seats[leader].client
         if step is Step.FOUND:
             self._etcd.found([each.peer_urls()[0] for each in seats])
         elif step is Step.RESUME:
@@ -192,12 +203,12 @@ class Supervisor:
         fresh_index = (await sponsor.status()).raftAppliedIndex
         self._etcd.enter(port, urls)
         began_s = time.monotonic()
-        while self._etcd.alive and time.monotonic() < began_s + _CATCH_UP_PATIENCE_S:
+        while self._etcd.alive and not _has_passed(began_s, _CATCH_UP_PATIENCE_S):
             with contextlib.suppress(Unavailable):
                 # etcd's own test would let us vote at nine tenths of the leader's log.
                 if (await self._own.status()).raftAppliedIndex >= fresh_index:
                     return await self._take_seat(learner, port)
-            is_slow = time.monotonic() > began_s + _ELECTION_PATIENCE_S
+            is_slow = _has_passed(began_s, _ELECTION_PATIENCE_S)
             if is_slow and not await self._peers.sponsor() and await self._is_needed():
                 break
             await asyncio.sleep(_POLL_S)
@@ -219,7 +230,7 @@ class Supervisor:
 
     def _rely_on(self, port: int) -> None:
         """Before the data there can vote: from now on it is what we report."""
-        self._disk.port, self._is_damaged = port, False
+        self._disk.port = port
         self._amend(database=self._ours.database.replaced)
 
     # While etcd runs
@@ -228,7 +239,7 @@ class Supervisor:
         """Returns when etcd has exited or should be stopped."""
         checker = Checker(self._disk, self._peers, self._own, self.standing, self._reports)
         committed_at_s = served_at_s = time.monotonic()
-        has_committed, failures = False, 0
+        has_committed, failures, self._is_damaged = False, 0, False
         while self._etcd.alive and not self._is_damaged:
             if await self._own.probe():
                 self.standing.sole_peer, self._disk.written_off = None, frozenset()
@@ -239,24 +250,18 @@ class Supervisor:
                 committed_at_s, has_committed, failures = time.monotonic(), True, 0
                 if self.standing.is_open:
                     served_at_s, self._patience_s = committed_at_s, _START_PATIENCE_S
-            elif (
-                time.monotonic() > committed_at_s + _ELECTION_PATIENCE_S and await self._is_needed()
-            ):
+            elif _has_passed(committed_at_s, _ELECTION_PATIENCE_S) and await self._is_needed():
                 return
             elif has_committed:
                 await self._lead_only_if_able(failures := failures + 1)
             # If nobody commits, we have only been cut off, or wait for a replica to come back.
-            is_late = time.monotonic() > served_at_s + self._patience_s
+            is_late = _has_passed(served_at_s, self._patience_s)
             if is_late and (not has_committed or await self._peers.sponsor()):
                 self._patience_s *= 1 if has_committed else 2
                 return
             # One that has just started tries again soon. One that is stuck must not fill the log.
-            closed_s = time.monotonic() - served_at_s
-            await self._rest(
-                _PROBE_EVERY_S
-                if self.standing.is_open and not failures
-                else min(_PROBE_EVERY_S, closed_s / 10)
-            )
+            is_well, ill_s = self.standing.is_open and not failures, time.monotonic() - served_at_s
+            await self._rest(_PROBE_EVERY_S if is_well else min(_PROBE_EVERY_S, ill_s / 10))
         self._is_damaged |= self._etcd.has_crashed and self._disk.has_room()
 
     async def _rest(self, at_most_s: float) -> None:
