@@ -16,7 +16,7 @@ from blindpair.ledger.replica.recovery import Database
 from blindpair.ledger.store import ABSENT, Change, Store
 from tests.support.ledger import PATIENCE_S, patched
 from tests.support.ledger_faults import Rig, rigged
-from tests.support.ledger_storm import COPIED, MORTAL, die_joining
+from tests.support.ledger_storm import COPIED, MORTAL, UNSEATED, die_joining
 from tests.support.one_write import (
     MAY_BE_FULL,
     OFTEN_SNAPSHOTS,
@@ -70,7 +70,18 @@ def test_verdict_on_a_database_that_holds_a(
 
 @pytest.mark.parametrize(
     ("kinds", "needed"),
-    [("ooooc", 3), ("oooll", 3), ("ooccc", 2), ("occcl", 2), ("occll", 1), ("occ", 2), ("ocl", 1)],
+    [
+        ("ooooc", 3),
+        ("oooll", 2),
+        ("ooocl", 2),
+        ("ooocc", 3),
+        ("ool", 2),
+        ("ooccc", 2),
+        ("occcl", 2),
+        ("occll", 1),
+        ("occ", 2),
+        ("ocl", 1),
+    ],
 )
 def test_a_copy_rests_on_one_original_only_if_the_bad_disks_are_known(
     kinds: str, needed: int
@@ -144,6 +155,19 @@ async def test_one_rotten_database_is_survived_while_the_third_is_far_behind(
         await save(rig)
         await stop_with_some_far_behind(rig, *lagging)
         rig.misspell(rig.furthest(), VALUE)
+        await assert_recovers_alone(rig)
+
+
+async def test_two_rotten_databases_are_survived_beside_a_join_that_has_died(
+    tmp_path: Path,
+) -> None:
+    """Only two sound databases are left that count. Random faults found this."""
+    async with rigged(tmp_path, MORTAL) as rig:
+        await save(rig)
+        assert await die_joining(rig, E, UNSEATED, PATIENCE_S)
+        rig.ledger.kill(A, B, C, D)
+        assert rig.misspell(A, VALUE)
+        assert rig.misspell(B, VALUE[:-1])
         await assert_recovers_alone(rig)
 
 

@@ -115,6 +115,7 @@ class Checker:
     async def _tidy(self) -> None:
         await asyncio.to_thread(self._disk.drop_spare)
         self._disk.keep_database()
+        self._disk.was_bad = False
         with contextlib.suppress(Unavailable):
             await self._own.disarm()  # Under 0.4.0, etcd's own quota may have raised an alarm.
             status = await self._own.status()

@@ -62,12 +62,13 @@ class Verdict(enum.Enum):
 def matches_for_copy(seats: int, databases: Collection[Database]) -> int:
     """How many that count must match a copy. `databases` has one for each seat.
 
-    If no majority is left it must match all that are, and one alone will do only if every bad disk
-    that the ledger survives is known to be elsewhere.
+    A majority is sure to include a sound one, and so are fewer once some bad disks are known to
+    be elsewhere. If even fewer are left, two will do, since two disks hardly ever rot alike.
     """
-    kinds = Counter(databases)
-    fewest = 1 if kinds[Database.LOST] >= bad_disks_survived(seats) else 2
-    return max(fewest, min(majority(seats), kinds[Database.OWN]))
+    own, lost = (sum(each is kind for each in databases) for kind in (Database.OWN, Database.LOST))
+    if own <= 1 and lost >= bad_disks_survived(seats):
+        return 1
+    return max(2, min(majority(seats) - lost, own))
 
 
 def judge(
@@ -75,13 +76,12 @@ def judge(
 ) -> Verdict:
     """`theirs` are of databases that count. If ours does not, it needs `for_copy` of them."""
     dissent = Counter(each for each in theirs if each != ours)
-    needed = for_copy or majority(seats) - 1
-    if len(theirs) - dissent.total() >= needed:
-        return Verdict.SOUND
-    # No more than the bad disks can differ from a sound database, and no two rot alike.
-    is_alone = dissent.total() > bad_disks_survived(seats) or for_copy is not None
-    if is_alone and max(dissent.values(), default=0) >= min(2, for_copy or 2):
+    # No more than the bad disks can differ from a sound database. A copy is cheap to give up.
+    is_suspect = dissent.total() > bad_disks_survived(seats) or for_copy is not None
+    if is_suspect and max(dissent.values(), default=0) >= min(2, for_copy or 2):
         return Verdict.DAMAGED
+    if len(theirs) - dissent.total() >= (for_copy or majority(seats) - 1):
+        return Verdict.SOUND
     return Verdict.SPLIT if dissent.total() > seats - majority(seats) else Verdict.UNKNOWN
 
 

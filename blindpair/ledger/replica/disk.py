@@ -138,6 +138,15 @@ class Disk:
         """With None, the database is a copy even once etcd has dropped its record of that."""
         _write(self.data / _CHECKED_NOTE, "never" if index is None else str(index))
 
+    @property
+    def was_bad(self) -> bool:
+        """Whether our copy, until it is checked, takes the place of a bad disk's data."""
+        return bool(_read(self.root / "was-bad"))
+
+    @was_bad.setter
+    def was_bad(self, was_bad: bool) -> None:
+        _write(self.root / "was-bad", "yes" if was_bad else "")
+
     def is_founding(self, found: Log | Flaw) -> bool:
         has_had_leader = isinstance(found, Log) and found.term > _FOUNDING_TERM
         return _read(self.root / "past") == "founding" and not has_had_leader

@@ -98,7 +98,7 @@ class Supervisor:
     # Before etcd starts
 
     async def _draw_ticket(self) -> None:
-        earlier, self.report, disk = self.report, None, self._disk
+        self.report, disk = None, self._disk
         found = await asyncio.to_thread(disk.read)
         is_founding = disk.is_founding(found)
         if isinstance(found, Log) and (disk.is_copy(found) or found.member not in found.voters):
@@ -106,8 +106,8 @@ class Supervisor:
         elif isinstance(found, Log) and self._is_damaged:
             found = Flaw.DAMAGED_DATABASE
         kind = Database.OWN if isinstance(found, Log) else Database.LOST
-        if found is Flaw.UNCHECKED_COPY:
-            kind = earlier.database.replaced if earlier else Database.COPY
+        if found is Flaw.UNCHECKED_COPY and not disk.was_bad:
+            kind = Database.COPY
         if not disk.has_room():
             found = Flaw.FULL
         if isinstance(found, Flaw) and not is_founding:
@@ -230,6 +230,7 @@ class Supervisor:
 
     def _rely_on(self, port: int) -> None:
         """Before the data there can vote: from now on it is what we report."""
+        self._disk.was_bad = self._ours.database is Database.LOST
         self._disk.port = port
         self._amend(database=self._ours.database.replaced)
 
