@@ -14,6 +14,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.replica.comparison import Verdict, judge, matches_for_copy
 from blindpair.ledger.replica.recovery import Database
 from blindpair.ledger.store import ABSENT, Change, Store
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, patched
 from tests.support.ledger_faults import Rig, rigged
 from tests.support.ledger_storm import COPIED, MORTAL, UNSEATED, die_joining
@@ -147,15 +148,36 @@ async def test_without_a_third_opinion_the_two_wait_for_an_operator(
         await assert_sound(rig)
 
 
-@pytest.mark.parametrize("lagging", [(C,), (C, D)])
 async def test_one_rotten_database_is_survived_while_the_third_is_far_behind(
-    tmp_path: Path, lagging: tuple[int, ...]
+    tmp_path: Path,
 ) -> None:
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
         await save(rig)
-        await stop_with_some_far_behind(rig, *lagging)
+        await stop_with_some_far_behind(rig, C)
         rig.misspell(rig.furthest(), VALUE)
         await assert_recovers_alone(rig)
+
+
+@pytest.mark.parametrize(
+    "has_operator", [True, pytest.param(False, marks=known_bug("N-ledger-6", "no majority"))]
+)
+async def test_one_rotten_database_is_survived_while_two_are_far_behind(
+    tmp_path: Path, has_operator: bool
+) -> None:
+    """The two that agree might be the bad ones, and no third can say."""
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+        await save(rig)
+        await stop_with_some_far_behind(rig, D, E)
+        rig.misspell(A, VALUE)
+        rig.ledger.start(A, B, C, D, E)
+        await logged(rig, A, "DatabasesDiffer")
+        if has_operator:
+            await assert_nobody_answers(rig)
+            rig.ledger.kill(A)  # as the runbook says
+            rig.wipe(A)
+            rig.ledger.start(A)
+            await assert_sound(rig)
+        assert await read(rig, B) == VALUE
 
 
 async def test_two_rotten_databases_are_survived_beside_a_join_that_has_died(
