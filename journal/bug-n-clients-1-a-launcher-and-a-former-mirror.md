@@ -7,7 +7,7 @@ The former mirror cannot change the page. But its group sees the address and the
 
 **Cause.** The mirrors are written into the file, and a launcher keeps nothing between two openings. This is C16 for launchers.
 
-**Not fixed.** Remembering would leave a trace in the browser, and would not help at the first opening. Asking another party first only moves the problem to that party's address.
+**It cannot be ended.** Remembering would leave a trace in the browser, and would not help at the first opening. Asking another party first only moves the problem to that party's address.
 No group may change sides any more, but that does not bind one that was expelled, or that returns under a new name. Groups should hand out new launchers when a mirror goes.
 
 No change to the launcher can end it. Until it has called someone, a saved file behaves the same whether or not a mirror has left, and if it calls nobody it opens nothing. Whichever party it calls first may be the one that left, and so may whoever holds a name that all share.
@@ -26,6 +26,17 @@ Each of four places was run once in Chromium 156, with a profile on disk. We ope
 The two tests reopen the file in one tab, so any of these might pass them. But only `localStorage` helps someone who opens the file another day, and it tells whoever searches the browser that the page was used, though the guide promises that it stores nothing.
 `window.name` would tell a website, which also sees the address. Both harm an abuse survivor more than these bugs do. No other browser was run, nor a worker that outlives its tab.
 
-**Test.** `tests/bugs/clients/test_page.py::test_a_saved_launcher_stops_calling_a_former_mirror`, an expected failure.
+**An independent review** checked that argument on paper, and found no way round it.
 
-**An independent review** checked the argument on paper, and found no way round it.
+**Narrowed,** in two ways that store nothing.
+
+- A launcher drew a new order of mirrors at each opening, so in time every mirror saw every member. Now the order is a hash of the file's path and each mirror's address, so a copy keeps to one mirror. Of `n` mirrors, a former one sees about one copy in `n`, and others only when their own is down.
+  The configuration's order for all would have given one mirror everybody. If a browser gives the file a new path at each opening, as Android may, it is as before. So it is with a launcher of 0.4.0.
+- The page runs in the launcher's window, where the browser lists the calls that were made. If one went to a mirror that the configuration does not name, the page says that the file is out of date, before it takes a code. A former mirror cannot hide that by passing on the genuine page.
+  It works under a launcher of 0.4.0 too, in Chromium, Firefox and WebKit. We first read the list once, as the page began, and Chromium had not always listed the call by then. Now an observer waits for it.
+
+We did not have the page offer a new launcher as a download. That leaves a second file and a line in the list of downloads, and teaches people to take a launcher from a page.
+
+**What remains.** A copy that drew the former mirror calls it at each opening, until its owner replaces the file.
+
+**Tests.** `tests/web/test_former_mirror.py`. One case of `test_a_saved_launcher_stops_calling_a_former_mirror` is expected to fail, for what remains.

@@ -15,6 +15,7 @@
 
 The loss is one credit more, and only for someone who chose to spend two. Within the visit, both tokens pay for later questions.
 
-**Test.** `tests/bugs/clients/test_page.py::test_a_visit_that_gives_up_on_a_second_opinion_wastes_one_credit_at_most` is expected to fail.
+**Gone for every model that the device replays,** which is all that are shipped. There a second opinion catches nothing more, and doubles the committees that could read the question, so the page no longer offers one.
+It remains for a model of over 4 MiB. Each question then takes two tokens, so a visit can waste one question's price, which is two credits. The second is drawn at the first key that is pressed, and not at sign-in.
 
-**Cost.** None, since nothing was changed.
+**Test.** `tests/web/test_staged.py::test_a_visit_that_gives_up_on_a_second_opinion_wastes_one_credit_at_most` passes for a replayed model, and is expected to fail for another.

@@ -46,10 +46,19 @@ class EarlierRelease:
 
 @pytest.fixture(scope="session")
 def earlier(tmp_path_factory: pytest.TempPathFactory) -> EarlierRelease:
+    _require_history()
+    return EarlierRelease(tmp_path_factory.mktemp("earlier"))
+
+
+def earlier_file(path: str) -> bytes:
+    _require_history()
+    return _run("git", "-C", _ROOT, "show", f"{COMMIT}:{path}")
+
+
+def _require_history() -> None:
     look = f"git cat-file -e {COMMIT}"
     if subprocess.run(look, shell=True, cwd=_ROOT, capture_output=True).returncode:
         pytest.skip("release 0.4.0 is not in this copy's history; try `git fetch --unshallow`")
-    return EarlierRelease(tmp_path_factory.mktemp("earlier"))
 
 
 def _run(*command: object) -> bytes:

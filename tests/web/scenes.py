@@ -402,13 +402,14 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     full, busy = _refuses(Reason.UNAVAILABLE, 3), _refuses(Reason.BUSY)
     yield "an honest gateway on a lossy link", [_honest]
     yield "both hosts seal a token outside the alphabet", [_unprintable, finish]
+    forges: list[Play] = [_forge, Scene.turn]
     yield "colluders forge a token", [_forge, finish]
     yield "colluders forge the padding", [lambda s: _forge(s, len(PADDED) - 1), finish]
     yield (
         "three committees forge",
         [*[_forge] * 3, Scene.turn, again, offer, _forget, again, finish],
     )
-    yield "a small network draws its forgers again", [Scene.shrink, *[_forge, Scene.turn] * 4]
+    yield "a small network draws its forgers again", [Scene.shrink, *forges * 4]
     yield "committee after committee is lost", [begin, _lose_committees, _wait, finish]
     yield "a new gateway before a question has left", [Scene.turn, _move, finish]
     yield "a new gateway while a question is undecided", [offer, Scene.turn, _move, busy, finish]
@@ -482,7 +483,8 @@ def rambling(world: World, seed: int) -> dict[str, Any]:
 
     def decision() -> Decision:
         refusal = Refusal(rng.choice([*Reason]), rng.choice([0, 5]), rng.choice([0, 60, 110, 210]))
-        return rng.choice([OFFER, OFFER, refusal, NotNow(rng.randrange(8), 3)])
+        decisions: list[Decision] = [OFFER, OFFER, refusal, NotNow(rng.randrange(8), 3)]
+        return rng.choice(decisions)
 
     def stream(scene: Scene) -> None:
         lie = rng.choice([*_LIES.values()]) if rng.random() < 0.1 else lambda a, b: (a, b)

@@ -104,6 +104,7 @@ class Stage:
         self.honest = Gateway(self._world.sealing_secrets)
         self.say: Callable[[Poll], Reply] = self.honest.say
         self.status, self.epoch, self.url = GatewayStatus(), 1, ""
+        self.holds_s = 0.0  # each poll's reply
         self.calls: list[Call] = []
         self.draws: set[bytes] = set()  # each costs the group one credit for each token
         self.alter_model: Callable[[bytes], bytes] = lambda file: file
@@ -154,7 +155,9 @@ class Stage:
     async def serve(self, request: http.Request) -> http.Reply:
         self.calls.append(Call(time.monotonic(), path := request.path, len(request.body)))
         if path.startswith(ohttp.RELAY_PREFIX):
-            return http.Reply(self._reply_to_poll(request), ohttp.RESPONSE_TYPE)
+            due_s, reply = time.monotonic() + self.holds_s, self._reply_to_poll(request)
+            await asyncio.sleep(due_s - time.monotonic())
+            return http.Reply(reply, ohttp.RESPONSE_TYPE)
         if path.startswith(privacy_pass.BATCH_PREFIX):
             self.draws.add(request.body)
             key = self._world.issuer_key

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 from collections.abc import AsyncIterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from playwright.async_api import Page, expect
@@ -14,6 +15,7 @@ from blindpair.ops.page import render_launcher
 from blindpair.protocol.launching import PROOF_PATH
 from tests.support.browser import look_at
 from tests.support.drivers import Driver
+from tests.support.earlier_release import earlier_file
 from tests.support.known_bugs import known_bug
 from tests.web.stage import Stage
 
@@ -83,3 +85,25 @@ async def test_the_warning_can_be_read(stage: Stage, tab: Page, tmp_path: Path) 
         await tab.goto(save(stage, tmp_path, former, stage.url))
         await expect(tab.get_by_text("Ask your group for a new file")).to_be_visible()
         await look_at(tab, "old-file")
+
+
+async def test_under_a_launcher_of_0_4_0_the_page_warns_too_and_can_replay(
+    stage: Stage, driver: Driver, tmp_path: Path
+) -> None:
+    template = earlier_file("blindpair/ops/launcher.html").decode()
+    async with former_mirror(stage, serves=True) as (former, _):
+        with mock.patch("blindpair.ops.page.template", return_value=template):
+            saved = render_launcher(stage.federation.config, [former])
+        (path := tmp_path / "old.html").write_bytes(saved)
+        await driver.open(path.as_uri())
+        await driver.until("$('old-file')?.offsetHeight")
+    await driver.evaluate("$('code').value = 'code', $('enter').click()")
+    await driver.until("!$('compose').hidden")
+    await driver.evaluate(
+        "$('question').value = 'why', $('length').value = 100, $('take-time').checked = false,"
+        "$('ask').click()"
+    )
+    await driver.until("$('status-text').dataset.text !== 'preparing'")
+    await driver.evaluate("Date.now = ((now) => () => now() + 30_000)(Date.now), null")
+    await driver.until("$('status').dataset.mood.match(/done|failed/)")
+    assert await driver.evaluate("$('status-text').dataset.text") == "done"

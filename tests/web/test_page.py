@@ -104,7 +104,8 @@ async def test_a_launched_page_calls_only_the_identity_side(visit: Visit) -> Non
     assert await visit.answer() == expected()
     listing = (await LocalOffice(visit.network.layout.office).roster()).listing
     ours = {urlsplit(m.url).netloc for m in listing.machines if m.role in IDENTITY_SIDE}
-    assert {urlsplit(request.url).netloc for request in visit.requests[1:]} <= ours
+    calls = [each for each in visit.requests[1:] if not each.url.startswith("blob:")]  # its worker
+    assert {urlsplit(request.url).netloc for request in calls} <= ours
     assert not any(request.headers.get("referer") for request in visit.requests)
 
 

@@ -69,7 +69,7 @@ def at_the_limits(model: Model, seed: int) -> Model:
             extremes = rng.choice([-(2**31), 2**31 - 1], shape)
             ordinary = rng.integers(-(2**31), 2**31, shape)
             tables[name] = np.where(rng.random(shape) < 0.1, extremes, ordinary)
-        return replace(owner, **tables)  # type: ignore[arg-type]
+        return replace(owner, **tables)
 
     return replace(
         widened(model),

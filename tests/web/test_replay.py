@@ -150,10 +150,16 @@ async def test_a_model_too_large_to_replay_gets_a_second_opinion(stage: Stage, t
     assert all(map(expected().startswith, await tab.evaluate("shown")))
 
 
+@pytest.mark.parametrize("holds_s", [0, 0.8])
 async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
-    stage: Stage, tab: Page
+    stage: Stage, tab: Page, holds_s: float
 ) -> None:
-    """The polls keep their rhythm through the replay, the sealing and the answer."""
+    """The polls keep their rhythm through the replay, the sealing and the answer.
+
+    A relay that holds each reply has the page read it just as the next poll is being made.
+    """
+    stage.holds_s = holds_s
+    await tab.emulate_media(reduced_motion="no-preference")
     stage.set_model(DICTIONARY)
     stage.set_rules(poll_period_s=1.0, deadline_s=90.0)
     prompt = ("My landlord says that he will change the locks tomorrow. " * 11)[:600]
@@ -170,7 +176,7 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     await tab.evaluate("skewMs += 120_000, document.getElementById('ask').click()")
     await eventually(lambda: stage.honest.accepted)
     begun = len(stage.polls)
-    await eventually(lambda: len(stage.polls) > begun + 300 // stage.honest.pace)
+    await eventually(lambda: len(stage.polls) > begun + 15)
     polls, others = stage.polls, {call.path for call in stage.calls if call not in stage.polls}
 
     assert await outcome(tab) == "done"

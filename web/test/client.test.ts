@@ -82,6 +82,8 @@ test("the same words with a newly drawn seed get a new answer on the same token"
     outputs.push(output());
   }
   assert.deepEqual([outputs, drawn.length], [["w", "ww", "w"], 1]);
+  await assert.rejects(ask({ seed: 2n, maxTokens: 32, isSeedDrawn: true }), Paused);
+  assert.deepEqual([output(), drawn.length], ["w", 1]);
   await assert.rejects(ask({ prompt: "why not", isSeedDrawn: true }), Paused);
   assert.equal(drawn.length, 2);
 });

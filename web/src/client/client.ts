@@ -19,7 +19,7 @@ import { Shortlist } from "./shortlist.ts";
 import type { Wallet } from "./wallet.ts";
 
 export interface Wish extends Omit<Query, "length"> {
-  /** The asker did not choose the seed, so another seed does not make it another question. */
+  /** The asker chose no seed, so any answer to these words will do, and takes an unfinished one's credit. */
   readonly isSeedDrawn: boolean;
   /** Without it, an answer that could not finish within one deadline is refused as `TooLong`. */
   readonly inParts: boolean;
@@ -134,14 +134,14 @@ export class Client {
   /** The unanswered question whose credit token this wish goes on with. */
   #earlier(wish: Wish, rules: Rules): Question | undefined {
     const alike = [...this.#unanswered].filter(
-      ({ occasion: { query } }) =>
-        query.prompt === wish.prompt &&
-        query.maxTokens === wish.maxTokens &&
-        (query.seed === wish.seed || wish.isSeedDrawn),
+      ({ occasion }) => occasion.query.prompt === wish.prompt,
     );
-    // Under another model, the temperature may have had to change.
     const mayFollow = ({ occasion: { query, model } }: Question) =>
-      model.modelDigest !== rules.modelDigest || temperatureOf(query) === temperatureOf(wish);
+      wish.isSeedDrawn ||
+      // Under another model, the temperature may have had to change.
+      (model.modelDigest !== rules.modelDigest &&
+        query.seed === wish.seed &&
+        query.maxTokens === wish.maxTokens);
     return alike.find((each) => isSameAnswer(each, wish, rules)) ?? alike.find(mayFollow);
   }
 
@@ -188,8 +188,10 @@ function temperatureOf({ temperature = 1 }: Wish | Query): number {
   return temperature;
 }
 
-/** For a question of the same words and length. */
+/** For a question of the same words. */
 function isSameAnswer({ occasion: { query, model } }: Question, wish: Wish, rules: Rules): boolean {
   const isSameDraw = query.seed === wish.seed && temperatureOf(query) === temperatureOf(wish);
-  return isSameDraw && model.modelDigest === rules.modelDigest;
+  return (
+    isSameDraw && query.maxTokens === wish.maxTokens && model.modelDigest === rules.modelDigest
+  );
 }

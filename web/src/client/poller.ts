@@ -18,6 +18,7 @@ import { type Route, Session } from "./session.ts";
 
 // A poll is made this far ahead, so that on a slow phone too its time says nothing of its contents.
 const PREPARE_S = 0.15;
+const DEPARTURE_S = 0.05; // by when a poll that was due has left the page
 const REPLY_TIMEOUT_POLLS = 5;
 
 interface Aboard {
@@ -114,8 +115,20 @@ export class Poller {
     const sent = await request.poll(route.gateway.key, this.#mirror.roster, steadyNowS());
     onChange();
     const reply = await this.#post(route, sent?.poll ?? null, atS);
-    if (sent && reply) request.hear(sent, reply, steadyNowS());
+    if (!sent || !reply) return;
+    await this.#keepClearOfPolls(atS);
+    request.hear(sent, reply, steadyNowS());
     onChange();
+  }
+
+  /**
+   * To read a reply, and to seal a question in return, can take a slow phone a third of a period.
+   * A relay could hand the reply over just before our next poll, and see whether that is late.
+   */
+  async #keepClearOfPolls(atS: number): Promise<void> {
+    const periodS = this.#mirror.config.rules.pollPeriodS;
+    const sinceLastS = (this.#nowS() - atS) % periodS;
+    if (sinceLastS > periodS / 2) await sleep(periodS - sinceLastS + DEPARTURE_S);
   }
 
   /** The session hears only of what an idle poll would also have met. */

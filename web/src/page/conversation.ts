@@ -93,6 +93,7 @@ function watcher(cancelled: AbortSignal): Watcher {
     if (!cancelled.aborted) tell(...news);
   };
   let isAnswering = false;
+  let isAccepted = false;
   let isBetweenParts = false;
   return {
     cancelled,
@@ -110,17 +111,18 @@ function watcher(cancelled: AbortSignal): Watcher {
           break;
         case "attempting":
           if (isBetweenParts) tell("working", "nextPart");
-          else if (event.number === 1) tell("working", "sending");
+          else if (!isAccepted) tell("working", "sending");
           // A new gateway takes a new attempt, through no fault of any volunteer.
           else if (conversation.statusText.dataset.text !== "reconnecting")
             tell("working", "retrying");
           break;
         case "accepted":
+          isAccepted = true;
           isBetweenParts = false;
           if (!isAnswering) tell("working", "accepted");
           break;
         case "partEnded":
-          isBetweenParts = true;
+          isBetweenParts = !conversation.partial.hidden; // or it is one opinion's whole answer
           break;
         case "stopped":
           conversation.forgery.hidden = false;
