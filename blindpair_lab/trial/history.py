@@ -220,7 +220,7 @@ class History:
     references: list[str | None]  # for each ask, as far as its `reach`; None if it is invalid
     records: list[Record]
     books: list[Books]  # in order of time
-    is_settled: bool  # whether the last books were read after every debit had had time to be saved
+    is_settled: bool  # whether the last books were read after every ticket had had time to be saved
     volunteers: list[Conduct]
     ended_at: float
     blows: list[Blow] = field(default_factory=list)

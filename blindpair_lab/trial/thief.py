@@ -1,10 +1,12 @@
 """A client that has been changed to get all the answers that it can from one credit token."""
 
 import asyncio
+import contextlib
 import os
 import time
 from collections.abc import Callable
 
+from blindpair.base.errors import Refused
 from blindpair.client import events
 from blindpair.client.book import Book
 from blindpair.client.mirror import Mirror
@@ -46,13 +48,14 @@ class Thief:
 
     async def steal(self, credit: Credit, ask: Ask, until_at: float) -> None:
         book, model = _GreedyBook(credit), model_card(self._mirror.config.rules)
-        try:
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(until_at - self._now()):
                 while self._now() < until_at:
                     seed = ask.seed + len(self._replays)
-                    await self._ask(Query(model, _OTHER_PROMPT, seed, ask.max_tokens), book)
-        except TimeoutError:
-            return
+                    try:
+                        await self._ask(Query(model, _OTHER_PROMPT, seed, ask.max_tokens), book)
+                    except Refused:  # The roster has no way to a gateway.
+                        await asyncio.sleep(1)
 
     async def _ask(self, query: Query, book: Book) -> None:
         roster, changed = self._mirror.roster, asyncio.Event()
