@@ -21,6 +21,7 @@ _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all 
 _FURTHER_RETRY_S = 0.04  # for each output token beyond those
 # Round trips hold steady, but queueing differs from pair to pair, and from minute to minute.
 _QUEUEING_MARGIN = 0.5
+_WHOLE_QUEUEING_MARGIN = 0.6  # for `_fits_whole`, where it must cover the retry too
 _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
 _STRAGGLING = 2.0  # times the usual pace
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt
@@ -77,8 +78,19 @@ class Admission:
             return None
         if tokens > USUAL_MAX_TOKENS and fits >= _SHORTEST_PART:
             return Reason.TOO_LONG, int(fits)
+        if tokens <= USUAL_MAX_TOKENS and self._fits_whole(tokens, left_s, load):
+            return None
         fits_alone = self.longest_answer(left_s)
         return (Reason.TOO_LONG, int(fits_alone)) if tokens > fits_alone else (Reason.BUSY, 0)
+
+    def _fits_whole(self, tokens: int, left_s: float, load: int) -> bool:
+        """A usual answer is never split, and between homes its round trips take most of its time.
+
+        So one margin serves it both for a retry and for longer queues, whichever needs more.
+        """
+        prompt_s, token_s = self.paces.expected(load)
+        _, slower_s = self.paces.expected(load, _WHOLE_QUEUEING_MARGIN)
+        return prompt_s + tokens * max(slower_s, token_s + _RETRY_S / 2) + START_S <= left_s
 
     def objection_to_retry(
         self, hosts: Hosts, tokens: int, left_s: float
