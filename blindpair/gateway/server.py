@@ -103,7 +103,6 @@ class Server:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(visit.is_decided.wait(), _VOLUNTEER_SILENCE_S)
             if visit.is_admitted:
-                self._tell(messages.Linked(number, link.peer))
                 await self._listen(number, link)
         finally:
             del self._visits[number]
@@ -192,9 +191,16 @@ class Server:
             self._replies[number] = _MALFORMED
 
     async def _listen(self, number: int, link: Link) -> None:
+        """A link replaces its volunteer's last only once it speaks.
+
+        If we have lost our key, volunteers keep calling the gateway that had our address, and hang
+        up when we answer. That must not end their links to us.
+        """
         rate_limit = RateLimit()
-        while True:
+        for count in itertools.count():
             frame = await link.receive(_VOLUNTEER_SILENCE_S, _VOLUNTEER_FRAME_BYTES)
+            if not count:
+                self._tell(messages.Linked(number, link.peer))
             await rate_limit.pay_for(frame)
             await self._core_keeps_up.wait()  # meanwhile TCP holds the volunteer up
             said = decode_from_volunteer(frame)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from unittest import mock
 
 import pytest
 
@@ -14,6 +15,7 @@ from blindpair.net import http
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Rules
+from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import (
     Fetch,
     GatewayStatus,
@@ -84,3 +86,15 @@ async def test_without_a_core_all_polls_fail_alike_until_it_is_back() -> None:
         assert all(isinstance(message, messages.Ping) for message in counter.told)
         counter.answer_all()
         assert polls.unpack_status(await counter.poll(None)) == GatewayStatus(48)
+
+
+@pytest.mark.parametrize("frames", [0, 2])
+async def test_a_volunteer_that_hangs_up_at_once_does_not_replace_its_own_link(frames: int) -> None:
+    """It meant to call the gateway that had this address before a disk was lost."""
+    counter, advert = Counter(), encode(AdvertisedCapacity(bytes(8), 1, 1))
+    receive = mock.AsyncMock(side_effect=[*[advert] * frames, Unavailable("it has hung up")])
+    link = mock.Mock(peer=b"v" * 32, receive=receive)
+    asyncio.get_running_loop().call_soon(counter.server.obey, messages.Admit(0))
+    with pytest.raises(Unavailable):
+        await counter.server.serve_volunteer(link)
+    assert counter.told.count(messages.Linked(0, link.peer)) == min(frames, 1)

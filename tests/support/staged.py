@@ -124,7 +124,7 @@ def a_host_sends_a_wrong_token_that_nobody_reads(schedule: Schedule) -> Schedule
     return dataclasses.replace(plain, asks=[(at_s, replace(ask, hang_up_after=1))])
 
 
-def the_ledger_goes_as_the_first_debit_is_saved(schedule: Schedule) -> Schedule:
+def the_ledger_goes_as_the_charge_is_saved(schedule: Schedule) -> Schedule:
     """For odd seeds, both gateways restart after the committee is done and before it is back."""
     strike, saved = _striker(schedule, "ledger"), Core.saved
 
