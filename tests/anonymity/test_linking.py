@@ -84,12 +84,12 @@ def test_a_relay_cannot_mark_an_answer_in_parts(marks: bool) -> None:
     assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their parts"
 
 
-@known_bug("N-parts-2", "given away by their sessions")
-def test_a_session_does_not_show_whose_answer_came_in_parts() -> None:
-    """These sessions would have ended before the second part, and go on for its sake."""
+def test_only_a_session_that_outlasts_every_part_hides_whose_answer_is_long() -> None:
+    """The agent's and the page's do. One that went on only for a second part would stand out."""
     scenario = replace(LONGER, seconds=60, long_share=IN_PARTS.long_share, marks=False)
-    linked = play(scenario, seed=0).linking.request
-    assert linked.interval[0] < 2 / scenario.pairs, f"{linked} were given away by their sessions"
+    prolonged = play(scenario, seed=0).linking.request
+    standing = play(replace(scenario, stays_s=IN_PARTS.stays_s), seed=0).linking.request
+    assert standing.interval[0] < 2 / scenario.pairs < prolonged.interval[0]
 
 
 @pytest.mark.parametrize("rate_per_s", [0.3, 30, 300])
