@@ -64,9 +64,7 @@ class Settings(client.Settings, kw_only=True):
     # because only the federation knows them, and a gateway's word would let it mark cover. Set them
     # in any real federation. See journal/cover.md.
     lengths: tuple[Lengths, ...] = ()  # a sample of real questions' prompt bytes and answer tokens
-    # The built-in phrases are public, so colluders who read can spare those canaries. Your own make
-    # that harder; the gain was not measured. They are off because somebody must write them. Set
-    # them in any real federation. No journal entry treats it; see docs/SECURITY.md.
+    # `blindpair group phrases` sets it. The built-in phrases are public, and suit only a pilot.
     texts: str = ""  # a file of questions that people wrote for the purpose, one to a line
     # The shares of people who leave before their answer ends, and who ask again after a refusal or
     # a failure. The defaults are guesses.
@@ -108,7 +106,7 @@ class Node:
         self._make_wallet = make_wallet
         self._is_draining = False
         config, self._random = decode_config(read_file(settings.config)), random.SystemRandom()
-        written = read_file(settings.texts).decode(errors="replace") if settings.texts else ""
+        written = read_file(settings.texts).decode("utf-8-sig", "replace") if settings.texts else ""
         self._texts = [line for line in written.splitlines() if line.strip()]
         self._caller = Caller()
         wallet_file = Path(settings.dir) / client.WALLET_FILE

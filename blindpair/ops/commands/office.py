@@ -247,7 +247,7 @@ def _in_ledger(
             try:
                 await store.revision()
             except Unavailable:
-                raise Unavailable("the ledger does not answer: two replicas must be up") from None
+                raise Unavailable("the ledger does not answer: most replicas must be up") from None
             treasurer = Treasurer(office, store)
             await treasurer.revoke_former_cover()
             return await work(treasurer)
