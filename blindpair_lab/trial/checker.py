@@ -45,8 +45,8 @@ def _check_ask(history: History, record: Record) -> Findings:
     for each in record.tries:
         yield from _check_stream(each, reference or "", ask.max_tokens)
         yield from _check_ending(each, ask)
-        yield from _check_parts(each, ask, history.always_whole)
         yield from _check_admission(each, is_valid=reference is not None)
+    yield from _check_parts(record, ask, history.always_whole)
     yield from _check_stops(record, history)
     yield from _check_committees(record, history.removals)
     yield from check_token(history, record)
@@ -76,9 +76,11 @@ def _check_ending(record: Record, ask: Ask) -> Findings:
 
 
 def _check_parts(record: Record, ask: Ask, always_whole: int) -> Findings:
-    if record.parts and ask.max_tokens <= always_whole:
+    if not any(each.parts for each in record.tries):
+        return
+    if ask.max_tokens <= always_whole:
         yield Kind.NEEDLESS_PARTS, f"came in parts, although it has only {ask.max_tokens} tokens"
-    if record.parts and not record.was_told_of_parts:
+    if not any(each.was_told_of_parts for each in record.tries):
         yield Kind.NEEDLESS_PARTS, "came in parts, and its asker was not told"
 
 
