@@ -76,7 +76,8 @@ class _Gateway:
     async def enter(self, token: TokenId, use: Use) -> bool:
         """Whether the ledger took it, so that a gateway would start the committee."""
         while True:
-            self._waiting[token] = use, (reply := asyncio.Future())
+            reply = asyncio.Future[Record | Void | None]()
+            self._waiting[token] = use, reply
             found = await reply
             if isinstance(found, Void):
                 raise BlindpairError(f"a token is {found.name.lower()}")

@@ -164,7 +164,7 @@ async def test_a_token_offered_to_two_gateways_is_sold_once(
         )
     assert told == told_them
     for book in books:
-        sold_once = (book.record(uses[book.id], charged_at_s=7) for uses in (ours, theirs))
+        sold_once = [book.record(uses[book.id], charged_at_s=7) for uses in (ours, theirs)]
         assert told[book.id] in sold_once
     assert await enter(store, *books) == [told[book.id] for book in books]
     audit = await audit_when(store, lambda _: True)

@@ -366,15 +366,14 @@ async def test_the_log_keeps_to_a_mean_size_of_entry(unshared: LocalLedger, wher
             with contextlib.suppress(Unavailable):
                 await call_once(rogue.replicas[0].keys.Txn, batch, PATIENCE_S)
                 sent += 1
+    async with Store(unshared.settings) as keeper:
+        entries = (await keeper.replicas[0].status()).raftIndex
     unshared.kill(0, 1, 2)
-    disk = Disk(unshared.replicas[0].folder)
-    segments = disk.data.glob("member/wal/*.wal")
+    segments = Disk(unshared.replicas[0].folder).data.glob("member/wal/*.wal")
     logged_bytes = sum(each.read_bytes().count(b"x") for each in segments)
     assert logged_bytes > 36 * len(large)
-    log = disk.log()
-    assert log
-    most_bytes = log.index * quota_bytes() // 16 // kept + (20 << 20)
-    assert logged_bytes < most_bytes, f"{log.index} entries took {logged_bytes >> 20} MiB"
+    most_bytes = entries * quota_bytes() // 16 // kept + (20 << 20)
+    assert logged_bytes < most_bytes, f"{entries} entries took {logged_bytes >> 20} MiB"
 
 
 @known_bug("N-gate-1", "400 made-up machines are on the books")

@@ -31,7 +31,12 @@ HURRIED = with_quota(
 
 async def asked(store: Store) -> int:
     entry = await store.get(layout.SHED_BELOW)
-    return records.number(entry and entry.value)
+    return records.number(entry.value if entry else None)
+
+
+async def folded_below(store: Store) -> int:
+    entry = await store.get(records.TOTALS)
+    return records.totals(entry.value if entry else None).folded_below
 
 
 async def test_a_full_ledger_refuses_sheds_and_recovers(tmp_path: Path) -> None:
@@ -65,7 +70,7 @@ async def test_a_full_ledger_refuses_sheds_and_recovers(tmp_path: Path) -> None:
             await Accounts(keeper).raise_floor(1)
             found = None
             async with asyncio.timeout(PATIENCE_S):
-                while not found or await keeper.list(f"{records.TOKENS}0/"):
+                while not (found and await folded_below(keeper)):
                     assert await asked(registry) <= 1
                     with contextlib.suppress(Unavailable):
                         [found] = await enter(gateway, waiting)

@@ -12,15 +12,16 @@ from typing import Any
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records, rights
+from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
-from blindpair.ledger.store import ABSENT, Change, Store, _transaction
+from blindpair.ledger.store import ABSENT, Change, Store, _transaction, span_of
 from blindpair.ledger.vetting import TokenKeys, vet
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import Book
 from tests.support.charges import issued, publication, publish_keys
-from tests.support.ledger import LocalLedger, patched
+from tests.support.ledger import PATIENCE_S, LocalLedger, patched
 
 SEATS = 5
 BATCH = 450  # 300 a second
@@ -58,11 +59,15 @@ async def _time_the_ledger(ledger: LocalLedger, books: list[Book]) -> str:
         for _ in range(15):  # Until etcd has forgotten its history, and noted the size.
             await asyncio.sleep(1)
             await write_batch(gateway, {}, 0)
-        size_bytes = await keeper.size_bytes()
+        size_bytes, began_s = await keeper.size_bytes(), time.monotonic()
+        await Accounts(keeper).raise_floor(1)
+        while await keeper.count(*span_of(records.TOKENS), PATIENCE_S):  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+        folded_per_s = len(books) / (time.monotonic() - began_s)
     return (
         f"{len(books) / sum(times_s):.0f} charges a second, in batches of {BATCH} that took "
         f"{sorted(times_s)[len(times_s) // 2]:.2f} s at the median and {max(times_s):.2f} s at "
-        f"most; {size_bytes // len(books)} bytes each"
+        f"most; {size_bytes // len(books)} bytes each; {folded_per_s:.0f} folded a second"
     )
 
 
