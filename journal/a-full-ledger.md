@@ -1,7 +1,8 @@
 # A full ledger sheds its oldest key
 
-**Problem.** Each writer had 4 GiB to itself, which worked only because etcd 3.4 does not count nested puts. From 3.5.33, 4 GiB in all stops it for good. And a record with its token and a signed ticket takes about 800 bytes, so 300 questions a second reach 3 GiB in under four hours.
-The users' ordinary load does not: 40,000 people who ask five questions a week, with one gateway's cover, take 2.1 GB in the 60 days of two keys.
+**Problem.** Each writer had 4 GiB to itself, which worked only because etcd 3.4 does not count nested puts. From 3.5.33, 4 GiB in all stops it for good. And a record with its token and a signed ticket takes 1,035 bytes, so 300 questions a second reach 3 GiB in three hours.
+The users' ordinary load does not: 40,000 people who ask five questions a week, with one gateway's cover, take 2.5 GiB in the 60 days of two keys. The five is a guess, and with seven they would reach the line.
+Adding up a record's fields had given 800 bytes. The rest is probably room in etcd's pages that the gate's outcomes leave when they are dropped.
 
 **Shares.** The old count followed every byte that a writer had added, by token key, in a file, with refunds for writes that failed. It had to, because a gateway could make tokens up. Now the gate verifies each token, so every record costs a credit.
 What is left to bound is etcd's history, so a share is a rate: 111 lines became 31. A dropped write no longer counts until its key retires, which was half of N-gate-1.
@@ -12,8 +13,8 @@ The office has no bound on its grants and codes now. It could fill the ledger an
 | Option | For | Against |
 |---|---|---|
 | The leader raises the floor by itself | five lines | Clients drop a token only on the roster's word, so they would keep offering void ones. With the newest key void, nothing elects another |
-| Replace old records by marks | voids no wallet | A mark still has its key, so this gains about six times, and a last resort is needed after that |
-| Pack the marks into 65,536 values | about 10 bytes a token | Each charge must read and compare a value of many kilobytes, and the gate must understand it. Worth building if real use nears four million tokens in 60 days |
+| Replace old records by marks | voids no wallet | A mark still has its key, so this gains perhaps six times, and a last resort is needed after that |
+| Pack the marks into 65,536 values | about 10 bytes a token | Each charge must read and compare a value of many kilobytes, and the gate must understand it. Worth building if real use nears three million tokens in 60 days |
 | **The leader asks, and the registries take the key off the roster** | Wallets, issuers, floor and fold all follow as for any retired key | That key's unspent tokens and paused answers are lost. Chosen |
 
 The first three were weighed on paper, and not built.

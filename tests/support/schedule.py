@@ -33,6 +33,7 @@ LONG = (
     "tests/bugs/ledger/test_recovery_gaps.py",
     "tests/bugs/disputes/test_escapes.py",
     "tests/bugs/ledger/test_whole_federation.py",
+    "tests/ledger/test_federation.py",
     "tests/lab/test_trial_recovery.py",
     "tests/lab/test_fleet.py",
     "tests/ops/test_upgrade.py",
