@@ -166,7 +166,9 @@ class Agent:
         with contextlib.closing(writer), contextlib.suppress(*errors):
             release = await reader.readline()
             if release == self._release:
-                writer.write(as_line(Ready(self._client.mirror.config.rules)))
+                writer.write(
+                    as_line(Ready(self._client.mirror.config.rules, self._client.hides_in_s))
+                )
                 try:
                     await self._obey(reader, writer)
                 finally:

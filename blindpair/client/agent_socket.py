@@ -21,7 +21,6 @@ from typing import NamedTuple
 from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import settings
 from blindpair.client.messages import STUCK, Ready, as_line, decode_greeting
-from blindpair.protocol.config import Rules
 
 SOCKET_FILE = "agent.socket"
 LOG_FILE = "agent.log"  # It exists only if there was a bug, and says where in the code.
@@ -44,7 +43,7 @@ def is_ours(line: socket.socket) -> bool:
     return _peer(line).uid == os.geteuid()
 
 
-def open_line(folder: Path) -> tuple[socket.socket, Rules]:
+def open_line(folder: Path) -> tuple[socket.socket, Ready]:
     """To the agent of the client whose settings are in `folder`. It starts one if there is none."""
     home = Path(settings.load(folder / settings.SETTINGS_FILE).dir)
     try:
@@ -55,9 +54,9 @@ def open_line(folder: Path) -> tuple[socket.socket, Rules]:
         for round_number in range(_STARTS_MAX):
             with contextlib.ExitStack() as undo:
                 line = undo.enter_context(_dial(home) or _start(folder))
-                if rules := _greet(line):
+                if ready := _greet(line):
                     undo.pop_all()
-                    return line, rules
+                    return line, ready
             time.sleep(_FIRST_PAUSE_S * 4**round_number)
     except TimeoutError:
         raise Refused(STUCK.complaint, _RETRY_S) from None
@@ -135,14 +134,14 @@ def _start(folder: Path) -> socket.socket:
     return ours
 
 
-def _greet(line: socket.socket) -> Rules | None:
+def _greet(line: socket.socket) -> Ready | None:
     """None if the agent has gone. One that cannot start may have said why, and gone already."""
     with contextlib.suppress(ConnectionError):
         line.sendall(as_line(version("blindpair")))
     with contextlib.suppress(ConnectionError), line.makefile("rb") as reader:
         if (greeting := reader.readline()).endswith(b"\n"):
             if isinstance(said := decode_greeting(greeting), Ready):
-                return said.rules
+                return said
             said.check()
     return None
 

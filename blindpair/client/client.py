@@ -95,6 +95,12 @@ class Client:
             self._pollers = [poller, *(each for each in self._pollers if not each.task.done())]
             await asyncio.sleep(_STANDING_SESSION_S)
 
+    @property
+    def hides_in_s(self) -> float:
+        """For how long a question would wait now, in a session that has no other."""
+        from_s = min((each.hides_from_s() for each in self._pollers), default=0)
+        return max(0.0, from_s - time.monotonic())
+
     def hang_up(self) -> None:
         """Stop polling at once, which the relay sees. An accepted question is still paid for."""
         for poller in self._pollers:

@@ -23,11 +23,10 @@ from blindpair.client import agent_socket, loopback
 from blindpair.client.agent import ASKS_AT_ONCE
 from blindpair.client.completions import BadParameter, Completion, Json, TooMuchText, UnknownModel
 from blindpair.client.events import Paused, TooLong
-from blindpair.client.messages import GONE, STUCK, Note, Result, Said, as_line, decode_said
+from blindpair.client.messages import GONE, STUCK, Note, Ready, Result, Said, as_line, decode_said
 from blindpair.client.wallet import OutOfCredit
 from blindpair.net.links import listen_on
 from blindpair.net.logs import log_bug
-from blindpair.protocol.config import Rules
 
 _LOOPBACK = "127.0.0.1"
 _BODY_MAX_BYTES = 2**20  # A program sends the whole of a long chat, and may have it trimmed.
@@ -72,13 +71,13 @@ class Endpoint:
             if self._standing:
                 self._standing.close()
 
-    async def hold_agent(self) -> Rules:
-        """Starts one if need be. Returns the rules, in which an amendment may change the model."""
-        line, rules = await asyncio.to_thread(agent_socket.open_line, self._folder)
+    async def hold_agent(self) -> Ready:
+        """Starts one if need be. It says the rules, in which an amendment may change the model."""
+        line, ready = await asyncio.to_thread(agent_socket.open_line, self._folder)
         if self._standing:
             self._standing.close()
         self._standing = line
-        return rules
+        return ready
 
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
         try:
@@ -95,7 +94,7 @@ class Endpoint:
         if not await _is_from_our_user(request):
             return _reply(HTTPStatus.FORBIDDEN, "forbidden", "this endpoint is another user's")
         if request.method == "GET":
-            name = (await self.hold_agent()).model_name
+            name = (await self.hold_agent()).rules.model_name
             model = {"id": name, "object": "model", "created": 0, "owned_by": "blindpair"}
             pages = {"/v1/models": {"object": "list", "data": [model]}, f"/v1/models/{name}": model}
             if request.path in pages:
@@ -105,7 +104,7 @@ class Endpoint:
         if self._room.locked():
             raise Refused("too many questions are under way", _BUSY_RETRY_S)
         async with self._room:
-            body, rules = await _read_body(request), await self.hold_agent()
+            body, rules = await _read_body(request), (await self.hold_agent()).rules
             is_chat = _PATHS[request.path]
             completion = Completion(body, rules, time.time(), is_chat=is_chat, trims=self._trims)
             async with contextlib.aclosing(self._ask(completion)) as texts:
@@ -131,7 +130,7 @@ class Endpoint:
             said.check()
 
 
-async def serve(endpoint: Endpoint, port: int, say_ready: Callable[[str, Rules], None]) -> None:
+async def serve(endpoint: Endpoint, port: int, say_ready: Callable[[str, Ready], None]) -> None:
     async with endpoint.listen(port) as url:
         say_ready(url, await endpoint.hold_agent())
         await asyncio.Event().wait()

@@ -87,9 +87,9 @@ class Connection:
         return self._pieces(self._sent)
 
     def _open(self) -> None:
-        self._line, rules = open_line(self._folder)
+        self._line, ready = open_line(self._folder)
         self._reader = self._line.makefile("rb")
-        if rules.is_pilot:
+        if ready.rules.is_pilot:
             self._tell(PILOT)
 
     def _hang_up(self) -> None:

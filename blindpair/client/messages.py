@@ -53,6 +53,7 @@ class Wish(Message):
 
 class Ready(Message, tag="ready"):
     rules: Rules
+    wait_s: float  # before a question could leave, since the session has only just begun
 
 
 class Text(Message, tag="text"):

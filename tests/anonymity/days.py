@@ -17,6 +17,8 @@ import numpy as np
 import typer
 from scipy.sparse import coo_array
 
+from blindpair.client.agent import LEAVES_EVERY_S, STAYS_S
+from blindpair.client.poller import HIDES_AFTER_S
 from blindpair.client.session import Session
 from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import coarse_size, next_multiple
@@ -65,6 +67,9 @@ class Day:
     takes_time: bool = True  # the page waits before it asks, and shows the answer slowly
     relays_share: float = 1.0  # that are the attacker's
     tag: Tag = _NO_TAG
+    # With a span, each run of `ask` starts an agent, which is the worst case, and waits so long.
+    agent_waits_s: tuple[float, float] | None = None
+    agent_leaves_every_s: float = LEAVES_EVERY_S
 
 
 class Story:
@@ -134,6 +139,7 @@ class Story:
     def _ask(self, kind: str, at_s: float) -> None:
         day, random = self._day, self._random
         author = random.randrange(_SERVERS) if kind == SERVE else _SERVERS + len(self._authors)
+        waits_s = day.agent_waits_s if kind in (TYPED, ASK) else None
         is_early = day.is_early and kind != ASK
         if is_early and kind == SERVE:
             opened_s = at_s - (at_s - self._servers[author]) % _STANDING_SESSION_S
@@ -142,12 +148,15 @@ class Story:
             if kind == PAGE and day.takes_time:
                 self.waited_s += (wait_s := max(0, random.uniform(0, _MINGLE_MAX_S) - online_s))
                 online_s += wait_s
-            opened_s = at_s - online_s
+            opened_s = at_s - max(online_s, random.uniform(*waits_s) if waits_s else 0)
         own = Random(f"{author} {opened_s:.3f}")  # so that one session is the same for all it asks
-        session = Session(self._roster, own, opened_s, is_early=is_early)
+        session = Session(self._roster, own, opened_s, is_early=is_early or bool(waits_s))
         session.prolong(opened_s + _STANDING_SESSION_S if is_early and kind == SERVE else at_s)
         crowd = (day.rate / day.gateways * self._rules.batch_s) + day.cover_floor
         session.place(self._roster, coarse_size(int(crowd)))
+        if waits_s:
+            needed_s = at_s - opened_s + max(_ANSWER_S) + STAYS_S
+            session.ends_at_s = opened_s + next_multiple(needed_s, day.agent_leaves_every_s)
         polls_s = np.arange(opened_s, session.ends_at_s, self._rules.poll_period_s)
         passed_s = self._tag(polls_s, own.randrange(day.tag.lanes))
         submit = np.searchsorted(polls_s, at_s) + 1  # a question goes in an ask's second poll
@@ -220,6 +229,12 @@ DAYS = {
     **{f"floor-{floor}": replace(NOW, cover_floor=floor) for floor in (0, 1, 3)},
     **{f"before-floor-{floor}": replace(BEFORE, cover_floor=floor) for floor in (0.25, 1, 3)},
     "floor-12": replace(NOW, cover_floor=12, seconds=BEFORE.seconds),
+    "agent": replace(NOW, agent_waits_s=HIDES_AFTER_S),
+    "agent-no-wait": replace(NOW, agent_waits_s=(0, 0)),
+    "agent-short-wait": replace(NOW, agent_waits_s=(10, 40)),
+    "agent-long-wait": replace(NOW, agent_waits_s=(20, 300)),
+    "agent-leaves-on-the-hour": replace(NOW, agent_waits_s=HIDES_AFTER_S, agent_leaves_every_s=1),
+    "agent-night": replace(NOW, agent_waits_s=HIDES_AFTER_S, rate=0.1, seconds=9 * 3600),
     "night": replace(NOW, rate=0.1, seconds=9 * 3600),
     "busy": replace(NOW, rate=1, seconds=5400),
 }

@@ -121,7 +121,7 @@ class Script:
         self.asked: list[tuple[str, int | None, int]] = []
         self.url = ""
         self.mirror, self.unanswered = Mock(config=Mock(rules=RULES)), Unanswered()
-        self.in_parts = True
+        self.in_parts, self.hides_in_s = True, 0
         self.ends: list[str] = []
 
     @property

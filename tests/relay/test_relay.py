@@ -3,22 +3,29 @@ import contextlib
 import functools
 import time
 from collections.abc import AsyncIterator
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
-from blindpair.net.calls import Caller
+from blindpair.base.errors import Refused
+from blindpair.model import catalogue
+from blindpair.net.calls import Caller, Rejected
+from blindpair.net.files import Files
 from blindpair.net.http import serve
 from blindpair.protocol import ohttp
-from blindpair.protocol.config import Role
+from blindpair.protocol.config import MOST_REPLAYED_BYTES, Role
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
     MIRROR_PATH,
+    MODEL_PREFIX,
     Removal,
     Roster,
     decode_certificate,
     open_roster,
 )
+from blindpair.relay import node
 from blindpair.relay.service import Relay
 from tests.support import relays
 from tests.support.federation import Federation
@@ -109,3 +116,29 @@ async def test_a_frozen_gateway_uses_up_only_its_own_share() -> None:
             assert await status_of_poll(port, healthy) == 200
             assert sorted(await asyncio.gather(*polls)) == [502, 502, 503]
     assert len(stuck) == 2
+
+
+@pytest.mark.parametrize("is_replayed", [True, False])
+async def test_it_serves_the_model_that_clients_replay_and_no_other_file(is_replayed: bool) -> None:
+    model = catalogue.load("dictionary")
+    roster = Federation(model_digest=model.digest, is_replayed=is_replayed).roster()
+    member = Mock(
+        files=Files(Path()), follower=Mock(directory=Mock(latest=roster.config, rosters={}))
+    )
+    async with Caller() as caller:
+        relay = Relay(caller, lambda: roster)
+        relay.models[bytes(32)] = b"of an earlier configuration"
+        async with serve("127.0.0.1", 0, relay.routes()) as port:
+
+            async def get(name: str) -> bytes:
+                url = f"http://127.0.0.1:{port}{MODEL_PREFIX}{name}"
+                return await caller.get(url, timeout_s=PATIENCE_S, max_bytes=MOST_REPLAYED_BYTES)
+
+            with pytest.raises(Refused if is_replayed else Rejected):
+                await get(model.digest.hex())
+            await node._fetch_model(member, relay, roster.config)
+            with contextlib.nullcontext() if is_replayed else pytest.raises(Rejected):
+                assert await get(model.digest.hex()) == model.file
+            for name in (bytes(32).hex(), "dictionary", "signing.key"):
+                with pytest.raises(Rejected, match="404"):
+                    await get(name)

@@ -1,6 +1,7 @@
 """The network as a client's shell meets it: one server plays relay and gateways, by a script."""
 
 import asyncio
+import contextlib
 import dataclasses
 import subprocess
 import time
@@ -152,8 +153,8 @@ class Front:
         return http.Reply(response, ohttp.RESPONSE_TYPE)
 
 
-@pytest.fixture
-async def front() -> AsyncIterator[Front]:
+@contextlib.asynccontextmanager
+async def serving() -> AsyncIterator[Front]:
     async with Caller() as caller:
         front = Front(caller)
         routes = [
@@ -167,6 +168,12 @@ async def front() -> AsyncIterator[Front]:
             front.url = f"http://127.0.0.1:{port}"
             front.name_relays(front.url)
             yield front
+
+
+@pytest.fixture
+async def front() -> AsyncIterator[Front]:
+    async with serving() as front:
+        yield front
 
 
 async def answer(client: Client, events: list[Event], second_opinion: bool | None = None) -> str:

@@ -104,15 +104,19 @@ def serve(
     """Offer an OpenAI-compatible endpoint at /v1, to your own programs on this machine."""
     import asyncio
 
-    from blindpair.client import endpoint, notes
+    from blindpair.client import endpoint, notes, settings
+    from blindpair.client.messages import Ready
     from blindpair.ops.roles import until_signalled
-    from blindpair.protocol.config import Rules
 
-    def say_ready(url: str, rules: Rules) -> None:
+    is_local = settings.load(folder / settings.SETTINGS_FILE).is_local
+
+    def say_ready(url: str, ready: Ready) -> None:
         typer.echo(f"Serving at {url}. Any API key will do.", err=True)
         typer.echo(LOG_WARNING, err=True)
-        if rules.is_pilot:
+        if ready.rules.is_pilot:
             typer.echo(notes.PILOT.words, err=True)
+        if ready.wait_s and not (is_local if now is None else now):
+            typer.echo(f"To hide them, questions wait for the next {ready.wait_s:.0f} s.", err=True)
 
     served = endpoint.Endpoint(folder.absolute(), now=now, trims=trim)
     asyncio.run(until_signalled(endpoint.serve(served, port, say_ready)))
