@@ -13,10 +13,10 @@ settings.load_profile("untimed")
 pytest_plugins = [
     "tests.support.agents",
     "tests.support.earlier_release",
-    "tests.support.front",
     "tests.support.ledger",
     "tests.support.issuers",
     "tests.support.network",
+    "tests.support.front",
     "tests.support.scale",
     "tests.support.schedule",
     "tests.support.traps",

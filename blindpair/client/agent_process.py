@@ -18,14 +18,15 @@ from blindpair.client.agent import Agent
 from blindpair.client.agent_socket import LOG_FILE, SOCKET_FILE
 from blindpair.client.client import Client
 from blindpair.client.messages import Result, as_line
-from blindpair.client.mirror import follow
+from blindpair.client.mirror import Mirror, follow
+from blindpair.client.query import Query
 from blindpair.client.replays import Worker
 from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.logs import log_bug
 from blindpair.net.member import background
-from blindpair.protocol.config import decode_config
+from blindpair.protocol.config import decode_config, model_card
 
 _LOCK_FILE = "agent.lock"
 _BATCH = 32
@@ -53,10 +54,20 @@ async def _online(loaded: settings.Settings) -> AsyncIterator[Client]:
             mirror = await stack.enter_async_context(follow(config, caller, loaded.config))
         except Unavailable as error:
             raise Refused(str(error), _RETRY_S) from None
+        await _warm_up(worker, mirror)
         client = await stack.enter_async_context(Client(mirror, wallet, caller, replay_by=worker))
         stack.callback(client.hang_up)
         async with background(client.stay_online(), _keep_stocked(client)):
             yield client
+
+
+async def _warm_up(worker: Worker, mirror: Mirror) -> None:
+    """A first replay loads the model, which a question has no time for on a slow device."""
+    if (rules := mirror.config.rules).is_replayed:
+        with contextlib.suppress(Unavailable):
+            await worker(
+                await mirror.model_file(rules.model_digest), Query(model_card(rules), "?", 0, 1)
+            )
 
 
 async def _keep_stocked(client: Client) -> None:

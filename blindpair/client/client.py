@@ -211,7 +211,8 @@ class Client:
             stack.callback(self._put_down, question)
             if seed is None:
                 on_seed(question.query.seed)
-            given = 0
+            # One that is paid for cannot be refused any more, so parts are the only way on.
+            in_parts, given = in_parts or question.credits_needed < question.opinions, 0
             while not question.is_answered:
                 hiding_in = None if now else poller
                 taken, began_at_s = await self._credits(

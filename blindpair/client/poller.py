@@ -20,9 +20,9 @@ from blindpair.protocol.polls import GatewayStatus
 _PREPARE_S = 0.02
 _REPLY_TIMEOUT_POLLS = 5
 
-HIDES_AFTER_S = (20.0, 120.0)
+HIDES_AFTER_S = (20.0, 180.0)
 """A relay sees a session begin. A question that leaves at a random time in this span afterwards
-could be from any session that began within 100 s of it (journal/one-agent-for-each-folder.md)."""
+could be from any session that began about then (journal/a-wait-and-an-hour-online.md)."""
 _BREAK_S = 60.0  # After a sleep or an outage of this length, a relay sees the session begin anew.
 
 

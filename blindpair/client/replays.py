@@ -20,8 +20,6 @@ from blindpair.model import catalogue
 ReplayBy = Callable[[bytes, Query], Awaitable[Replay]]
 """It is given the model's file, whose hash has been checked."""
 
-_NICENESS = 10  # On a single core, the polls must still go first.
-
 
 async def here(model_file: bytes, query: Query) -> Replay:
     """On the event loop, which it holds up. That suits a simulated clock, and no person."""
@@ -95,7 +93,6 @@ def _replay(model_file: bytes, query: Query) -> Replay:
 
 
 if __name__ == "__main__":
-    os.nice(_NICENESS)
     while sys.stdin.buffer.peek():  # type: ignore[union-attr]
         pickle.dump(_replay(*pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
         sys.stdout.buffer.flush()

@@ -232,7 +232,7 @@ DAYS = {
     "agent": replace(NOW, agent_waits_s=HIDES_AFTER_S),
     "agent-no-wait": replace(NOW, agent_waits_s=(0, 0)),
     "agent-short-wait": replace(NOW, agent_waits_s=(10, 40)),
-    "agent-long-wait": replace(NOW, agent_waits_s=(20, 300)),
+    **{f"agent-waits-{s}": replace(NOW, agent_waits_s=(20, s)) for s in (120, 240)},
     "agent-leaves-on-the-hour": replace(NOW, agent_waits_s=HIDES_AFTER_S, agent_leaves_every_s=1),
     "agent-night": replace(NOW, agent_waits_s=HIDES_AFTER_S, rate=0.1, seconds=9 * 3600),
     "night": replace(NOW, rate=0.1, seconds=9 * 3600),

@@ -13,6 +13,11 @@ def test_at_most_one_in_ten_is_linked_but_for_those_who_ask_at_once() -> None:
     assert story.linked_in_a_week(PAGE, questions=2).rate > 0.9  # which nothing here prevents
 
 
+def test_an_agent_hides_a_question_that_begins_its_session() -> None:
+    story = Story(DAYS["agent"], seed=0)
+    assert all(story.linked(kind).rate <= 0.1 for kind in (PAGE, SERVE, TYPED, ASK))
+
+
 def test_the_same_attacker_links_far_more_of_the_first_designs_sessions() -> None:
     story = Story(replace(BEFORE, cover_floor=0, seconds=3600), seed=0)
     assert story.linked(PAGE).rate > 0.25

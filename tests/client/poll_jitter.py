@@ -9,6 +9,8 @@ from contextvars import ContextVar
 from unittest import mock
 
 import numpy as np
+import psutil
+import typer
 
 from blindpair.client import replays
 from blindpair.client.poller import Poller
@@ -58,14 +60,17 @@ async def measure(name: str, replay_by: replays.ReplayBy | None) -> None:
             client.hang_up()
     p50, p99, most = np.percentile(late_ms, [50, 99, 100])
     each = f", {np.median(replays_s):.2f} s a replay" if replays_s else ""
-    print(f"{name}: {len(late_ms)} polls, late by {p50:.1f} / {p99:.1f} / {most:.1f} ms{each}")
+    typer.echo(f"{name}: {len(late_ms)} polls, late by {p50:.1f} / {p99:.1f} / {most:.1f} ms{each}")
 
 
 async def main() -> None:
-    print("median / 99th percentile / most")
+    typer.echo("median / 99th percentile / most")
     with replays.Worker() as worker:
         await measure("no replay", None)
         await measure("in another process", worker)
+        [process] = psutil.Process().children()
+        process.nice(10)
+        await measure("the same, at a niceness of 10", worker)
     await measure("in a thread", in_a_thread)
     await measure("on the event loop", replays.here)
 

@@ -112,9 +112,11 @@ async def test_a_stuck_agent_is_named_and_can_be_stopped(
     home: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     (stuck := await start(home)).suspend()
-    with mock.patch.object(agent_socket, "PATIENCE_S", 0.5):
-        with pytest.raises(blindpair.Refused, match="blindpair stop"):
-            await ask(home)
+    with (
+        mock.patch.object(agent_socket, "PATIENCE_S", 0.5),
+        pytest.raises(blindpair.Refused, match="blindpair stop"),
+    ):
+        await ask(home)
     monkeypatch.setattr(agent_socket, "_GRACE_S", 1.0)
     assert await asyncio.to_thread(blindpair.stop, home)
     await eventually(lambda: has_ended(stuck))
@@ -238,9 +240,11 @@ async def test_only_its_user_can_open_the_socket_and_each_end_checks_the_other(
                 reader, writer = await asyncio.open_unix_connection(path)
             with contextlib.closing(writer):
                 assert await reader.read() == b""
-        with mock.patch("os.geteuid", return_value=stranger.uid):
-            with pytest.raises(blindpair.BadInput, match="belongs to another user"):
-                await asyncio.to_thread(open_line, tmp_path)
+        with (
+            mock.patch("os.geteuid", return_value=stranger.uid),
+            pytest.raises(blindpair.BadInput, match="belongs to another user"),
+        ):
+            await asyncio.to_thread(open_line, tmp_path)
 
 
 @pytest.mark.parametrize(

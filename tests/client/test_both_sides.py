@@ -60,9 +60,7 @@ def test_a_federation_founded_by_the_guide_gives_the_relays_group_no_question(
             (file := dunes / name).write_bytes(
                 encode(InvitationFile(GroupFolder(dunes).config, credential))
             )
-            apart._spawn(
-                name, "join", file, "--dir", tmp_path / name, "--address", apart.new_host()
-            )
+            apart.spawn(name, "join", file, "--dir", tmp_path / name, "--address", apart.new_host())
         wait_until(
             lambda: all("Serving." in apart.said(each) for each in ("ana", "ben", "cy", "di"))
         )
@@ -73,7 +71,7 @@ def test_a_federation_founded_by_the_guide_gives_the_relays_group_no_question(
         seats = []
         for _ in range(4):
             token = _ask(apart)
-            committee = _audit(apart).meters[token].entries[-1].attempt.committee
+            committee = _audit(apart).tokens[token].entries[-1].ticket.members
             seats.append([key in ours for key in committee])
     assert not any(map(any, seats)), f"dunes held these seats (hosts, dealers): {seats}"
 

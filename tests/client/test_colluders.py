@@ -36,12 +36,11 @@ def forged(network: LocalNetwork) -> set[str]:
 def test_with_every_volunteer_colluding_no_wrong_token_is_ever_shown(network: LocalNetwork) -> None:
     def ask(seed: int) -> int:
         """Returns how many forgeries the device stopped."""
-        prompt, text, notes = f"{PROMPT} {seed}", "", list[str]()
-        with blindpair.connect(network.root, notes.append) as connection:
-            with pytest.raises(blindpair.Paused):  # noqa: PT012
-                for piece in connection.stream(prompt, seed=seed, max_tokens=50):
-                    text += piece
-                    assert expected(prompt, seed).startswith(text)
+        prompt, notes = f"{PROMPT} {seed}", list[str]()
+        pieces = list[str]()
+        with blindpair.connect(network.root, notes.append) as line, pytest.raises(blindpair.Paused):
+            pieces.extend(line.stream(prompt, seed=seed, max_tokens=50))
+        assert expected(prompt, seed).startswith("".join(pieces))
         return sum("stopped forged output" in words for words in notes)
 
     before = forged(network)

@@ -13,6 +13,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import settings
 from blindpair.client.agent_socket import stop_in
+from blindpair.client.shortlist import FAILED_REST_S
 from blindpair.client.wallet import Purse, Wallet
 from blindpair.ops.sign_in import Card, sign_in
 from blindpair.ops.sites import CONFIG_FILE
@@ -132,6 +133,8 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
         (3, "says UNAVAILABLE", 75),
         (3, "forces retries", 1),
     ):
+        if front.epoch == 3 and code == 75:  # Committees that have just failed are not named.
+            await asyncio.sleep(FAILED_REST_S)
         assert await ask("why me", trick) == code
     assert len(fisher.offered) == 3
     assert written(tmp_path) == before  # Whoever searches the folder can test no guess.

@@ -337,8 +337,9 @@ async def test_another_model_and_too_long_a_question_are_refused(script: Script)
     with pytest.raises(openai.NotFoundError, match="must be tiny"):
         await script.api.completions.create(model="large", prompt="Hi")
     for length in (1024, 2_000_000):
-        with pytest.raises(openai.BadRequestError, match="context_length_exceeded"):
+        with pytest.raises(openai.BadRequestError) as refusal:
             await script.api.completions.create(model="tiny", prompt="x" * length)
+        assert refusal.value.code == "context_length_exceeded"
     assert not script.asked
 
 
@@ -405,6 +406,21 @@ async def test_only_the_owners_programs_can_ask_and_any_key_will_do(
     with contextlib.nullcontext() if is_ours else pytest.raises(openai.PermissionDeniedError):
         await script.api.completions.create(model="tiny", prompt="Hi")
     assert bool(script.asked) == is_ours
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a program as another user")
+@pytest.mark.parametrize(("user", "status"), [(0, b"200"), (65534, b"403")])
+async def test_the_kernel_tells_the_owner_from_another_user(
+    script: Script, user: int, status: bytes
+) -> None:
+    request = r"GET /v1/models HTTP/1.0\r\nHost: localhost\r\n\r\n"
+    line = (
+        f"exec 3<>/dev/tcp/127.0.0.1/{urlsplit(script.url).port}; printf '{request}' >&3; cat <&3"
+    )
+    reply = await asyncio.to_thread(
+        subprocess.check_output, ["bash", "-c", line], user=user, cwd="/"
+    )
+    assert reply.split()[1] == status
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "::ffff:127.0.0.1"])

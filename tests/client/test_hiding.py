@@ -113,7 +113,7 @@ async def test_a_question_waits_after_the_draw_that_it_caused(
 def test_the_wait_is_drawn_from_its_whole_span() -> None:
     drawn_s = [poller._draw_hiding_time_s() - time.monotonic() for _ in range(1000)]
     assert 19 < min(drawn_s) < 25
-    assert 115 < max(drawn_s) <= 120
+    assert 175 < max(drawn_s) <= 180
 
 
 async def test_by_default_a_question_waits_and_says_so_and_now_skips_that(
@@ -127,12 +127,14 @@ async def test_by_default_a_question_waits_and_says_so_and_now_skips_that(
             raise KeyboardInterrupt(words)
 
     def ask_and_leave() -> str:
-        with blindpair.connect(tmp_path, leave_when_told) as network:
-            with pytest.raises(KeyboardInterrupt) as told:
-                network.ask("why")
+        with (
+            blindpair.connect(tmp_path, leave_when_told) as network,
+            pytest.raises(KeyboardInterrupt) as told,
+        ):
+            network.ask("why")
         return str(told.value)
 
-    assert 10 < int((await asyncio.to_thread(ask_and_leave)).split()[1]) <= 120
+    assert 10 < int((await asyncio.to_thread(ask_and_leave)).split()[1]) <= 180
     assert not front.honest.accepted
     hurried = await run("ask", "--dir", tmp_path, "--now", "--seed=1", "--max-tokens=100", "why")
     assert (hurried.stdout, "can tell" in hurried.stderr) == (ANSWER, False)
@@ -151,4 +153,4 @@ async def test_serve_says_for_how_long_its_first_questions_wait(
     finally:
         server.terminate()
         await server.wait()
-    assert 10 < int(said.split()[-2]) <= 120
+    assert 10 < int(said.split()[-2]) <= 180

@@ -29,7 +29,8 @@ def _a_quick_mirror(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def amend_to(front: Front, model: Model, monkeypatch: pytest.MonkeyPatch) -> None:
-    federation, listing = front.federation, front.signed().listing
+    front.signed()
+    federation, listing = front.federation, front.listings[front.epoch]
     rules = with_model(federation.config.rules, model)
     config, chain = amended(federation.config, federation.groups.values(), rules=rules)
     signed = roster_under(config, chain, listing, federation.registries)

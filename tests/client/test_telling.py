@@ -71,7 +71,8 @@ async def test_a_part_is_never_called_the_finished_answer(front: Front, tmp_path
     cut = await run("ask", "--dir", tmp_path, *LONG)
     assert (cut.returncode, cut.stdout) == (1, expected(max_tokens=250))
     front.say = front.honest.say
-    again = await run("ask", "--dir", tmp_path, *LONG)
+    front.honest.lost, front.honest.fits = {*front.honest.accepted}, 150
+    again = await run("ask", "--dir", tmp_path, "--no-parts", *LONG)  # as a terminal first asks
     assert (again.returncode, again.stdout) == (0, expected(max_tokens=500))
     assert front.honest.charges == 1
 

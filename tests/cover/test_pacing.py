@@ -132,7 +132,7 @@ def test_the_crowd_is_never_overstated_and_survives_the_wire(count: int, is_busy
     status = GatewayStatus(coarse_size(count), is_busy)
     assert 2 / 3 * count <= status.size <= count
     stream = polls.Stream(bytes(32), 1000, (bytes(6 * polls.TOKENS_PER_REPLY),) * 2)
-    fullest = polls.Reply(stream, polls.Offer((bytes(8),) * 4))
+    fullest = polls.Reply(stream, polls.Offer((bytes(8),) * 4, bytes(8)))
     assert polls.unpack_status(polls.pack_reply(RULES, fullest, status)) == status
 
 

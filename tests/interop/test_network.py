@@ -13,9 +13,10 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.client import settings as client_settings
-from blindpair.client.attempt import Attempt, Query
+from blindpair.client.attempt import Attempt
 from blindpair.client.client import Client
 from blindpair.client.mirror import Mirror
+from blindpair.client.query import Query
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
@@ -25,6 +26,7 @@ from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Role, decode_config
 from blindpair.protocol.privacy_pass import Credit, Token, keyring
 from blindpair.protocol.roster import Machine
+from blindpair.protocol.tickets import Ticket
 from tests.support.network import LocalNetwork
 from tests.support.peers import nginx_before, run_script
 from tests.support.waiting import PATIENCE_S
@@ -86,12 +88,14 @@ async def submit_by_ohttp_ts(mirror: Mirror, relay_url: str, credit: Credit) -> 
     roster = mirror.roster
     choice = Shortlist(roster, os.urandom(32)).choose(0, set(), 0)
     assert choice
-    ask = polls.Ask(roster.epoch, roster.version, choice.committee, 16, 80, False)
+    ask = polls.Ask(roster.epoch, roster.version, choice.committee, 16, 80, 0)
     offer = (await poll_by_ohttp_ts(mirror, relay_url, credit, polls.Poll(step=ask))).decision
     assert isinstance(offer, polls.Offer)
     query = Query(catalogue.load("tiny"), "Why?", 1, 16)
-    attempt = Attempt(query, "", choice, offer, credit.holder, os.urandom(32))
-    poll = polls.Poll(attempt.fetch(0), polls.Submit(credit.token, 1, attempt.question, 80, False))
+    attempt = Attempt(query, "", 16, choice, offer, credit.holder, os.urandom(32))
+    ticket = Ticket.signed(credit.holder, 0, 16, choice.committee.members)
+    submit = polls.Submit(credit.token, ticket, attempt.question, 80, offer.run)
+    poll = polls.Poll(attempt.fetch(0), submit)
     async with asyncio.timeout(PATIENCE_S):
         while True:
             reply = await poll_by_ohttp_ts(mirror, relay_url, credit, poll)
