@@ -1,5 +1,6 @@
 """What the page must tell an asker: of parts, pauses, pilots and unseen text."""
 
+import re
 from collections.abc import Callable
 
 import pytest
@@ -95,7 +96,7 @@ async def test_a_pause_for_the_next_ticket_says_how_long_it_is(stage: Stage, tab
 
     def refuse(poll: Poll) -> Reply:
         refusals.extend([poll] if isinstance(poll.step, Submit) else [])
-        return Reply(None, NotNow(8, 256) if isinstance(poll.step, Submit) else OFFER)
+        return Reply(None, NotNow(8, 120) if isinstance(poll.step, Submit) else OFFER)
 
     refusals: list[Poll] = []
     stage.say = refuse
@@ -104,9 +105,9 @@ async def test_a_pause_for_the_next_ticket_says_how_long_it_is(stage: Stage, tab
     await tab.click("#ask")
     await tab.evaluate("skewMs += 120_000")
     await eventually(lambda: len(refusals) > 1)
-    await tab.evaluate("steadySkewMs += 100_000")
+    await tab.evaluate("steadySkewMs += 130_000")
     assert await outcome(tab) == "pausedLong"
-    await expect(tab.locator("#status")).to_contain_text("try again in 3 minutes")
+    await expect(tab.locator("#status")).to_contain_text(re.compile("try again in [23] minutes"))
     stage.say = stage.honest.say
     assert await press(tab, "#retry") == "done"
     assert await tab.text_content("#answer") == expected()

@@ -55,9 +55,13 @@ export class Book {
     return Math.min(this.#next, openBy(this.#ageS(nowS)) - 1);
   }
 
-  /** For the next ticket, if the last gateway was truthful. It is only ever a hint. */
+  /**
+   * For the next ticket, if the last gateway was truthful. It is only ever a hint.
+   * We have signed none that has yet to open, so no lie makes it longer than the wait for those.
+   */
   waitS(nowS: number): number {
-    return Math.max(0, opensAfterS(Math.min(this.#next, TICKETS - 1)) - this.#ageS(nowS));
+    const number = Math.min(this.#next, openBy(this.#ageS(nowS)), TICKETS - 1);
+    return Math.max(0, opensAfterS(number) - this.#ageS(nowS));
   }
 
   sign(length: number, members: Members, nowS: number): Ticket {
