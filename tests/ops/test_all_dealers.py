@@ -72,7 +72,7 @@ def test_one_group_of_eighteen_cannot_alter_the_answers_of_a_real_network(tmp_pa
             group, person = lenders[at % len(lenders)], f"person{at}"
             apart.group(group, "invite", person)
             file = tmp_path / group / "invitations" / f"{person}.invitation"
-            apart._spawn(
+            apart.spawn(
                 person, "join", file, "--dir", tmp_path / person, "--address", apart.new_host()
             )
         wait_until(lambda: all("Serving." in apart.said(f"person{at}") for at in range(10)))

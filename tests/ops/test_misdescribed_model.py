@@ -45,7 +45,7 @@ def test_renaming_the_model_does_not_end_every_volunteer_for_good(tmp_path: Path
         wait_until(lambda: read_config(tmp_path / "alder/gateway/config").version == 3)
         for person in PEOPLE:
             if apart.running[person].poll() is not None:
-                apart._spawn(person, "join", "--dir", tmp_path / person)
+                apart.spawn(person, "join", "--dir", tmp_path / person)
         time.sleep(20)
         dead = [person for person in PEOPLE if apart.running[person].poll() is not None]
         assert not dead, f"{dead} exit after the correction: {apart.said('ana')[-60:]}{shown}"

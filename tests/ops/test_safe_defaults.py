@@ -145,7 +145,7 @@ def test_the_guides_federation_serves_only_once_ten_groups_really_lend(tmp_path:
             apart.group(group, "invite", "ana")
             invitation, name = tmp_path / group / "invitations/ana.invitation", f"{group}-ana"
             options = "--dir", tmp_path / name, "--address", apart.new_host()
-            apart._spawn(name, "join", invitation, *options)
+            apart.spawn(name, "join", invitation, *options)
 
         # With nine people enough, only the count of groups can hold it back.
         _follow_the_guide(apart, GUIDES_LENDERS, ["--rule=min_operators=9"])
