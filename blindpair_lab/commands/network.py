@@ -84,12 +84,16 @@ def up(
 
     A folder that already has one keeps its keys and accounts, and is upgraded if need be.
     """
+    from blindpair.net.member import read_config
+    from blindpair.ops.sites import CONFIG_FILE
     from blindpair_lab.local.layout import Layout
 
     if Layout(folder).is_founded:
         plan = _plan_again(folder, volunteers, cover_floor, full_cover, workers, model)
         if round_trip_ms is not None:
             plan = dataclasses.replace(plan, round_trip_ms=round_trip_ms)
+        if read_config(Layout(folder).office / CONFIG_FILE).awaits_upgrade:
+            typer.echo("Release 0.4.0 made this network. Upgrading it, for good.", err=True)
     else:
         plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers)
         plan = dataclasses.replace(plan, model=locate_model(model or "tiny"), signed_in=True)

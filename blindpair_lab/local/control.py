@@ -101,7 +101,7 @@ def detach(layout: Layout, arguments: Sequence[str]) -> None:
     except KeyboardInterrupt:
         _stop([process], signal.SIGTERM)
         raise
-    complaint = launcher.communicate()[1].decode().strip().removeprefix("blindpair: ")
+    complaint = launcher.communicate()[1].decode().strip().rpartition("blindpair: ")[2]
     raise (BadInput if launcher.returncode == _EXIT_BAD_INPUT else BlindpairError)(complaint)
 
 

@@ -27,8 +27,8 @@ from blindpair.net.files import Files
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import STATUS_FILE, State, read_status
 from blindpair.ops.roles import allow_many_files
-from blindpair.ops.sites import PORTS, Site
-from blindpair.protocol.config import Rules, with_model
+from blindpair.ops.sites import PORTS, Site, place_of
+from blindpair.protocol.config import Rules, group_of, with_model
 from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.local import disks
 from blindpair_lab.local.fork_server import Birth
@@ -39,7 +39,7 @@ from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.processes import Process
 from blindpair_lab.local.program import Program
-from blindpair_lab.local.saved import addresses_of, saved_site
+from blindpair_lab.local.saved import edit_settings, saved_addresses
 from blindpair_lab.local.scrape import scrape
 from blindpair_lab.local.wiring import Wiring
 
@@ -124,17 +124,19 @@ class Network:
             self._keep_kit(node)
 
     async def recall(self) -> None:
-        """In place of `found`, for a network that was stopped. Every node keeps its ports."""
+        """In place of `found`, for a network that was stopped. Every node keeps its addresses."""
         self._was_ready = True
         self.office = LocalOffice(self.layout.office)
-        for entry in self.layout.census().nodes:
-            site = saved_site(entry.role, entry.operator, self.layout.nodes / entry.name)
-            for address in addresses_of(site):
-                self.wiring.keep(address)
-            for name, port in site.ports.items():
-                await self.wiring.forward(entry.name, name, port, self._round_trip_ms(entry.role))
+        members = {group.name for group in self.office.config.groups}  # Some may have left.
+        entries = [
+            each for each in self.layout.census().nodes if group_of(each.operator) in members
+        ]
+        addresses = [saved_addresses(self.layout, entry) for entry in entries]
+        await self.wiring.keep(address for each in addresses for address in each.values())
+        for entry, kept in zip(entries, addresses, strict=True):
+            site = (await self._wire(entry.name, entry.role, entry.operator, kept)).site
+            edit_settings(site, **place_of(site))
             (site.folder / STATUS_FILE).unlink(missing_ok=True)  # It is stale.
-            self.nodes.append(Node(entry.name, site))
         self._numbers = {role: itertools.count(len(self.of_role(role))) for role in PORTS}
         self.write_census()
 
@@ -249,19 +251,23 @@ class Network:
     async def place(self, role: str, operator: str) -> Node:
         """A new machine with its ports, whose folder is still to be filled."""
         name = f"{role}-{next(self._numbers[role])}"
-        round_trip_ms = self._round_trip_ms(role)
-        ports = {port: await self.wiring.port(name, port, round_trip_ms) for port in PORTS[role]}
-        options = self._options(role)
+        return await self._wire(name, role, operator, {}, **self._options(role))
+
+    async def _wire(
+        self, name: str, role: str, operator: str, kept: Mapping[str, str], **options: object
+    ) -> Node:
+        # Only partners, dealers and the registries' probes dial a volunteer.
+        round_trip_ms = self.plan.round_trip_ms if role == "volunteer" else 0
+        ports = {
+            port: await self.wiring.port(name, port, round_trip_ms, kept.get(port, ""))
+            for port in PORTS[role]
+        }
         if role != "ledger" and (self.plan.audited or role in ("gateway", "cover")):
             options["metrics_listen"] = self.wiring.unwired_port()
         site = Site(role, operator, self.layout.nodes / name, ports, options)
         (self.layout.notes / name).mkdir(parents=True, exist_ok=True)
         self.nodes.append(Node(name, site))
         return self.nodes[-1]
-
-    def _round_trip_ms(self, role: str) -> float:
-        """Only partners, dealers and the registries' probes dial a volunteer."""
-        return self.plan.round_trip_ms if role == "volunteer" else 0
 
     def _options(self, role: str) -> dict[str, object]:
         if role == "cover":

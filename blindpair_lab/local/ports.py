@@ -2,8 +2,6 @@
 
 import socket
 
-from blindpair.base.errors import Unavailable
-
 LOOPBACK = "127.0.0.1"
 
 
@@ -17,15 +15,23 @@ class Ports:
     def __init__(self) -> None:
         self._held: list[socket.socket] = []
 
-    def reserve(self, wanted: int = 0) -> int:
-        """Any port, or else that one."""
+    def reserve(self) -> int:
+        return self._bind(0)
+
+    def claim(self, port: int) -> bool:
+        """Reserves that very port, if it is free."""
+        try:
+            self._bind(port)
+        except OSError:
+            self._held.pop().close()
+            return False
+        return True
+
+    def _bind(self, wanted: int) -> int:
         held = socket.socket()
         self._held.append(held)
         held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        try:
-            held.bind((LOOPBACK, wanted))
-        except OSError as error:
-            raise Unavailable(f"the network needs port {wanted}: {error.strerror}") from None
+        held.bind((LOOPBACK, wanted))
         port: int = held.getsockname()[1]
         return port
 

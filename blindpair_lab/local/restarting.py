@@ -28,6 +28,7 @@ from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, Node, empty_network
 from blindpair_lab.local.office import group_signer
 from blindpair_lab.local.plan import Plan
+from blindpair_lab.local.saved import edit_settings
 
 _STRAGGLERS_S = 20.0  # for a volunteer that may be suspended, and so never be listed
 
@@ -88,7 +89,7 @@ async def _place_seats(network: Network, config: Config) -> list[Node]:
     network.write_census()
     for node in network.nodes:
         if node.role in sites.LEDGER_CLIENTS:
-            _edit_settings(node, store=StoreSettings(tuple(each.client for each in seats), "."))
+            edit_settings(node.site, store=StoreSettings(tuple(each.client for each in seats), "."))
     return newcomers
 
 
@@ -103,7 +104,7 @@ async def _add_seat(network: Network, node: Node) -> None:
     equip_replica(Authority(layout.office), settings, config, group)
     await amending.until_in_force(layout, amending.publish(layout, amendment))
     for seated in network.of_role("ledger")[: len(config.replicas)]:
-        _edit_settings(seated, **sites.seat_in(config.replicas, _seat_of(seated).client))
+        edit_settings(seated.site, **sites.seat_in(config.replicas, _seat_of(seated).client))
     await network.start(node)
 
     async def commits() -> bool:
@@ -140,9 +141,3 @@ def _equip_client(network: Network) -> None:
 def _seat_of(node: Node) -> Replica:
     addresses = {name: port.address for name, port in node.site.ports.items()}
     return sites.replica_at(node.site.operator, addresses)
-
-
-def _edit_settings(node: Node, **changes: object) -> None:
-    path = node.site.folder / SETTINGS_FILE
-    saved = sites.read_settings(path, sites.module_of(node.role).Settings)
-    sites.write_settings(path, replace(saved, **changes))

@@ -1,8 +1,9 @@
 """What the folder of a stopped local network says of its size and its nodes."""
 
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+
+from msgspec.structs import replace
 
 from blindpair.model import catalogue
 from blindpair.net.member import read_config
@@ -10,12 +11,12 @@ from blindpair.ops.sites import (
     CONFIG_FILE,
     PORTS,
     SETTINGS_FILE,
-    Port,
     Site,
     module_of,
     read_settings,
+    write_settings,
 )
-from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.plan import Plan
 
 
@@ -34,36 +35,28 @@ def saved_plan(layout: Layout) -> Plan:
     )
 
 
-def saved_site(role: str, operator: str, folder: Path) -> Site:
-    """The reverse of `sites.place_of`."""
-    settings = _settings(role, folder)
-    if role == "ledger":
-        listen, public = (
-            (each.client, each.supervisor, *each.peers)
-            for each in (settings.listen, settings.advertised)
-        )
-        return Site(
-            role, operator, folder, dict(zip(PORTS[role], map(Port, listen, public), strict=True))
-        )
-    ports = {}
-    if role == "registry":
+def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
+    """Where others dial it, by the port's name. Signed configurations and rosters hold these."""
+    folder = layout.nodes / node.name
+    settings = _settings(node.role, folder)
+    if node.role == "ledger":
+        seat = settings.advertised
+        return dict(zip(PORTS["ledger"], (seat.client, seat.supervisor, *seat.peers), strict=True))
+    if node.role == "registry":
         registries = read_config(folder / CONFIG_FILE).registries
-        address = next(each.address for each in registries if each.operator == operator)
-        ports["links"] = Port(settings.listen, address)
-    elif "links" in PORTS[role]:
-        ports["links"] = Port(settings.listen, settings.address)
-    if "http" in PORTS[role]:
-        listen = settings.http_listen if ports else settings.listen
-        ports["http"] = Port(listen, settings.url.removeprefix("http://"))
-    options = {"metrics_listen": settings.metrics_listen} if settings.metrics_listen else {}
-    return Site(role, operator, folder, ports, options)
+        return {
+            "links": next(each.address for each in registries if each.operator == node.operator)
+        }
+    return {
+        name: settings.address if name == "links" else settings.url.removeprefix("http://")
+        for name in PORTS[node.role]
+    }
 
 
-def addresses_of(site: Site) -> Iterator[str]:
-    for port in site.ports.values():
-        yield from (port.address, port.listen)
-    if metrics := site.options.get("metrics_listen"):
-        yield metrics
+def edit_settings(site: Site, **changes: object) -> None:
+    write_settings(
+        site.folder / SETTINGS_FILE, replace(_settings(site.role, site.folder), **changes)
+    )
 
 
 def _settings(role: str, folder: Path) -> Any:

@@ -2,8 +2,10 @@
 
 import asyncio
 import itertools
-from collections.abc import Mapping
+import time
+from collections.abc import Iterable, Mapping
 
+from blindpair.base.errors import Unavailable
 from blindpair.net.links import split_address
 from blindpair.ops.sites import Port
 from blindpair_lab.local.helper import Helper
@@ -11,6 +13,9 @@ from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import Process
 from blindpair_lab.local.wire import CapUplinks, CountBytes, Forward, Partition, Watch
+
+_LINGER_S = 65.0  # Linux holds the port of any program's closed connection for a minute.
+_LOOK_EVERY_S = 0.2
 
 
 class Wiring:
@@ -22,18 +27,21 @@ class Wiring:
         """For the lab's own traffic, which is neither counted nor cut."""
         return f"{LOOPBACK}:{self._ports.reserve()}"
 
-    async def port(self, node: str, name: str, round_trip_ms: float) -> Port:
-        port = Port(listen=self.unwired_port(), address=self.unwired_port())
-        await self.forward(node, name, port, round_trip_ms)
-        return port
-
-    def keep(self, address: str) -> None:
-        """A port from before the network was stopped. Keep them all before taking any new one."""
-        self._ports.reserve(split_address(address)[1])
-
-    async def forward(self, node: str, name: str, port: Port, round_trip_ms: float) -> None:
+    async def port(self, node: str, name: str, round_trip_ms: float, kept: str = "") -> Port:
+        """Its public side is new, or else one that has been `kept`."""
+        port = Port(listen=self.unwired_port(), address=kept or self.unwired_port())
         public, private = (split_address(each)[1] for each in (port.address, port.listen))
         await next(self._in_turn).call(Forward(node, public, private, round_trip_ms / 2000, name))
+        return port
+
+    async def keep(self, addresses: Iterable[str]) -> None:
+        """From before the network was stopped. Keep them all before taking any new port."""
+        wanted = {split_address(address)[1] for address in addresses}
+        due_s = time.monotonic() + _LINGER_S
+        while wanted := {port for port in wanted if not self._ports.claim(port)}:
+            if time.monotonic() > due_s:
+                raise Unavailable(f"the network needs port {min(wanted)}, which is in use")
+            await asyncio.sleep(_LOOK_EVERY_S)
 
     async def cut_off(self, nodes: Mapping[str, Process]) -> None:
         """Exactly these: any others are healed."""

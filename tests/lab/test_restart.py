@@ -1,5 +1,6 @@
 """`up` on a folder that `down` stopped, of this release and of 0.4.0."""
 
+import asyncio
 import contextlib
 import json
 import socket
@@ -9,14 +10,17 @@ from typing import Any
 
 import pytest
 
+from blindpair.base.errors import Unavailable
 from blindpair.client.wallet import Purse
 from blindpair.model import catalogue, reference
 from blindpair.net.links import split_address
 from blindpair.net.member import State, read_config, read_status
+from blindpair_lab.local import wiring
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.ports import Ports
-from blindpair_lab.local.saved import addresses_of, saved_site
+from blindpair_lab.local.restarting import relaunch
+from blindpair_lab.local.saved import saved_addresses, saved_plan
 from tests.support.earlier_release import EarlierRelease
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.waiting import wait_until
@@ -44,13 +48,19 @@ def ports_kept(layout: Layout) -> Iterator[None]:
     """From the other tests, which take free ports by the thousand."""
     with contextlib.closing(Ports()) as ports:
         for node in layout.census().nodes:
-            site = saved_site(node.role, node.operator, layout.nodes / node.name)
-            for address in addresses_of(site):
-                ports.reserve(split_address(address)[1])
+            for address in saved_addresses(layout, node).values():
+                ports.claim(split_address(address)[1])
         yield
 
 
-def test_a_stopped_network_starts_again_with_its_accounts_and_keys(tmp_path: Path) -> None:
+async def start_and_stop(layout: Layout) -> None:
+    async with relaunch(layout.root, saved_plan(layout)):
+        pass
+
+
+def test_a_stopped_network_starts_again_with_its_accounts_and_keys(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     layout = Layout(tmp_path)
     with contextlib.closing(LocalNetwork(tmp_path, "--volunteers=4", "--round-trip-ms=2")):
         assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
@@ -63,9 +73,9 @@ def test_a_stopped_network_starts_again_with_its_accounts_and_keys(tmp_path: Pat
         other_size = blindpair("up", "--dir", tmp_path, "--volunteers=6")
         assert (other_size.returncode, "has --volunteers 4" in other_size.stderr) == (2, True)
         address = split_address(read_config(layout.office / "config").replicas[-1].client)
-        with socket.create_server(address):
-            taken = blindpair("up", "--dir", tmp_path, "--detach")
-        assert (taken.returncode, f"needs port {address[1]}" in taken.stderr) == (1, True)
+        monkeypatch.setattr(wiring, "_LINGER_S", 0)
+        with socket.create_server(address), pytest.raises(Unavailable, match=str(address[1])):
+            asyncio.run(start_and_stop(layout))
 
         with contextlib.closing(LocalNetwork(tmp_path)):
             after = status(tmp_path)

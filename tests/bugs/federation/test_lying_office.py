@@ -26,7 +26,7 @@ def test_a_group_refuses_a_bundle_whose_registries_are_not_those_that_applied(
     for group in LENDERS:
         apart.group(group, "apply", group)
     groups = [founding.read_application(p) for p in sorted(tmp_path.glob("*/*.application"))]
-    honest = founding.config_of("test", groups, make_rules("tiny", {}))
+    honest = founding.config_of("test", groups, make_rules("tiny", {"is_pilot": "1"}))
     keys = [Signer.generate() for _ in honest.registries]  # the office's own
     seized = tuple(
         Registry(key.public, f"office.example.org:{7500 + at}", each.operator)

@@ -52,7 +52,7 @@ def test_no_founder_accepts_the_offices_keys_under_another_founders_name(apart: 
 @known_bug("N-trust-1", "DID NOT RAISE")
 def test_no_member_signs_for_the_proposers_keys_under_a_newcomers_name(apart: Apart) -> None:
     apart.accept("birch")
-    apart.apply("maple", "registry,judge")
+    apart.apply("maple", GROUPS["gorse"])
     present, application = GroupFolder(apart.root / "birch").config, "maple/maple.application"
     changes = (f"join={apart.root / application}", "leave=gorse")
     honest = amendments.propose(present, extend(None, present, {}), changes)
