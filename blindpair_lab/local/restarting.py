@@ -86,6 +86,7 @@ async def _place_seats(network: Network, config: Config) -> list[Node]:
     for node in newcomers:
         settings = sites.replica_settings(node.site, seats[: replicas.index(node) + 1])
         sites.write_settings(Folder(node.site.folder).path / SETTINGS_FILE, settings)
+        write_atomically(node.site.folder / CONFIG_FILE, encode(config))
     network.write_census()
     for node in network.nodes:
         if node.role in sites.LEDGER_CLIENTS:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import socket
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -22,7 +23,7 @@ from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.restarting import relaunch
 from blindpair_lab.local.saved import saved_addresses, saved_plan
 from tests.support.earlier_release import EarlierRelease
-from tests.support.network import LocalNetwork, blindpair
+from tests.support.network import COMMAND, LocalNetwork, blindpair
 from tests.support.waiting import wait_until
 
 QUESTION = ("--seed=1", "--max-tokens=30", "Hello?")
@@ -109,6 +110,16 @@ def evict(layout: Layout, earlier: EarlierRelease, name: str) -> None:
     Notes(layout, name).cheats_one_in = 0
 
 
+def kill_as_it_grows(layout: Layout) -> None:
+    """When the fourth seat has been published, and its replica has yet to run."""
+    with subprocess.Popen([*COMMAND, "up", "--dir", layout.root]) as launcher:
+        try:
+            wait_until(lambda: len(read_config(layout.office / "config").replicas) == 4)
+        finally:
+            launcher.kill()
+    output("down", "--dir", layout.root)
+
+
 def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons(
     old: Layout, earlier: EarlierRelease
 ) -> None:
@@ -128,6 +139,7 @@ def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons
         (old.nodes / name / "signing.key").unlink()
 
     with ports_kept(old):
+        kill_as_it_grows(old)
         output("up", "--dir", old.root, "--detach")
     after = status(old.root)
     assert [node["role"] for node in after["nodes"]].count("ledger") == 5

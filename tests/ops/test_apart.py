@@ -161,7 +161,8 @@ def _publication(apart: Apart) -> Publication:
 def test_each_group_gives_three_commands_and_makes_one_exchange(apart: Apart) -> None:
     commands = founding_commands()
     by_folder = Counter(words[words.index("--dir") + 1] for words in commands)
-    assert by_folder == {"office": 1} | dict.fromkeys(GROUPS, 3) | dict.fromkeys(LENDERS, 2)
+    usual = {"office": 1} | dict.fromkeys(GROUPS, 3) | dict.fromkeys(LENDERS, 2)
+    assert by_folder == usual | {"dunes": 4}  # which also writes the questions for its cover
     carried = {word for words in commands for word in words if "/" in word}
     assert carried == {"*/*.application", "office/federation.bundle"}
     assert all(not apart.status(group).problems for group in GROUPS)
