@@ -29,8 +29,9 @@ async def here(model_file: bytes, query: Query) -> Replay:
 class Worker:
     """Replays in other processes, which any number of clients may share. Use it as `with`.
 
-    A thread would not do, since it shares the interpreter's lock with the polls. The processes
-    start before any question, and end when their input does, so none outlives a killed parent.
+    A thread would share the interpreter's lock with the polls, and rest on how often NumPy lets it
+    go. The processes start before any question, and end when their input does, so none outlives a
+    killed parent.
     """
 
     def __init__(self, processes: int = 1) -> None:
