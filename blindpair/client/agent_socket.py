@@ -65,6 +65,14 @@ def open_line(folder: Path) -> tuple[socket.socket, Ready]:
     raise Unavailable(f"the client's agent does not start; see {home / LOG_FILE}, if there is one")
 
 
+def look_in(home: Path) -> Ready | None:
+    """What the agent of the wallet in `home` says to a caller, if one is running."""
+    if not (line := _dial(home)):
+        return None
+    with line:
+        return _greet(line)
+
+
 def stop(folder: str | os.PathLike[str]) -> bool:
     """End the folder's agent, which forgets every question. Returns whether there was one."""
     path = Path(folder, settings.SETTINGS_FILE)

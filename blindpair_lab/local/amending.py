@@ -8,7 +8,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.client import agent_socket
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import read_config, read_status
 from blindpair.ops import amendments
@@ -24,6 +25,7 @@ Edit = Callable[[Config], Config]
 
 _LOOK_EVERY_S = 0.1
 _MARGIN_S = 60.0
+_AGENT_S = 30.0  # twice the longest that a client goes without a roster
 _STRAGGLERS_S = 10.0
 
 
@@ -33,7 +35,18 @@ async def amend(layout: Layout, changes: Sequence[str]) -> Config:
         raise Unavailable("no registry is running")
     config = publish(layout, signed(layout, changes))
     await until_in_force(layout, config)
+    await _until_the_agent_knows(layout, config)
     return config
+
+
+async def _until_the_agent_knows(layout: Layout, config: Config) -> None:
+    """It hears of rosters by its own clock, so the next `ask` could still get the old model."""
+    with contextlib.suppress(TimeoutError, BlindpairError):
+        async with asyncio.timeout(_AGENT_S):
+            while ready := await asyncio.to_thread(agent_socket.look_in, layout.wallet):
+                if ready.rules == config.rules:
+                    return
+                await asyncio.sleep(_LOOK_EVERY_S)
 
 
 def signed(layout: Layout, changes: Sequence[str], edit: Edit = lambda config: config) -> Amendment:

@@ -16,6 +16,7 @@ from blindpair.model import catalogue, reference
 from blindpair.ops.sites import write_settings
 from tests.support.agents import process_of
 from tests.support.network import LocalNetwork
+from tests.support.network import blindpair as command
 
 PROMPT = "May my landlord change the locks?"
 
@@ -74,3 +75,11 @@ def test_a_folder_that_is_not_signed_in_is_bad_input(tmp_path: Path) -> None:
 def test_importing_the_package_loads_no_client() -> None:
     check = "import blindpair, sys; assert 'blindpair.client' not in sys.modules"
     subprocess.run([sys.executable, "-c", check], check=True)
+
+
+def test_a_running_agent_uses_a_new_model_as_soon_as_amend_returns(network: LocalNetwork) -> None:
+    """It comes last, since it changes the network."""
+    with blindpair.connect(network.root) as connection:
+        assert command("amend", "--dir", network.root, "model=small").returncode == 0
+        answer = connection.ask(PROMPT, seed=2, max_tokens=8)
+    assert answer == reference.answer(catalogue.load("small"), PROMPT, 2, 8)

@@ -88,7 +88,9 @@ def test_one_group_of_eighteen_cannot_alter_the_answers_of_a_real_network(tmp_pa
 
             def is_answered() -> bool:
                 said.append(
-                    blindpair("ask", "--dir", member, "--seed", 1, "--max-tokens", 8, "Hello?")
+                    blindpair(
+                        "ask", "--dir", member, "--now", "--seed=1", "--max-tokens=8", "Hello?"
+                    )
                 )
                 return said[-1].returncode == 0
 
