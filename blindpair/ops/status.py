@@ -194,10 +194,10 @@ def assess_ledger(status: Status, sizes: Sequence[int]) -> None:
         risk = " One more restart would stop it." if up == majority(seats) else ""
         status.problems["ledger"] = f"Only {up} of the ledger's {seats} replicas answer.{risk}"
     if seats < FULL_SEATS:
+        harm = "lose a confirmed charge" if bad_disks_survived(seats) < 2 else "stop it"
         status.problems["ledger_seats"] = (
-            f"The ledger has {seats} replicas, so it survives only {bad_disks_survived(seats)} bad "
-            f"disk: two can lose a confirmed charge. Add {FULL_SEATS - seats} more, with one "
-            "amendment for each."
+            f"The ledger has {seats} replicas, so two bad disks can {harm}. "
+            f"Add {FULL_SEATS - seats} more, with one amendment for each."
         )
     if max(sizes) >= _LARGE_LEDGER_BYTES:
         status.problems["ledger_size"] = (

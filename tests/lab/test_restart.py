@@ -5,7 +5,9 @@ import contextlib
 import json
 import socket
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -44,14 +46,23 @@ def tokens_in(layout: Layout) -> set[bytes]:
     return {credit.token.id for credit in Purse(layout.wallet / "wallet").read().credits}
 
 
-@contextlib.contextmanager
-def ports_kept(layout: Layout) -> Iterator[None]:
-    """From the other tests, which take free ports by the thousand."""
-    with contextlib.closing(Ports()) as ports:
-        for node in layout.census().nodes:
-            for address in saved_addresses(layout, node).values():
-                ports.claim(split_address(address)[1])
-        yield
+@pytest.fixture
+def ports() -> Iterator[Ports]:
+    with contextlib.closing(Ports()) as held:
+        yield held
+
+
+def stop_and_keep(layout: Layout, ports: Ports, stop: Callable[[], object]) -> None:
+    """Holds each port as soon as it is free, since other tests take ports by the thousand."""
+    addresses = (saved_addresses(layout, node).values() for node in layout.census().nodes)
+    wanted = {split_address(address)[1] for each in addresses for address in each}
+    with ThreadPoolExecutor() as threads:
+        stopping = threads.submit(stop)
+        while not stopping.done():
+            wanted = {port for port in wanted if not ports.claim(port)}
+            time.sleep(0.005)
+        stopping.result()
+    assert all(map(ports.claim, wanted))
 
 
 async def start_and_stop(layout: Layout) -> None:
@@ -60,31 +71,31 @@ async def start_and_stop(layout: Layout) -> None:
 
 
 def test_a_stopped_network_starts_again_with_its_accounts_and_keys(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, ports: Ports, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     layout = Layout(tmp_path)
     with contextlib.closing(LocalNetwork(tmp_path, "--volunteers=4", "--round-trip-ms=2")):
         assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
         before = status(tmp_path)
-    with ports_kept(layout):
-        assert before["accounts"] == {"granted": 61_000_000, "drawn": 256, "charged": 1}
-        assert status(tmp_path)["accounts"] is None
-        tokens = tokens_in(layout)
+        stop_and_keep(layout, ports, lambda: output("down", "--dir", tmp_path))
+    assert before["accounts"] == {"granted": 61_000_000, "drawn": 256, "charged": 1}
+    assert status(tmp_path)["accounts"] is None
+    tokens = tokens_in(layout)
 
-        other_size = blindpair("up", "--dir", tmp_path, "--volunteers=6")
-        assert (other_size.returncode, "has --volunteers 4" in other_size.stderr) == (2, True)
-        address = split_address(read_config(layout.office / "config").replicas[-1].client)
-        monkeypatch.setattr(wiring, "_LINGER_S", 0)
-        with socket.create_server(address), pytest.raises(Unavailable, match=str(address[1])):
-            asyncio.run(start_and_stop(layout))
+    other_size = blindpair("up", "--dir", tmp_path, "--volunteers=6")
+    assert (other_size.returncode, "has --volunteers 4" in other_size.stderr) == (2, True)
+    address = split_address(read_config(layout.office / "config").replicas[-1].client)
+    monkeypatch.setattr(wiring, "_LINGER_S", 0)
+    with socket.create_server(address), pytest.raises(Unavailable, match=str(address[1])):
+        asyncio.run(start_and_stop(layout))
 
-        with contextlib.closing(LocalNetwork(tmp_path)):
-            after = status(tmp_path)
-            for name in ("accounts", "member_code", "page_url", "config_version"):
-                assert after[name] == before[name]
-            assert layout.census().round_trip_ms == 2
-            assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
-            assert status(tmp_path)["accounts"] == before["accounts"] | {"charged": 2}
+    with contextlib.closing(LocalNetwork(tmp_path)):
+        after = status(tmp_path)
+        for name in ("accounts", "member_code", "page_url", "config_version"):
+            assert after[name] == before[name]
+        assert layout.census().round_trip_ms == 2
+        assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
+        assert status(tmp_path)["accounts"] == before["accounts"] | {"charged": 2}
     assert tokens_in(layout) < tokens
 
 
@@ -110,18 +121,23 @@ def evict(layout: Layout, earlier: EarlierRelease, name: str) -> None:
     Notes(layout, name).cheats_one_in = 0
 
 
-def kill_as_it_grows(layout: Layout) -> None:
+def kill_as_it_grows(layout: Layout, ports: Ports) -> None:
     """When the fourth seat has been published, and its replica has yet to run."""
     with subprocess.Popen([*COMMAND, "up", "--dir", layout.root]) as launcher:
+
+        def kill() -> None:
+            launcher.kill()
+            output("down", "--dir", layout.root)
+
         try:
             wait_until(lambda: len(read_config(layout.office / "config").replicas) == 4)
+            stop_and_keep(layout, ports, kill)
         finally:
             launcher.kill()
-    output("down", "--dir", layout.root)
 
 
 def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons(
-    old: Layout, earlier: EarlierRelease
+    old: Layout, earlier: EarlierRelease, ports: Ports
 ) -> None:
     office, (convict, pardoned) = old.office, ("volunteer-4", "volunteer-5")  # operators of one
     for name in (convict, pardoned):
@@ -132,15 +148,14 @@ def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons
     shown = {
         name: earlier.output("office", name, "--dir", office) for name in ("evictions", "balances")
     }
-    earlier.output("down", "--dir", old.root)
+    stop_and_keep(old, ports, lambda: earlier.output("down", "--dir", old.root))
     tokens = tokens_in(old)
     # A pardon admits the operator's new machines. The other operator's new machine stays out.
     for name in (convict, pardoned):
         (old.nodes / name / "signing.key").unlink()
 
-    with ports_kept(old):
-        kill_as_it_grows(old)
-        output("up", "--dir", old.root, "--detach")
+    kill_as_it_grows(old, ports)
+    output("up", "--dir", old.root, "--detach")
     after = status(old.root)
     assert [node["role"] for node in after["nodes"]].count("ledger") == 5
     assert (after["config_version"], len(read_config(office / "config").replicas)) == (5, 5)
