@@ -25,9 +25,6 @@ frozen."""
 NONCE_LIFE_S = 60.0
 """A nonce stays good at least this long after the last advert that carried it."""
 
-TOKENS_PER_REPORT = 32
-"""A host that has so many output tokens reports them at once, and not with its next advert."""
-
 MAX_TRANSCRIPT_BYTES = 2**21
 """Of one host in one attempt. The longest answer of `small` leaves about half of this."""
 

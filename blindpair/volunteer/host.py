@@ -23,7 +23,7 @@ from blindpair.protocol.committee_messages import (
     Stop,
     Want,
 )
-from blindpair.protocol.dispatch import TOKENS_PER_REPORT, Draft, Outcome, Tokens
+from blindpair.protocol.dispatch import Draft, Outcome, Tokens
 from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
 from blindpair.volunteer.disputes import Complaints, Disputes
@@ -80,7 +80,7 @@ class Hosted:
         self._unsent.append(masked)
         self._transcripts.append(transcript)
         self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
-        if not self._tokens_sent or len(self._unsent) >= TOKENS_PER_REPORT:
+        if not self._tokens_sent:
             self.flush()
 
     def flush(self) -> None:

@@ -13,7 +13,6 @@ from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Report
 from blindpair.protocol import tickets
 from blindpair.protocol.dispatch import (
-    TOKENS_PER_REPORT,
     AdvertisedCapacity,
     Ended,
     FromVolunteer,
@@ -324,7 +323,7 @@ def all_reports(work: Work) -> list[tuple[Volunteer, FromVolunteer]]:
     """Of each host in turn, at a pace of 0.01 s."""
     reports = list[tuple[Volunteer, FromVolunteer]]()
     while not work.is_done:
-        reports += work.run(0.01 * TOKENS_PER_REPORT)
+        reports += work.run(0.32)
     return reports
 
 

@@ -6,7 +6,8 @@ from typing import Any
 import pytest
 
 from blindpair.gateway import admission
-from blindpair.gateway.attempt import Ending, Pace
+from blindpair.gateway.attempt import Ending
+from blindpair.gateway.output import Pace
 from blindpair.protocol.polls import Offer, Reply
 from tests.support.rehearsal import Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for

@@ -27,6 +27,9 @@ PATIENT = (  # These meet no real clock but their time limit.
     "tests/base/",
     "tests/volunteer/test_core.py",
     "tests/gateway/test_admission.py",
+    "tests/gateway/test_parts.py",
+    "tests/gateway/test_deaths.py",
+    "tests/gateway/test_bad_machines.py",
     "tests/protocol/",
 )
 LONG = (
@@ -42,6 +45,7 @@ LONG = (
     "tests/lab/test_audit.py",
     "tests/web/test_page.py",
     "tests/web/test_launcher.py",
+    "tests/gateway/test_killed_gateways.py",
     "tests/gateway/test_workers.py",
     "tests/lab/test_trial_faults.py",
     "tests/lab/test_collusion.py",

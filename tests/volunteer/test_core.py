@@ -13,7 +13,6 @@ from blindpair.mpc.job import Side
 from blindpair.protocol.committee_messages import SILENCE_S, Ping, Preprocessing, Stop, Want
 from blindpair.protocol.dispatch import (
     NONCE_LIFE_S,
-    TOKENS_PER_REPORT,
     AdvertisedCapacity,
     Cancel,
     Outcome,
@@ -21,7 +20,7 @@ from blindpair.protocol.dispatch import (
     Tokens,
     decode_from_volunteer,
 )
-from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
+from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import PROMISE_S, seats_for
 from blindpair.volunteer.channels import Channel, Engine, Peer
 from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
@@ -365,7 +364,6 @@ def test_a_busy_volunteer_sends_a_gateway_one_bundle_a_second(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("blindpair.volunteer.core.FEW_REQUESTS", 1)
-    monkeypatch.setattr("blindpair.volunteer.host.TOKENS_PER_REPORT", 300)  # The rig is very fast.
     host, gateway = rig.member(Seat.HOST_A), Channel(Peer.GATEWAY, rig.gateways[0])
     for _ in range(2):
         rig.release(rig.seal(length=300), *Seat)
@@ -376,16 +374,3 @@ def test_a_busy_volunteer_sends_a_gateway_one_bundle_a_second(
     assert [list(map(type, frame)) for frame in frames] == 2 * [
         [Tokens, Tokens, AdvertisedCapacity]
     ]
-
-
-def test_no_report_holds_more_output_than_a_gateway_allows_for(rig: Rig) -> None:
-    """However much is made between two ticks."""
-    asking = rig.ask(length=100)
-    rig.until(lambda: all(asking.tokens))
-    for _ in range(20_000):
-        for machine in rig.machines.values():
-            machine.work()
-    rig.until(asking.has_ended)
-    assert asking.is_answered()
-    sizes = [len(each.sealed) // SEALED_TOKEN_BYTES for side in asking.tokens for each in side]
-    assert max(sizes) == TOKENS_PER_REPORT
