@@ -21,7 +21,8 @@ _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all 
 _FURTHER_RETRY_S = 0.04  # for each output token beyond those
 # Round trips hold steady, but queueing differs from pair to pair, and from minute to minute.
 _QUEUEING_MARGIN = 0.5
-_WHOLE_QUEUEING_MARGIN = 0.6  # for `_fits_whole`, where it must cover the retry too
+# Where it must cover the retry too. From 0.08 s of queueing on, it is no less than both together.
+_WHOLE_QUEUEING_MARGIN = 0.75
 _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
 _STRAGGLING = 2.0  # times the usual pace
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt

@@ -624,8 +624,10 @@ def test_what_is_accepted_without_any_fault_is_answered(tokens: int) -> None:
     assert person.is_answered or not person.is_accepted, person.request.error
 
 
-@pytest.mark.parametrize("seed", [402209, 80347027])
+@pytest.mark.parametrize("seed", [0, 1])
 def test_nothing_fails_without_a_fault(seed: int) -> None:
-    [result] = simulate([seed], 1)
-    assert not any(name.startswith("fault") for name in result.tally)
+    """These did, after admission on a guessed pace."""
+    [result] = simulate([seed], 1, "tests.support.staged:long_answers_meet_a_new_gateway")
+    assert result.tally.get("finished")
+    assert not result.violations
     assert not result.tally.get("failed"), [line for line in result.timeline if " ends: " in line]

@@ -208,6 +208,27 @@ def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
     return everything_loses_power(schedule)
 
 
+def long_answers_meet_a_new_gateway(schedule: Schedule) -> Schedule:
+    """There is no fault. Even seeds have five asks, and odd ones two on slower links."""
+    many = [
+        (2.99, 303, 166),
+        (3.86, 315, None),
+        (3.95, 360, None),
+        (4.42, 488, None),
+        (5, 52, None),
+    ]
+    few = [(1.62, 482, None), (5, 18, None)]
+    chosen, delay_s = (few, 0.01) if schedule.seed % 2 else (many, 0.001)
+    asks = [
+        (
+            float(at_s),
+            Ask(f"question number {tokens}", tokens, schedule.seed, 0, hang_up_after=last),
+        )
+        for at_s, tokens, last in chosen
+    ]
+    return dataclasses.replace(_with_one_ask(schedule), registries=1, delay_s=delay_s, asks=asks)
+
+
 def _striker(
     schedule: Schedule, role: str, chosen: ScheduledFault | None = None
 ) -> Callable[[], None]:
