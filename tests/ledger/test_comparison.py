@@ -250,11 +250,6 @@ async def test_a_replica_returns_beside_a_sound_copy(tmp_path: Path, disk: str) 
         if disk != "kept":
             (rig.wipe if disk == "wiped" else rig.rewind)(third)
         rig.ledger.start(third)
-        if disk == "rewound":  # It is far behind too, and three seats cannot tell that from damage.
-            await assert_nobody_answers(rig)
-            rig.ledger.kill(third)  # as the runbook says
-            rig.wipe(third)
-            rig.ledger.start(third)
         await assert_sound(rig)
 
 
