@@ -160,7 +160,10 @@ def test_a_changed_value_is_damage(position: int) -> None:
         read_log(spoilt, [])
 
 
-@pytest.mark.parametrize("rest", [b"", bytes(3584), bytes(512) + SEGMENTS[1][1024:]])
+@pytest.mark.parametrize(
+    "rest",
+    [b"", SEGMENTS[1][512:-2500].rstrip(b"\0")[:-1], bytes(3584), bytes(512) + SEGMENTS[1][1024:]],
+)
 def test_no_torn_write_passes_for_damage(rest: bytes) -> None:
     """The file ends early, or a sector is blank. In any but the last file, that is damage."""
     log = read_log([SEGMENTS[0], torn := SEGMENTS[1][:512] + rest], [])

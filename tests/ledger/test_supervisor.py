@@ -341,8 +341,10 @@ async def test_etcds_alarm_is_disarmed_and_free_pages_are_given_back(tmp_path: P
                     while (await alarm(rpc.AlarmRequest())).alarms:  # noqa: ASYNC110
                         await asyncio.sleep(0.1)
         await store.commit(Change({}, dict.fromkeys(keys)))
-        await store.put("later", b"")
-        await eventually(lambda: rig.disk(follower).database.stat().st_size < 5e6, PATIENCE_S)
+        async with asyncio.timeout(PATIENCE_S):
+            while rig.disk(follower).database.stat().st_size > 5e6:
+                await store.put("batch", b"")  # as every gateway does. Only a write frees pages.
+                await asyncio.sleep(0.5)
         await assert_sound(rig)
         assert "BadDisk" not in rig.ledger.said(follower)
 

@@ -13,7 +13,9 @@ import subprocess
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
-from blindpair.ledger.connection import Replica
+import grpc
+
+from blindpair.ledger.connection import Replica, Services
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.node import Addresses
 from blindpair.ledger.replica.comparison import fingerprints
@@ -40,7 +42,7 @@ class Rig:
         return Disk(self.ledger.replicas[index].folder)
 
     def log(self, index: int) -> Log:
-        found = self.disk(index).read()
+        found = self.disk(index).read_log()
         assert isinstance(found, Log), found
         return found
 
@@ -122,10 +124,12 @@ class Rig:
 
     async def commit_many(self, count: int, index: int) -> None:
         """A leader keeps its last 5,000 entries. One who lacks more is sent its database."""
-        async with self.gates() as gates:
-            while count > 0:
-                probes = (gates[index].probe() for _ in range(min(count, 100)))
-                count -= sum(map(bool, await asyncio.gather(*probes)))
+        with self.disk(index).short_socket_path() as path:
+            async with grpc.aio.insecure_channel(f"unix:{path}") as channel:
+                etcd = Services(channel)
+                while count > 0:
+                    probes = (etcd.probe() for _ in range(min(count, 100)))
+                    count -= sum(map(bool, await asyncio.gather(*probes)))
 
     async def whole(self) -> None:
         """Waits until all serve, from equal databases. Rot that nobody has read shows only at the

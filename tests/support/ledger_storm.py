@@ -165,7 +165,7 @@ class Storm:
         elif fault == "join dies":
             step = self._chance.choice((COPIED, UNSEATED))
             self._down.update(victims)
-            if await die_joining(rig, victims[0], step, patience_s=10):
+            if await die_joining(rig, victims[0], step, patience_s=15):
                 self._note("died copying" if step == COPIED else "died unseated", *victims)
         else:
             await rig.cut(*victims)

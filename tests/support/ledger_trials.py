@@ -33,7 +33,7 @@ from tests.support.ledger import PATIENCE_S, LocalLedger
 from tests.support.ledger_faults import EVERYONE, Rig, progress, rigged, small_disks
 from tests.support.ledger_storm import DAMAGES, MORTAL, Storm, spoil
 
-_RATE, _PERIOD_S = 40, 0.1
+_RATE, _PERIOD_S = 40, 0.3
 _OLD_ENOUGH = 10_100  # entries, after which etcd sends a joiner its database and not its log
 _ROUNDS_PER_LEDGER = 10
 

@@ -83,7 +83,7 @@ class Checker:
         if (file := self._disk.database_file()) == self._file:
             return True
         self._standing.counted_file, self._standing.is_matched = None, False
-        if not isinstance(found := await asyncio.to_thread(self._disk.read), Log):
+        if not isinstance(found := await asyncio.to_thread(self._disk.read_log), Log):
             return False  # We may have read a record as it was being written.
         self._file, self._file_at = file, found.index
         if self._disk.is_copy(found):

@@ -21,6 +21,7 @@ _LEAST_ROOM_BYTES = 128 << 20  # etcd sets aside two files of log
 _FOUNDING_TERM = 1  # No leader has been elected in it, so nothing has been saved.
 _LEDGER_NOTE = "ledger"  # which ledger the data belongs to
 _CHECKED_NOTE = "own-since"  # A database that we were sent after this entry is an unchecked copy.
+_NEVER = "never"
 
 
 @contextlib.contextmanager
@@ -84,6 +85,16 @@ class Disk:
         return self.root / f"etcd-{port}"
 
     def read(self) -> Log | Flaw:
+        """What we could start from."""
+        found = self.read_log()
+        if _read(self.data / _CHECKED_NOTE) == _NEVER:  # It may not even have a log yet.
+            return Flaw.UNCHECKED_COPY
+        is_copy = isinstance(found, Log) and (
+            self.is_copy(found) or found.member not in found.voters
+        )
+        return Flaw.UNCHECKED_COPY if is_copy else found
+
+    def read_log(self) -> Log | Flaw:
         segments = sorted(self.data.glob("member/wal/*.wal"))
         snapshots = sorted(self.data.glob("member/snap/*.snap"))
         if _read(self.data / _LEDGER_NOTE) not in ("", self._ledger()):
@@ -100,7 +111,7 @@ class Disk:
     def has_room(self) -> bool:
         return shutil.disk_usage(self.root).free >= _LEAST_ROOM_BYTES
 
-    def begin(self, port: int) -> None:
+    def begin(self, port: int, *, is_copy: bool) -> None:
         """Make an empty folder for that address. If our data is there, it moves to the other."""
         if port == self.port and self.data.exists():
             self.drop_spare()
@@ -109,7 +120,7 @@ class Disk:
         shutil.rmtree(folder := self.data_at(port), ignore_errors=True)
         folder.mkdir(mode=0o700)
         _write(folder / _LEDGER_NOTE, self._ledger())
-        _write(folder / _CHECKED_NOTE, "0")
+        _write(folder / _CHECKED_NOTE, _NEVER if is_copy else "0")
 
     def drop_spare(self) -> None:
         shutil.rmtree(self.data_at(1 - self.port), ignore_errors=True)
@@ -136,7 +147,7 @@ class Disk:
 
     def note_check(self, index: int | None) -> None:
         """With None, the database is a copy even once etcd has dropped its record of that."""
-        _write(self.data / _CHECKED_NOTE, "never" if index is None else str(index))
+        _write(self.data / _CHECKED_NOTE, _NEVER if index is None else str(index))
 
     @property
     def was_bad(self) -> bool:

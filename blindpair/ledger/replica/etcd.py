@@ -82,7 +82,7 @@ class Etcd:
         return self._process is not None and (self._process.poll() or 0) > 0
 
     def found(self, peer_urls: Sequence[str]) -> None:
-        self._disk.begin(0)
+        self._disk.begin(0, is_copy=False)
         self._disk.port = 0
         self._start(0, peer_urls, "new")
 
@@ -92,7 +92,7 @@ class Etcd:
 
     def enter(self, port: int, peer_urls: Sequence[str]) -> None:
         """Start empty, as the member that has that address of ours among the cluster's."""
-        self._disk.begin(port)
+        self._disk.begin(port, is_copy=True)
         self._start(port, peer_urls, "existing")
 
     def stop(self) -> None:

@@ -101,9 +101,7 @@ class Supervisor:
         self.report, disk = None, self._disk
         found = await asyncio.to_thread(disk.read)
         is_founding = disk.is_founding(found)
-        if isinstance(found, Log) and (disk.is_copy(found) or found.member not in found.voters):
-            found = Flaw.UNCHECKED_COPY
-        elif isinstance(found, Log) and self._is_damaged:
+        if isinstance(found, Log) and self._is_damaged:
             found = Flaw.DAMAGED_DATABASE
         kind = Database.OWN if isinstance(found, Log) else Database.LOST
         if found is Flaw.UNCHECKED_COPY and not disk.was_bad:

@@ -129,7 +129,7 @@ def _records(segments: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
             raise Damaged
         for start, size in _frames(segment):
             if not (record := _checked(segment[start : start + size], checksum)):
-                if not (is_torn := _has_blank_sector(segment, start, start + size)):
+                if not (is_torn := _is_torn(segment, start, start + size)):
                     raise Damaged
                 break
             kind, checksum, data = record
@@ -156,8 +156,10 @@ def _frames(segment: bytes) -> Iterator[tuple[int, int]]:
         offset += 8 + size + padding
 
 
-def _has_blank_sector(segment: bytes, start: int, end: int) -> bool:
-    """What a power cut leaves of a write, by etcd's own test. Beyond the file, all is blank."""
+def _is_torn(segment: bytes, start: int, end: int) -> bool:
+    """What a power cut leaves of a write, by etcd's own test."""
+    if end > len(segment):
+        return True
     sectors = range(start - start % _SECTOR_BYTES, end, _SECTOR_BYTES)
     return not all(any(segment[max(at, start) : min(at + _SECTOR_BYTES, end)]) for at in sectors)
 
