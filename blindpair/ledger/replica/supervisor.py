@@ -103,9 +103,10 @@ class Supervisor:
         is_founding = disk.is_founding(found)
         if isinstance(found, Log) and self._is_damaged:
             found = Flaw.DAMAGED_DATABASE
-        kind = Database.OWN if isinstance(found, Log) else Database.LOST
-        if found is Flaw.UNCHECKED_COPY and not disk.was_bad:
-            kind = Database.COPY
+        elif found is Flaw.UNCHECKED_COPY and disk.was_bad:
+            found = Flaw.EMPTY  # It stays a bad disk until its repair has been checked.
+        without = Database.COPY if found is Flaw.UNCHECKED_COPY else Database.LOST
+        kind = Database.OWN if isinstance(found, Log) else without
         if not disk.has_room():
             found = Flaw.FULL
         if isinstance(found, Flaw) and not is_founding:
