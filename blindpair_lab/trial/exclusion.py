@@ -64,7 +64,14 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
 
 
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """They hear only a host's first conflict, and none against a convict's partner."""
+    """They hear only a host's first conflict, and none against a convict's partner.
+
+    Nor can they replay a view whose preprocessing both dealers have forged.
+    """
+    dealers = _committee(history, liar, lie)[2:]
+    forged = (each for each in history.volunteers if each.keys.intersection(dealers))
+    if sum(lie.manifest in (it.manifest for it in each.forgeries) for each in forged) == 2:
+        return True
     hosts = set(_committee(history, liar, lie)[:2])
     partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
     theirs = (other for each in partners if each.signs_its_lies for other in each.corruptions)

@@ -589,6 +589,14 @@ def test_a_suspension_does_for_a_signed_lie_only_if_an_earlier_conflict_kept_it_
     assert (Kind.LATE_EXCLUSION not in {each.kind for each in check(history)}) == is_in_time
 
 
+@pytest.mark.parametrize(("forgers", "is_in_time"), [("cd", True), ("c", False), ("bc", False)])
+def test_or_if_both_its_dealers_forged_that_attempt(forgers: str, is_in_time: bool) -> None:
+    liar = replace(CHEATER, evicted_at=None, suspended_at=26.0, suspended_for="quarrel")
+    forgery = [Corruption(2, "m0")]
+    ring = [Conduct(key, frozenset(key), [], None, forgeries=forgery) for key in forgers]
+    assert (check(replace(clean(), volunteers=[liar, *ring])) == []) == is_in_time
+
+
 def test_an_earlier_lie_that_can_have_caused_no_conflict_spares_no_eviction() -> None:
     liar = replace(CHEATER, corruptions=[Corruption(-40.0, "m2"), *CHEATER.corruptions])
     liar = replace(liar, evicted_at=None, suspended_at=26.0, suspended_for="quarrel")
