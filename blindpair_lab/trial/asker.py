@@ -20,7 +20,7 @@ from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair_lab.trial.accounts import padded
 from blindpair_lab.trial.checker import DEADLINE_S
-from blindpair_lab.trial.history import Outcome, Piece, Record, Stop
+from blindpair_lab.trial.history import Attempt, Outcome, Piece, Record, Stop
 from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import spell
 from blindpair_lab.trial.thief import Thief, attempt_in
@@ -29,6 +29,7 @@ from blindpair_lab.workloads.workload import Ask
 DRAW_AHEAD_S = 3.0
 _GIVE_UP_S = 2 * DEADLINE_S  # after the ask, or after the last of its parts to be accepted
 _LONGEST_HINT_S = 120.0  # that anybody waits for, before asking again
+_REFUSALS_BORNE = 8
 _PROOF_BYTES = 1 << 20
 
 
@@ -96,11 +97,21 @@ class Asker:
                 await (first.has_output if ask.replay_early else first.has_ended).wait()
                 if wallet.credit and record.accepted_at is not None:
                     await thief.steal(wallet.credit, ask, record.accepted_at + DEADLINE_S)
-        hint_s = record.retry_after_s
-        if ask.asks_again and record.attempts and hint_s and hint_s <= _LONGEST_HINT_S:
+        if ask.asks_again and record.attempts:
+            await self._ask_again(client)
+
+    async def _ask_again(self, client: Client) -> None:
+        """Until it is not refused, since only then does it show what its token is still worth."""
+        record, attempts = self.record, list[Attempt]()
+        for _ in range(_REFUSALS_BORNE):
+            hint_s = record.tries[-1].retry_after_s
+            if not hint_s or hint_s > _LONGEST_HINT_S:
+                return
             await asyncio.sleep(hint_s)
-            record.sequel = Record(record.ask, self._now())
-            await _Try(ask, record.sequel, self._now).run(client)
+            record.sequel = Record(record.ask, self._now(), attempts=attempts)
+            await _Try(self._ask, record.sequel, self._now).run(client)
+            if record.sequel.outcome != "refused":
+                return
 
     def _take_stock(self, wallet: _OneToken) -> None:
         self.record.token = wallet.credit.token.id.hex() if wallet.credit else None

@@ -66,7 +66,7 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
     """They hear only a host's first conflict, and none against a convict's partner.
 
-    Nor can they replay a view whose preprocessing both dealers have forged.
+    Nor do they convict where both dealers have forged. The whole committee is then suspended.
     """
     dealers = _committee(history, liar, lie)[2:]
     forged = (each for each in history.volunteers if each.keys.intersection(dealers))

@@ -76,7 +76,7 @@ class Record(msgspec.Struct):
     attempts: list[Attempt] = []
     replays: list[Replay] = []
     replay_tokens: int = 0  # the output that those got, all told
-    sequel: "Record | None" = None  # of the same words, asked again once the hint had passed
+    sequel: "Record | None" = None  # the last time that the same words were asked again
 
     @property
     def tries(self) -> "list[Record]":

@@ -64,7 +64,7 @@ class Ask(_Line, frozen=True):
     group: int
     hang_up_after: Annotated[int, msgspec.Meta(ge=0)] | None = None
     read_delay_s: Seconds = 0.0
-    asks_again: bool = False  # once, after the hint, if its question had left and was not answered
+    asks_again: bool = False  # after the hint, if its question had left and was not answered
     replay: bool = False  # whether it then takes all that its token will give, for 90 s in all
     replay_early: bool = False  # already during its answer, which may then fail by its own doing
 

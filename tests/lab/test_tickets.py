@@ -11,13 +11,15 @@ from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.workloads.workload import Ask
+from tests.support.known_bugs import known_bug
 
 WORKERS = 2
 
 
 def play(stage: Callable[[Schedule], Schedule], seeds: range) -> Counter[str]:
     results = list(simulate(seeds, WORKERS, f"{__name__}:{stage.__name__}"))
-    assert {result.seed: result.violations for result in results if result.violations} == {}
+    broken = {result.seed: result.violations for result in results if result.violations}
+    assert not broken, broken
     return sum((Counter(result.tally) for result in results), Counter[str]())
 
 
@@ -49,6 +51,16 @@ def test_no_swindle_costs_an_answer_or_a_second_token(swindle: Swindle) -> None:
     tally = play(swindlers, range(list(Swindle).index(swindle), 8 * kinds, kinds))
     assert tally["swindles"] >= 8
     assert tally["finished"] + tally["asked again: finished"] == 8
+
+
+def a_false_refusal(schedule: Schedule) -> Schedule:
+    lying = ScheduledFault(0, Harm.SWINDLE, "gateway", 30, swindle=Swindle.REFUSAL_AND_CHARGE)
+    return staged(schedule, [Ask("?", 32, schedule.seed, 0)], lying)
+
+
+@known_bug("N-tickets-1", "was turned away, yet charged")
+def test_nor_does_a_false_refusal_cost_the_credit_of_one_who_never_asks_again() -> None:
+    play(a_false_refusal, range(4))
 
 
 def one_cheater(schedule: Schedule) -> Schedule:
