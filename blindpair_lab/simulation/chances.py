@@ -76,7 +76,8 @@ class Chances:
                     yield from self._needless_failure(first, record, ask)
 
     def _needless_failure(self, first: Record, record: Record, ask: Ask) -> Iterator[Violation]:
-        if self._has_only_forgers(first):
+        forgers = self._places_of_forgers(first)
+        if len(forgers) >= MAX_COMMITTEES:
             return
         if self._was_crowded_out(record):
             self.crowded_out.append(record)
@@ -88,7 +89,8 @@ class Chances:
         # Admission must not take what would not finish even if nothing were to go wrong.
         if had_s < min(needed_s, DEADLINE_S):
             return
-        if self._served_s(record, self._in_all_its_committees(record)) < min(needed_s, had_s):
+        needed = self._in_all_its_committees(record, forgers)
+        if self._served_s(record, needed) < min(needed_s, had_s):
             self.stranded.append(record)
         else:
             said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
@@ -108,29 +110,30 @@ class Chances:
             and all(count.until_at > until_s for count in self._history.counts[record.ask])
         )
 
-    def _has_only_forgers(self, record: Record) -> bool:
+    def _places_of_forgers(self, record: Record) -> set[int]:
         forgers = [stop.committee for each in record.tries for stop in each.stops]
-        places = {
+        return {
             choice.place
             for _, client, choice in self._named
             if client == f"client-{record.ask}"
             and [key.hex() for key in choice.committee.members] in forgers
         }
-        return len(places) >= MAX_COMMITTEES
 
     def _pace_s(self) -> float:
         steps = (step for record in self._history.records for step in pairwise(record.pieces))
         return median([(new.at - old.at) / len(new.text) for old, new in steps] or [0.0])
 
-    def _in_all_its_committees(self, record: Record) -> set[str]:
-        """If it ended by going round as many as a question may be shown to."""
+    def _in_all_its_committees(self, record: Record, forgers: Set[int]) -> set[str]:
+        """If it ended by going round as many as a question may be shown to, less the forgers."""
         until_s = record.ended_at or math.inf
         last = {
             choice.place: {self._names[key.hex()] for key in choice.committee.members}
             for at_s, client, choice in self._named
             if client == f"client-{record.ask}" and until_s - RECOVERY_S <= at_s <= until_s
+            if choice.place not in forgers
         }
-        return set.intersection(*last.values()) if len(last) >= MAX_COMMITTEES else set()
+        has_no_other = len(last) + len(forgers) >= MAX_COMMITTEES
+        return set.intersection(*last.values()) if has_no_other else set()
 
     def _served_s(self, record: Record, needed: Set[str] = frozenset()) -> float:
         return _STEP_S * len(list(self._served_at(record, needed)))
