@@ -63,7 +63,7 @@ def found(
     _ask_to_accept(founded, "every group")
     if covering := ", ".join(each.name for each in founding.running(groups, "cover")):
         typer.echo(
-            f"Have {covering} write questions for cover, and run `blindpair group phrases`. "
+            f"Cover ({covering}) needs questions of its own, by `blindpair group phrases`. "
             "The office must never see them."
         )
     else:
