@@ -15,6 +15,7 @@ from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client import settings as client_settings
 from blindpair.client.agent_socket import stop_in
 from blindpair.ledger.backup import Tally, tally
+from blindpair.ledger.replica.settings import majority
 from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE
@@ -25,7 +26,7 @@ from blindpair_lab.local.processes import Process
 
 _LOOK_EVERY_S = 0.05
 _STOP_WITHIN_S = 10.0
-_LEDGER_WITHIN_S = 3.0
+_LEDGER_WITHIN_S = 20.0
 _EXIT_BAD_INPUT = 2
 
 
@@ -64,7 +65,9 @@ def status(layout: Layout) -> NetworkStatus:
 
 
 async def accounts(layout: Layout) -> Tally | None:
-    if any(node.role == "ledger" and node.process.alive for node in layout.census().nodes):
+    """None at once if too few replicas run, since scripts ask for the status during faults."""
+    replicas = [node.process.state for node in layout.census().nodes if node.role == "ledger"]
+    if replicas.count("running") >= majority(len(replicas)):
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(_LEDGER_WITHIN_S), Office(layout.office).store() as store:
                 return await tally(store)

@@ -12,6 +12,7 @@ import pytest
 from blindpair_lab.local import control
 from blindpair_lab.local.layout import Census, Layout, NodeEntry
 from blindpair_lab.local.processes import Process
+from tests.support.agents import process_of
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.waiting import wait_until
 
@@ -28,7 +29,7 @@ def test_up_returns_ready_and_down_stops_everything(tmp_path: Path) -> None:
         assert blindpair("up", "--dir", tmp_path, "--volunteers", 4, "--detach").returncode == 0
         family = family_of(tmp_path)
         assert blindpair("ask", "--dir", tmp_path, "--max-tokens", 2, "Hello?").returncode == 0
-        family += [Process.of(int(path.name)) for path in tmp_path.glob("client/polling/*")]
+        family.append(Process.of(process_of(Layout(tmp_path).wallet).pid))
         Layout(tmp_path).census().nodes[0].process.send_to_group(signal.SIGSTOP)
     finally:
         assert blindpair("down", "--dir", tmp_path).returncode == 0

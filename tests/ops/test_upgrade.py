@@ -322,15 +322,6 @@ def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(
     apart.supervise("birch", "cedar")
 
 
-def test_a_group_that_joins_later_starts_from_the_old_genesis(apart: Apart) -> None:
-    apart.apply("maple", "judge")
-    apart.office("admit", apart.root / "maple/maple.application")
-    apart.accept("maple")
-    apart.supervise("maple")
-    apart.amend(f"join={apart.root / 'maple/maple.application'}")
-    wait_until(lambda: is_serving(apart.root / "maple/judge"))
-
-
 def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: Before) -> None:
     keepers = [each.operator for each in Office(apart.root / "office").config.replicas]
     apart.office("new-ledger", "--yes")
@@ -345,3 +336,12 @@ def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: B
     wait_until(lambda: not apart.status().problems)
     assert (apart.office("balances"), apart.office("payouts")) == (before.balances, before.payouts)
     ask(apart.root / "member")
+
+
+def test_a_group_that_joins_later_starts_from_the_old_genesis(apart: Apart) -> None:
+    apart.apply("maple", "judge")
+    apart.office("admit", apart.root / "maple/maple.application")
+    apart.accept("maple")
+    apart.supervise("maple")
+    apart.amend(f"join={apart.root / 'maple/maple.application'}")
+    wait_until(lambda: is_serving(apart.root / "maple/judge"))
