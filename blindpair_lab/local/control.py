@@ -26,7 +26,7 @@ from blindpair_lab.local.processes import Process
 
 _LOOK_EVERY_S = 0.05
 _STOP_WITHIN_S = 10.0
-_LEDGER_WITHIN_S = 20.0
+_LEDGER_WITHIN_S = 10.0
 _EXIT_BAD_INPUT = 2
 
 
@@ -67,10 +67,14 @@ def status(layout: Layout) -> NetworkStatus:
 async def accounts(layout: Layout) -> Tally | None:
     """None at once if too few replicas run, since scripts ask for the status during faults."""
     replicas = [node.process.state for node in layout.census().nodes if node.role == "ledger"]
-    if replicas.count("running") >= majority(len(replicas)):
-        with contextlib.suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(_LEDGER_WITHIN_S), Office(layout.office).store() as store:
-                return await tally(store)
+    if replicas.count("running") < majority(len(replicas)):
+        return None
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_LEDGER_WITHIN_S), Office(layout.office).store() as store:
+            while True:
+                with contextlib.suppress(Unavailable):  # as while it elects a leader
+                    return await tally(store)
+                await asyncio.sleep(_LOOK_EVERY_S)
     return None
 
 
