@@ -55,9 +55,7 @@ def of_forgeries(count: int) -> Note:
 def of_event(event: events.Event) -> Note | None:
     match event:
         case events.Waiting(wait_s=wait_s):
-            words = (
-                f"Waiting {math.ceil(wait_s)} s, so that nobody can tell that you are the asker."
-            )
+            words = f"Waiting {math.ceil(wait_s)} s, to hide your question among others."
             return Note(words, True, {"waited_s": math.ceil(wait_s)})
         case events.AnonymitySet(size=size, is_waiting=True):
             return Note(f"The crowd is about {size}. Waiting for a larger one.")

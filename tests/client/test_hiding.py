@@ -137,7 +137,7 @@ async def test_by_default_a_question_waits_and_says_so_and_now_skips_that(
     assert 10 < int((await asyncio.to_thread(ask_and_leave)).split()[1]) <= 180
     assert not front.honest.accepted
     hurried = await run("ask", "--dir", tmp_path, "--now", "--seed=1", "--max-tokens=100", "why")
-    assert (hurried.stdout, "can tell" in hurried.stderr) == (ANSWER, False)
+    assert (hurried.stdout, "to hide" in hurried.stderr) == (ANSWER, False)
     assert front.honest.charges == 1
 
 
