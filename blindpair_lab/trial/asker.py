@@ -29,7 +29,7 @@ from blindpair_lab.workloads.workload import Ask
 DRAW_AHEAD_S = 3.0
 _GIVE_UP_S = 2 * DEADLINE_S  # after the ask, or after the last of its parts to be accepted
 _LONGEST_HINT_S = 120.0  # that anybody waits for, before asking again
-_REFUSALS_BORNE = 8
+_PERSISTS_S = 120.0  # while it is only refused
 _PROOF_BYTES = 1 << 20
 
 
@@ -103,7 +103,8 @@ class Asker:
     async def _ask_again(self, client: Client) -> None:
         """Until it is not refused, since only then does it show what its token is still worth."""
         record, attempts = self.record, list[Attempt]()
-        for _ in range(_REFUSALS_BORNE):
+        until_at = self._now() + _PERSISTS_S
+        while self._now() < until_at:
             hint_s = record.tries[-1].retry_after_s
             if not hint_s or hint_s > _LONGEST_HINT_S:
                 return

@@ -64,13 +64,8 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
 
 
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """They hear only a host's first conflict, and none against a convict's partner.
-
-    Nor do they convict where both dealers have forged. The whole committee is then suspended.
-    """
-    dealers = _committee(history, liar, lie)[2:]
-    forged = (each for each in history.volunteers if each.keys.intersection(dealers))
-    if sum(lie.manifest in (it.manifest for it in each.forgeries) for each in forged) == 2:
+    """They hear only a host's first conflict, and none against a convict's partner."""
+    if _had_forging_dealers(history, liar, lie):
         return True
     hosts = set(_committee(history, liar, lie)[:2])
     partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
@@ -82,6 +77,13 @@ def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> b
         any(each.at <= lie.at + CHECKED_WITHIN_S for each in theirs)
         or any(liar.keys.intersection(committee[:2]) for committee in earlier)
     )
+
+
+def _had_forging_dealers(history: History, liar: Conduct, lie: Corruption) -> bool:
+    """Judges then give no verdict, so it ends in suspensions, like a lie that was not signed."""
+    keys = _committee(history, liar, lie)[2:]
+    dealers = (each for each in history.volunteers if each.keys.intersection(keys))
+    return sum(any(it.manifest == lie.manifest for it in each.forgeries) for each in dealers) == 2
 
 
 def _until_suspended_s(history: History, liar: Conduct, lies: list[Corruption]) -> float:
@@ -305,6 +307,8 @@ def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
 
 def _may_lack_its_verdict(history: History, convict: Conduct, lie: Corruption) -> bool:
     """A convict's lies are judged one by one. That may be late, or lose its accuser or witness."""
+    if _had_forging_dealers(history, convict, lie):
+        return True
     due_at = lie.at + VERDICT_DUE_S
     if sum(each.at <= due_at for each in convict.corruptions) < 2:
         return False

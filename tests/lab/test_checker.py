@@ -597,6 +597,14 @@ def test_or_if_both_its_dealers_forged_that_attempt(forgers: str, is_in_time: bo
     assert (check(replace(clean(), volunteers=[liar, *ring])) == []) == is_in_time
 
 
+@pytest.mark.parametrize(("forgers", "is_allowed"), [("cd", True), ("c", False)])
+def test_and_then_its_partner_may_be_suspended_too(forgers: str, is_allowed: bool) -> None:
+    partner = replace(HONEST, keys=frozenset("b"), suspended_at=26.0, suspended_for="quarrel")
+    forgery = [Corruption(2, "m0")]
+    ring = [Conduct(key, frozenset(key), [], None, forgeries=forgery) for key in forgers]
+    assert (check(replace(clean(), volunteers=[CHEATER, partner, *ring])) == []) == is_allowed
+
+
 def test_an_earlier_lie_that_can_have_caused_no_conflict_spares_no_eviction() -> None:
     liar = replace(CHEATER, corruptions=[Corruption(-40.0, "m2"), *CHEATER.corruptions])
     liar = replace(liar, evicted_at=None, suspended_at=26.0, suspended_for="quarrel")
