@@ -49,6 +49,7 @@ _SERVER_OPTIONS = (
     ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # Clients ping to find dead links.
 )
 _LOOK_EVERY_S = 0.5
+_NUDGE = b"\xfe"  # No call may name a key that is not ASCII.
 _LOG_EVERY_S = 60.0  # for each caller that is refused
 
 
@@ -173,6 +174,8 @@ class _Gate:
             self._membership.reread()
             with contextlib.suppress(Unavailable):
                 self._is_full = (await own.status()).dbSizeInUse >= quota_bytes()
+                if self._is_full:  # Only a later write frees the pages of what has been deleted.
+                    await call_once(own.keys.Put, rpc.PutRequest(key=_NUDGE))
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _learn_members(self) -> None:
