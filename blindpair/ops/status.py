@@ -213,8 +213,8 @@ def assess_roster(status: Status, roster: Roster) -> None:
     lending = {each.group for each in volunteers}.intersection(founding.lenders(roster.config))
     if rules.is_pilot:
         status.notes.append(
-            f"This is a pilot, and askers are told that it is not private. {len(lending)} groups "
-            f"lend; with {founding.FEWEST_LENDERS}, an amendment can end the pilot."
+            f"This is a pilot, and askers are told that it is not private. An amendment can end "
+            f"it if {founding.FEWEST_LENDERS} groups lend, and {len(lending)} do."
         )
     if has_committee(roster):
         _assess_odds(status, roster)

@@ -109,6 +109,10 @@ def test_one_group_of_eighteen_cannot_alter_the_answers_of_a_real_network(tmp_pa
         wait_until(lambda: len(roster().serving(Role.VOLUNTEER)) == 30)
         now = roster()
         dealing = {now[key].group for key in now.dealers}
+        # The device would stop what two of them forged, so right answers alone prove too little.
+        for number in range(200):
+            members = draw_committee(now, bytes([number])).members
+            assert sum(now[key].group == "rogue" for key in members) <= 1
         wrong = sum(answer() != ANSWER for _ in range(5))
         assert not wrong, (
             f"{wrong} of 5 answers were wrong; "
