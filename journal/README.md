@@ -11,7 +11,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 1. [The second engine](the-second-engine.md). Rounding by garbled borrow tables cut an answer to a third of the bytes, at twice the processor time.
 2. [Committees that nobody chooses](nobody-chooses.md). The client draws three, so a gateway cannot steer a question to its accomplices.
-3. [The meter](the-meter.md), and [its debit as the pay](the-debit-is-the-pay.md). A credit token is prepaid and never refunded, so nobody has to decide whose fault a failure was.
+3. [Tickets](tickets.md). A credit token is a book of attempts that open over time, so no fault or liar can use an answer up.
 4. [Gateways hold only attempts](gateways-hold-attempts.md). The client owns its request, and every loss has one remedy.
 5. [Views that open only on proof](views-on-proof.md). Judging a cheater must not become a way to read a question.
 6. [The launcher](the-launcher.md). Whoever serves a page can change it, so the root of trust is a file on the asker's device.
@@ -19,6 +19,14 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 8. [Ordinary days](ordinary-days.md). A terabyte of cover traffic bought almost nothing, and longer sessions did.
 9. [Agreeing on the roster](agreeing-on-the-roster.md). Four registries commit and reveal, so that one liar can neither fork the roster nor choose the pairs.
 10. [One limit](one-limit.md). A single concurrency limit replaced the rules for overload.
+
+## The redesigns of 0.5.0
+
+- Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
+- The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a full ledger](a-full-ledger.md), and [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md).
+- The clients: [one agent for each folder](one-agent-for-each-folder.md), [a wait and an hour online](a-wait-and-an-hour-online.md), and [where the replay runs](where-the-replay-runs.md).
+- The federation: [upgrading without founding again](upgrading-without-founding-again.md), and [ten groups or a pilot](ten-groups-or-a-pilot.md).
+- **Overturned** by these: [the meter](the-meter.md) and [its debit as the pay](the-debit-is-the-pay.md), with all the fixes that rested on them, and much of [the supervisor](ledger-supervisor.md).
 
 ## The model and the engine
 
@@ -115,7 +123,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 This is the list of all the bugs, old and new. Each has one entry. Independent reviews of 58be72e named them with a letter and a number, so one that was found more than once has several names. A name that begins with N is of a bug that was found later, or that a fix caused.
 
-**Open** and **partly fixed** bugs are in the [known issues](../README.md#known-issues), and each but X6 has a test that is expected to fail. A *gap* is a remainder that no test shows yet, and is listed there too.
+**Open** and **partly fixed** bugs are in the [known issues](../docs/KNOWN-ISSUES.md), and each but X6 has a test that is expected to fail. A *gap* is a remainder that no test shows yet, and is listed there too.
 Whatever remains of a bug has one of three marks:
 
 - *Unfixable:* its entry proves that no fix can keep the other promises. The proofs are on paper.
@@ -126,13 +134,14 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 75 | 2 | 5 | 14 |
-| New | 104 | 57 | 4 | 12 | 31 |
+| Old | 96 | 84 | 2 | 3 | 7 |
+| New | 106 | 77 | 4 | 3 | 22 |
 
 ### Wrong answers, and who can read
 
+- [N-link-1](bug-n-link-1-a-late-retry.md): a relay can mark a retry by holding polls up. **Open.** *Not reached.*
 - [S1](bug-s1-every-dealer.md): one group became every dealer. Fixed.
-- [F1, F1b](bug-f1-made-up-complaints.md): made-up complaints suspended every honest volunteer. **Partly fixed.** *Not reached.*
+- [F1, F1b](bug-f1-made-up-complaints.md): made-up complaints suspended every honest volunteer. Fixed.
 - [C1](bug-c1-a-gateway-cut-an-answer.md): one gateway cut an answer, and the page called it finished. Fixed.
 - [C2](bug-c2-a-stream-cut-without-an-error.md): `idle()` cut an answer without an error. Fixed.
 - [F3, D10, S5](bug-f3-made-up-names.md): a group's made-up names counted as strangers. Fixed.
@@ -158,51 +167,52 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`, a reopened page, and a killed run's early end. *Not reached:* a late poll.
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
-- [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. **Open.** *Tried and failed.*
+- [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. Fixed.
 - [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Tried and failed:* later ones.
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.** *Not reached.*
-- [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.** *Unfixable:* by any check among the hosts. *Not reached:* another engine, which proves its answer.
+- [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. Fixed.
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial. Fixed.
 
 ### Lost data and credit
 
+- [N-tickets-1](bug-n-tickets-1-a-refusal-that-was-charged.md): a lying gateway charges for a question that it refused. **Open.** *Not reached.*
 - [L1](bug-l1-one-read-ended-the-ledger.md): one read ended the ledger for good. Fixed.
 - [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
-- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare, and what is kept after a wrong tag.
+- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. Fixed.
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [N-model-1](bug-n-model-1-a-change-that-was-undone.md): a change of model that was undone made a paid question pay again. Fixed.
-- [N-model-2](bug-n-model-2-the-finished-half-pays-again.md): after a change of model, the finished half of a second opinion pays again. **Open.** *Tried and failed.*
+- [N-model-2](bug-n-model-2-the-finished-half-pays-again.md): after a change of model, the finished half of a second opinion pays again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
-- [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Partly fixed.** *Tried and failed.*
+- [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. Fixed.
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while standard clients are served. *Tried and failed:* a gateway that withholds pay. *Not reached:* four replicas, and signed draws.
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.** *Tried and failed.*
-- [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.** *Tried and failed.*
+- [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
 - [N-write-off-1](bug-n-write-off-1-a-consent-that-stayed.md): a write-off that was not needed stayed on disk, and later lost a confirmed write. Fixed.
-- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* a wiped disk beside a rewound one. *Not reached:* a note that is damaged or too old, and a third replica that was just sent a database.
+- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. Fixed.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. Fixed.
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
-- [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.** *Tried and failed:* a change of model. *Not reached:* the other second answers.
+- [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. Fixed.
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
 - [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed.
-- [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. **Partly fixed.** *Tried and failed:* a fourth alteration. *Not reached:* a gateway that blames the hosts.
-- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.** *Tried and failed.*
+- [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. Fixed.
+- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. Fixed.
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.** *Unfixable:* a killed run, and a try after ten minutes.
 - [N-clients-2](bug-n-clients-2-a-timeout-paid-three-times.md): a program that timed out on `serve` paid for every retry. Fixed.
 - [N-clients-3](bug-n-clients-3-another-answer-ended-a-failed-run.md): another answer to the same words threw a failed run's credit away. Fixed.
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
-- [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed, but for a gap. *Not reached.*
+- [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
 - [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
 - [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
-- [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. **Partly fixed.** *Not reached.*
-- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.
-- [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. **Partly fixed.** *Tried and failed.*
-- [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. **Partly fixed.** *Not reached.*
+- [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
+- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. Fixed.
+- [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. Fixed.
+- [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. Fixed.
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
@@ -256,21 +266,21 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s started before acceptance. Fixed.
 - [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. Fixed.
 - [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed.
-- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. **Partly fixed.** *Unfixable:* with no gateway or ledger in reach. *Not reached:* with only no committee.
+- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. Fixed.
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
-- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. **Partly fixed.** *Not reached.*
+- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. Fixed.
 - [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. Fixed.
 - [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. Fixed.
 - [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never left a gateway that had lost its volunteers or registries. Fixed.
 - [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
-- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** *Unfixable:* a write of 2 s or more. *Not reached:* shorter ones.
+- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. Fixed.
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
-- [N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md): a gateway's frozen worker had honest pairs rested. **Partly fixed.** *Not reached.*
+- [N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md): a gateway's frozen worker had honest pairs rested. Fixed.
 
 ### Crashes, hangs, and one party stopping the service
 
@@ -280,7 +290,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-ledger-11](bug-n-ledger-11-a-state-passed-for-an-entry.md): one flipped bit made a short log pass for the furthest, and the ledger stayed down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.** *Not reached.*
-- [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Partly fixed.** *Not reached.*
+- [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. Fixed.
 - [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. **Partly fixed.** *Not reached.*
 - [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. **Partly fixed.** *Not reached.*
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
@@ -300,10 +310,10 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [D7](bug-d7-one-frame.md): one frame freezes a host. Fixed.
 - [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. Fixed.
 - [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stopped the ledger. Fixed.
-- [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.** *Not reached.*
+- [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. Fixed.
 - [N-ledger-12](bug-n-ledger-12-a-joiner-starved-by-handshakes.md): a joiner that was short of processor time stayed a learner. Fixed, but for a gap. *Not reached.*
 - [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.
-- [N-wallet-1](bug-n-wallet-1-a-draw-under-a-lost-key.md): a member who tried to draw while the only issuer was gone could not draw again. Fixed, but for a gap. *Not reached.*
+- [N-wallet-1](bug-n-wallet-1-a-draw-under-a-lost-key.md): a member who tried to draw while the only issuer was gone could not draw again. Fixed.
 - [F11](bug-f11-the-only-relay.md): a lost sole relay could not be replaced. Fixed.
 - [F12](bug-f12-a-missing-file.md): an amendment with a missing file blocked all later ones. Fixed.
 - [F13](bug-f13-a-mistyped-relay.md): a mistyped relay ended every registry and mirror. Fixed.
@@ -325,19 +335,19 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. **Partly fixed.** *Not reached.*
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
-- [N-check-19](bug-n-check-19-a-lasting-cut.md): a lasting cut between a few volunteers fails answers, and used up their tokens. **Partly fixed.** *Not reached.*
+- [N-check-19](bug-n-check-19-a-lasting-cut.md): a lasting cut between a few volunteers fails answers, and used up their tokens. Fixed.
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.** *Unfixable:* among five volunteers. *Tried and failed:* among more.
 - [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. **Open.** *Not reached.*
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. **Partly fixed.** *Not reached.*
-- [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. **Partly fixed.** *Tried and failed.*
+- [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. Fixed.
 - [N-check-7](bug-n-check-7-waiting-past-88-seconds.md): since O4's fix, a client can wait 133 s, where 88 were promised. **Open.** *Unfixable.*
-- [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. **Open.** *Tried and failed.*
+- [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. Fixed.
 - [N-check-9](bug-n-check-9-seats-that-were-not-there.md): after a change to a cheaper model, volunteers offered seats that they then refused. Fixed.
 - [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion was left without a committee. Fixed.
-- [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. **Open.** *Not reached.*
-- [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.** *Unfixable:* once the gateways have restarted. *Tried and failed:* otherwise.
-- [N-check-14](bug-n-check-14-more-than-eight-attempts.md): since O6's fix, a token can have more than eight attempts. **Open.** *Not reached.*
+- [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. Fixed.
+- [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. Fixed.
+- [N-check-14](bug-n-check-14-more-than-eight-attempts.md): since O6's fix, a token can have more than eight attempts. Fixed.
 - [N-check-18](bug-n-check-18-a-handover-passed-for-the-newest.md): after an amendment, restarted registries gave out its first roster as the newest. Fixed.
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.

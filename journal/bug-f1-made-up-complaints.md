@@ -32,3 +32,5 @@ Rosters, chains, votes, agendas and ballots are checked by their signatures, and
 **A flood through the ledger.** A registry read every notice there before its first vote, and a liar could write any number. Each registry now has 32 pages of 256 notices ([N-gate-1](bug-n-gate-1-filling-the-ledger.md)), so a liar can add 8 MB and 8,192 checks to a start, and as much again in upheld verdicts. `registry/test_flood.py` shows it. An independent review then found two ways to abuse those pages, which are fixed and described there.
 
 **An independent review** read the check of each gateway's figures, and found no hole.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

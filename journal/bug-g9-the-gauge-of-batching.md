@@ -27,3 +27,5 @@ No work may start before its debit is saved, and whoever reads the ledger sees w
 | Shorten the batch as the ledger slows | The ledger's leader could then shrink everyone's anonymity set, to a sixth with writes of 1.75 s |
 | Take a question only late in a batch | Its client would wait instead, and only the gauge would gain |
 | Refuse newcomers while writes take over 0.5 s | Nobody would be answered sooner |
+
+**Closed in 0.5.0** by [tickets](tickets.md).

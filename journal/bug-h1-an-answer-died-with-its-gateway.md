@@ -143,3 +143,5 @@ Most then have one of five faults, just as a receipt allows the whole answer. 11
 
 At four and at any, the case that is expected to fail passed. But `test_an_answer_outlives_gateways_that_each_die_just_as_a_receipt_has_risen` failed with five deaths, at four by running out of time.
 At any, a slack of 1 crawled through all eight attempts, once with no further fault. So each step saves tokens from two more mishaps together, and fails tries that met one or none. None was kept.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -42,3 +42,5 @@ An honest client with 259 of 300 then read just 300, if it came 0, 60 or 200 s a
 But a thief only has to leave the last output token unfetched, and wait until the old epoch is dropped: it read 599, where the bound is 428. An honest client that came as late read 559.
 Never to forfeit kept the bound in all those cases, but told that honest client that its token bought no more, which is worse.
 So any grace period that ends while the token is good breaks one promise or the other. One that outlasts the token's key, up to 60 days, would break neither, by reading. Every volunteer would have to run each old model for so long, even one withdrawn as harmful. That was not built.
+
+**Closed in 0.5.0** by [tickets](tickets.md), which withdrew the promise that it broke.

@@ -143,3 +143,5 @@ After them, seeds 3 and 4 ran for 230 s each, with 8,945 writes and 5,332 reads.
 | One rewound; all killed and one wiped; one disk spoilt; disks full | 5 each | 5,137 | 13 s |
 
 The overlapping faults ran for 200 s with seed 5, and none of 5,322 writes and 3,219 reads was lost, doubled, stale or damaged.
+
+**Closed in 0.5.0** by [five replicas](five-replicas.md).

@@ -35,3 +35,5 @@ A second read the new order of a join. No voter is removed but by its own replic
 But it is no witness, so each confirmed write is on both others even then.
 A third left the leaver running and unaware of the amendment, once as leader and once not. It paused one replica under writes, and then lost and wrote off the other while the newcomer copied. None of 259 confirmed writes was lost: each needs a witness, and the leaver is none.
 Like every write-off, this one trusts the disk that is left.
+
+**Closed in 0.5.0** by [five replicas](five-replicas.md).

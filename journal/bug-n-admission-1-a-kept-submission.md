@@ -18,3 +18,5 @@ Two tests of reused tokens then failed, and a third no longer reached its attack
 **Cost.** None.
 
 **A second independent review** looked, on paper, for an honest retry that this refuses. A relay's copy that is queued first can hold one up until the ledger has refused that copy. It found no other.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

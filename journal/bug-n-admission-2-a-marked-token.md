@@ -37,3 +37,5 @@ The gateway also must not settle a barred attempt, which named the token again. 
 
 **Why it is open.** A fix exists, but that one lets a member alone wear down the ledger, and halves the delay that a gateway can bear. To give each token 256 keys, and choose one by the series, would bound the growth and leave one mark in 256. That was not built.
 To exchange the token for a new one would need a new message, and an issuer that learns that it is uncharged without seeing it.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -25,3 +25,5 @@ To give places first to the retries with the least time to spare might have save
 We went through the test's 90 s again. Its output takes 53 s and its outages 28, which leaves 7 s of the client's 88 for two restarts. Each takes 5 s or more: an offer, a boundary, a debit and the prompt. Neither waits for a recall, and kept output would save only the last second of each attempt.
 So only admission could mend it, by refusing every answer that two outages of unknown length would make late.
 The second try was answered on the same credit token.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

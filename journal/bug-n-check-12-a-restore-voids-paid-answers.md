@@ -33,3 +33,5 @@ Each rule met eight honest answers, with the ledger away for 25 s, and a thief w
 
 So two rules honour a spent token. The other kept the bound, but would save nothing: a new ledger has a new authority, and the new certificate restarts every gateway. The outside check's act restarts them too, so its case is that of the proof above.
 Even if gateways lived, no rule finished an answer in its first try once the ledger had been away for 90 s. A restore takes two bundles that people pass round, and a later try is a spent token shown to a restored ledger, which we promise not to honour.
+
+**Closed in 0.5.0** by [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md).

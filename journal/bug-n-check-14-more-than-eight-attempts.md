@@ -12,3 +12,5 @@
 To ask the members before the debit would keep both rules, but adds a step to every attempt. That was not tried.
 
 **An independent review** found that the test fails for this cause, with 12 attempts: it passes once `MAX_DECLINED` is 0.
+
+**Closed in 0.5.0** by [tickets](tickets.md), which withdrew the promise that it broke.

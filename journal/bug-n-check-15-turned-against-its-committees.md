@@ -50,3 +50,5 @@ The fix stays, since a gateway that means harm can spend any token that it is sh
 
 - A fourth alteration can use the token up, like a fourth wrong tag ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)). In rehearsals, three did so for answers of 150 and 200, and two for 300 from committees that took 5 ms a token. The client does not leave a gateway for altering output, since it cannot tell that from a host's lie.
 - The gateway itself compares the bytes. One whose own copy is spoilt, or that blames the hosts on purpose, still strands the token. The ledger cannot check a setback.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

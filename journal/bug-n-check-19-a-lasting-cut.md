@@ -17,7 +17,9 @@ They now count as little as a decline (`test_a_try_after_the_cut_has_healed_is_a
 **A second review** played 160 rehearsals with the fix and 160 without, of up to five tries among 5 to 12 volunteers. One volunteer was frozen, or falsely reported silence, or turned the work down. As many were answered either way.
 A plain false report used up 7 tokens of 40 before, and none now. A host that reports silence and then signs output used up 7 before and 5 now, all among five or six volunteers ([N-pace-4](bug-n-pace-4-one-machine-in-all-three.md)).
 
-**Cost.** More attempts fall under [N-check-14](../README.md#known-issues), and their committees may have read the prompt without pay. A dishonest asker gains nothing, since its accomplice could already say that it declined.
+**Cost.** More attempts fall under [N-check-14](../docs/KNOWN-ISSUES.md), and their committees may have read the prompt without pay. A dishonest asker gains nothing, since its accomplice could already say that it declined.
 A host that reports silence and then signs output costs the token one of its eight attempts, yet is held to no more than a decline. So it can use a token up from two of its committees, where it needed all three.
 
 **What remains,** as an expected failure. The answer still fails, since the roster does not part such couples. Attempts that made some output before they fell silent still count towards the eight, and so do those beyond the 16. In rehearsals of a cut that never healed, the eighth or ninth try used the token up, after 11 to 12 minutes.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

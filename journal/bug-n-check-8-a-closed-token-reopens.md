@@ -30,3 +30,5 @@ In 1,000 rehearsals with many such absences, it used up 20 tokens that were save
 Clients could keep the keys, but the wrong tag has no such cure. Only the client can check a tag, so output that it has not seen may have to be made again after the record has closed, and a retry can be for any question.
 
 To close the record of a whole answer in spite of an objection passed its own test too. It failed `test_a_wrong_tag_in_the_last_reply_leaves_the_record_open`, whose honest client was told that its token bought no more.
+
+**Closed in 0.5.0** by [tickets](tickets.md), which withdrew the promise that it broke.

@@ -15,3 +15,5 @@
 **An independent review** saw one token used in the real case, and with a wait of 630 s, a second opinion or two waiting runs.
 
 **What remains,** as an expected failure. A process that stays past its ten minutes has no mark. If it is stuck just then, the waiting run pays again. To prolong the mark would keep every other question out of the folder after a kill.
+
+**Closed in 0.5.0** by [one agent for each folder](one-agent-for-each-folder.md).

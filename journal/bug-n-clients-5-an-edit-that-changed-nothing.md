@@ -17,3 +17,5 @@
 **That gap is closed by tickets.** A token can now pay for a whole new answer to the same words. So clearing still forgets every seed, and words that are typed again get a new seed and a new answer, but on the token that they left unfinished. Whoever guesses at the words sees nothing of the old answer.
 The same holds after a change of length or temperature. A seed that the asker typed still names an answer of its own. The test is `tests/web/test_staged.py::test_a_failed_question_keeps_its_credit_when_another_is_cleared`.
 The test of cleared words had counted a second charge as its sign of a new answer. It now compares the draws that the committees were given.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

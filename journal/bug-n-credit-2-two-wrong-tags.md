@@ -43,3 +43,5 @@ It also measured what a client gains by delaying the honest host's link: four an
 An honest pair whose attempt is cancelled so is also rested for 160 s, if the late reports miss the next batch ([N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md)).
 
 **A third independent review** read those two changes, and found no hole. What can still leave after the end is always counted, and the last attempt's output counts in full.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -35,3 +35,5 @@ So the only one of these that saves every token fails an answer at its third rea
 With [a higher limit on waste](bug-n-credit-2-two-wrong-tags.md), four of eight were still lost at 0.03 s.
 
 **A second independent review** read the limit on moves in both clients, and found no way to mark an asker by it. The count stays with the token, so a later try on that token follows no change of gateway once it has submitted.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

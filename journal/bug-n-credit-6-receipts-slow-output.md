@@ -41,3 +41,5 @@ A late answer keeps its token, so the crawl is the lesser harm. `test_short_repl
 So a slack of about 7 to 20 still crawls. `test_half_a_second_opinion_does_not_crawl_on_a_little_slack`, in `tests/gateway/test_kept.py`, has that as an expected failure.
 
 **A further independent review** found the undoing exact: a reply's length is reckoned as before that change. With the change put back, the new test fails in both its cases, with a token that buys no more.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

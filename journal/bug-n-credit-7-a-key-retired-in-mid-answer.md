@@ -16,3 +16,5 @@ The real case was run again, on overloaded cores. After the gateway's restart th
 **Cost.** For three minutes after a key is retired, a token under it that is called a retry reaches the ledger before it is refused.
 
 **What remains,** as an expected failure. A second try may come ten minutes later, and finds its key gone. That can happen once in 30 days. The gateways and the ledger could keep the key for longer, or a wallet could pass over a key that is about to go. Neither was built.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -40,3 +40,5 @@ Nor did it find any in a write that outlasts its caller. Each write to the accou
 
 It then froze one replica's etcd under a debit whose caller left. The debit landed when etcd woke, but not if a retry had barred it meanwhile.
 Seven kills, pauses, wipes and rewinds, beside 44 batches of 2 MB that were padded, lost and doubled none of 324 charges.
+
+**Closed in 0.5.0** by [shares as a rate](a-full-ledger.md).

@@ -71,3 +71,5 @@ It takes two bad disks at once, and [the promise](../docs/PROMISES.md) is for on
 
 **An independent review of the note** spoilt one disk in 44 rounds under load, through elections and joins. None of 2,804 confirmed writes was lost, and no round waited for operators. It ran only etcd 3.4.
 It found the three older tests that hide the note as strict as before, and so did another for the two that leave the field empty.
+
+**Closed in 0.5.0** by [five replicas](five-replicas.md).

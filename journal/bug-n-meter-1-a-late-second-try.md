@@ -43,3 +43,5 @@ The checker now counts from acceptance, but only if the ledger was failing when 
 
 **The receipts blunted the linking attacker.** Its control test failed: with a planted leak it linked 13% of askers, where it had linked 33%, since new receipts are written by the clock and hid the debits among them.
 A replica can tell the two apart, so the attacker now also follows the debits alone. It links 26% with the leak, and 8% without, as before. On real processes it still sees only all writes together.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -14,3 +14,5 @@ So each change of model would give back every token that was used under a key th
 **Tests.** `tests/bugs/gateway/test_finished_half.py` has the bug as an expected failure, and the case that the attempt broke.
 
 **Cost.** None, since nothing was changed. The bug costs one token and one try, and the answer is right. If the change is undone before a new token is taken, the finished half counts again ([N-model-1](bug-n-model-1-a-change-that-was-undone.md)).
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -16,3 +16,5 @@ On real processes it could not break the fix, in either client.
 **Cost.** While a draw is set aside, each later one asks the issuers twice, and the wallet's file has a field that older code takes for damage. After an outage across a change of key, a wallet can end up with two batches.
 If the lost issuer had been paid and its reply was lost, that batch goes with its key.
 By reading, a paid draw that is set aside waits for the next draw, so a member who seldom asks may never collect it.
+
+**Closed in 0.5.0** by [the agent's wallet](one-agent-for-each-folder.md).

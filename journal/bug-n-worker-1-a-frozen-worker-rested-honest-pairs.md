@@ -15,3 +15,5 @@
 **What remains.** Partly fixed. An attempt that must [keep in step](bug-n-credit-2-two-wrong-tags.md) is cancelled as soon as it is lopsided. If the other host's reports then miss the next batch, the pair is rested for 160 s, though both are honest. A slow link does that, and so does a frozen worker before it is found.
 A second independent review showed it: `test_an_honest_pair_is_not_rested_for_reports_that_miss_one_batch`, in the same file, is an expected failure.
 No fix was built. To excuse every such cancellation would let a host sign junk for free on the tokens that can least afford it. To wait for late reports would let it meet more tokens first.
+
+**Closed in 0.5.0** by [tickets](tickets.md).

@@ -37,3 +37,5 @@ With 3% of machines colluding, a committee lets them alter a question with a cha
 So it would halve the service, double the questions read, and still leave the promise with a condition. For people whose questions are the danger, that is no clear gain. It stays the asker's choice, and canaries go on convicting colluders afterwards.
 
 An independent review met X1 by chance in seed 92401917 of the simulator, which reports a wrong token. Its two cheaters were the hosts of one pair, and each happened to flip the same bit of the same output token.
+
+**Closed in 0.5.0** by [the replay](tickets.md).

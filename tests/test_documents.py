@@ -53,7 +53,7 @@ def missing_files(page: Path) -> list[str]:
 
 
 def known_issues() -> str:
-    return (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    return (ROOT / "docs/KNOWN-ISSUES.md").read_text()
 
 
 def listed_bugs() -> list[tuple[str, str, str]]:

@@ -6,7 +6,7 @@ import pytest
 
 
 def known_bug(name: str, shows: str, *, is_race: bool = False) -> pytest.MarkDecorator:
-    """`name` is the bug's in the README's known issues, and `shows` a pattern in its failure.
+    """`name` is the bug's in docs/KNOWN-ISSUES.md, and `shows` a pattern in its failure.
 
     Any other failure fails the suite. So does a pass, unless the bug is a race.
     """
