@@ -48,8 +48,14 @@ function allowed(text: string): string {
 }
 
 function build(name: string): string {
-  const worker = bundle("src/client/replay-worker.ts"); // It uses no library that the page does not.
-  const script = bundle(`src/${name}/main.ts`, { WORKER_SCRIPT: JSON.stringify(worker.text) });
+  // They use no library that the page does not, so they add no licence.
+  const workers = ["replay", "courier"].map((each) => [
+    each,
+    bundle(`src/client/${each}-worker.ts`).text,
+  ]);
+  const script = bundle(`src/${name}/main.ts`, {
+    WORKER_SCRIPTS: JSON.stringify(Object.fromEntries(workers)),
+  });
   const style = bundle(`src/${name}/style.css`);
   const parts: Record<string, string> = {
     script: script.text,

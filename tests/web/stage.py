@@ -6,6 +6,7 @@ machine changes nothing.
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
 from pathlib import Path
@@ -43,6 +44,11 @@ from tests.web.world import World
 _BYTES = "application/octet-stream"
 
 
+@functools.lru_cache(maxsize=4)
+def _continuation(model: Model, tokens: bytes, draws: tuple[int, ...]) -> bytes:
+    return bytes(reference.continuation(model, tokens, [*draws]))
+
+
 class Gateway(paper_gateway.Gateway):
     """Its committees run the reference on what was sealed for them, whatever the page's seed.
 
@@ -66,6 +72,13 @@ class Gateway(paper_gateway.Gateway):
         from_a, from_b = (each[start : start + size] for each in self._sealed[stream.manifest])
         return replace(reply, stream=replace(stream, sealed=(from_a, from_b)))
 
+    def rehearse(self, model: Model, prompt: str, seed: int, length: int) -> str:
+        """The answer, worked out now so that the server will not stall over it."""
+        _continuation(
+            model, model.alphabet.encode(prompt, length), (*reference.draws(seed, length),)
+        )
+        return reference.answer(model, prompt, seed, length)
+
     def _run(self, question: Question) -> list[bytes]:
         terms = question.manifest.terms
         model, keys = (
@@ -78,7 +91,7 @@ class Gateway(paper_gateway.Gateway):
         ]
         tokens, draws = seeds.unmask_input(hosts[0].masked_input, master, terms.job)
         self.draws.append(draws)
-        answer, alphabet = [*reference.continuation(model, tokens, draws)], model.alphabet
+        answer, alphabet = [*_continuation(model, tokens, tuple(draws))], model.alphabet
         if (at := self.forges(question)) is not None:
             answer[at] = alphabet.tokens[alphabet.tokens.index(answer[at]) - 1]
         masked = seeds.mask_output(alphabet, answer, master, terms.job)

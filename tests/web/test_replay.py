@@ -34,8 +34,8 @@ _SLOW_WORKER = f"""
         }}
         set onmessage(hear) {{
             super.onmessage = (event) => {{
-                if (--this.left) return;
-                replaysMs.push(performance.now() - this.sinceMs);
+                if (this.left && --this.left) return;
+                if (event.data.length) replaysMs.push(performance.now() - this.sinceMs);
                 hear(event);
             }};
         }}
@@ -163,6 +163,7 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     stage.set_model(DICTIONARY)
     stage.set_rules(poll_period_s=1.0, deadline_s=90.0)
     prompt = ("My landlord says that he will change the locks tomorrow. " * 11)[:600]
+    due = stage.honest.rehearse(DICTIONARY, prompt, SEED, 300)
     await tab.add_init_script(_SLOW_WORKER)
     await enter(tab, stage.launcher())
     await prepare_to_ask(tab, prompt, length=300, seed=str(SEED))
@@ -180,7 +181,7 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     polls, others = stage.polls, {call.path for call in stage.calls if call not in stage.polls}
 
     assert await outcome(tab) == "done"
-    assert await tab.text_content("#answer") == reference.answer(DICTIONARY, prompt, SEED, 300)
+    assert await tab.text_content("#answer") == due
     assert others == {CERTIFICATE_PATH}
     assert len({(poll.path, poll.size) for poll in polls}) == 1
     late_ms = [1000 * (poll.at_s - polls[0].at_s - at) for at, poll in enumerate(polls)]
@@ -191,4 +192,6 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     logging.info("replay %d ms; asked at poll %d: %s", replay_ms, idle, [*map(round, off_ms)])
     assert replay_ms > 500  # so on the polls' thread it would have been seen
     assert max(asking_ms) < 100
-    assert statistics.median(asking_ms) < 15
+    # The upper quartile, beside idling's, which shows how noisy this machine is.
+    noise_ms = statistics.quantiles(map(abs, off_ms[:idle]))[-1]
+    assert statistics.quantiles(asking_ms)[-1] < 8 + 2 * noise_ms

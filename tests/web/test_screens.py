@@ -26,14 +26,21 @@ pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 LONG_QUESTION = ("My landlord says that he will change the locks tomorrow. " * 11)[:600]
 ARABIC = "هل يحق للمالك تغيير الأقفال؟"
-# Every call goes on record, and fails while `isDown`.
+# Every call goes on record, and fails while `isDown`. A worker makes the polls, when it is told to.
 _WATCH_CALLS = """(() => {
     Object.assign(window, { calls: [], isDown: false });
-    window.fetch = ((fetch) => (url, options) => {
+    const note = (url, options, inS = 0) => {
         const [size, headers] = [options.body?.length, JSON.stringify(options.headers)];
-        calls.push({ url, size, headers, atMs: performance.now() });
+        calls.push({ url, size, headers, atMs: performance.now() + 1000 * inS });
+    };
+    window.fetch = ((fetch) => (url, options) => {
+        note(url, options);
         return isDown ? Promise.reject(new TypeError()) : fetch(url, options);
     })(fetch);
+    Worker.prototype.postMessage = ((post) => function (task) {
+        if (task.call) note(task.url, task.call, task.inS);
+        post.call(this, task.call && isDown ? { ...task, url: "http://127.0.0.1:1" } : task);
+    })(Worker.prototype.postMessage);
 })()"""
 
 

@@ -53,7 +53,7 @@ function unlucky(t: TestContext, mirror = mirrorWith(t)) {
     request.output += "w";
     request.stop("it failed");
   });
-  const parts = [mirror, wallet, replayer, () => {}] as unknown;
+  const parts = [mirror, wallet, replayer, null, () => {}] as unknown;
   const client = new Client(...(parts as ConstructorParameters<typeof Client>));
   const ask = async (wish: Partial<Wish> = {}) =>
     client.ask(await client.prepare({ ...WHY, ...wish }), listener);

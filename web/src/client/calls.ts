@@ -14,6 +14,14 @@ export function isCutOff(): boolean {
   return steadyNowS() - silentSinceS > CUT_OFF_AFTER_S;
 }
 
+export function noteCall(): void {
+  silentSinceS = Math.min(silentSinceS, steadyNowS());
+}
+
+export function noteAnswer(): void {
+  silentSinceS = Infinity;
+}
+
 /** The server says that the request itself is wrong. It may be lying. */
 export class Rejected extends BadInput {
   readonly status: number;
@@ -37,7 +45,7 @@ export async function call(
   url: string,
   { timeoutS, maxBytes, headers = {}, body }: Call,
 ): Promise<Bytes> {
-  silentSinceS = Math.min(silentSinceS, steadyNowS());
+  noteCall();
   try {
     const response = await fetch(url, {
       ...(body && { method: "POST", body: body.slice() }),
@@ -48,7 +56,7 @@ export async function call(
       referrerPolicy: "no-referrer",
       signal: AbortSignal.timeout(timeoutS * 1000),
     });
-    if (response.status < 500) silentSinceS = Infinity;
+    if (response.status < 500) noteAnswer();
     if (response.status !== 200) throw failure(response);
     return await read(response, maxBytes);
   } catch (error) {

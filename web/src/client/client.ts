@@ -9,6 +9,7 @@ import { roundUp } from "../protocol/lengths.ts";
 import { SECRET_BYTES } from "../protocol/question.ts";
 import type { Roster } from "../protocol/roster.ts";
 import { steadyNowS } from "./clock.ts";
+import type { Courier } from "./courier.ts";
 import type { Event } from "./events.ts";
 import type { Mirror } from "./mirror.ts";
 import { Poller } from "./poller.ts";
@@ -47,6 +48,7 @@ export class Client {
   readonly #mirror: Mirror;
   readonly #wallet: Wallet;
   readonly #replayer: Replayer;
+  readonly #courier: Courier;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
   readonly #unanswered = new Set<Question>();
   readonly #shortlists = new Map<string, Shortlist>(); // by prompt
@@ -56,11 +58,13 @@ export class Client {
     mirror: Mirror,
     wallet: Wallet,
     replayer: Replayer,
+    courier: Courier,
     onAnonymitySet: (anonymitySet: number) => void,
   ) {
     this.#mirror = mirror;
     this.#wallet = wallet;
     this.#replayer = replayer;
+    this.#courier = courier;
     this.#onAnonymitySet = onAnonymitySet;
   }
 
@@ -174,7 +178,7 @@ export class Client {
 
   #livePoller(): Poller {
     if (!this.#poller || this.#poller.isOver)
-      this.#poller = new Poller(this.#mirror, this.#onAnonymitySet);
+      this.#poller = new Poller(this.#mirror, this.#courier, this.#onAnonymitySet);
     return this.#poller;
   }
 }

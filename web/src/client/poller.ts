@@ -10,15 +10,14 @@ import {
   type SignedPoll,
   unpackReply,
 } from "../protocol/polls.ts";
-import { call } from "./calls.ts";
 import { sleep, steadyNowS, wallNowS } from "./clock.ts";
+import type { Courier } from "./courier.ts";
 import type { Mirror } from "./mirror.ts";
 import type { Request } from "./request.ts";
 import { type Route, Session } from "./session.ts";
 
 // A poll is made this far ahead, so that on a slow phone too its time says nothing of its contents.
-const PREPARE_S = 0.15;
-const DEPARTURE_S = 0.05; // by when a poll that was due has left the page
+const PREPARE_PERIODS = 0.3;
 const REPLY_TIMEOUT_POLLS = 5;
 
 interface Aboard {
@@ -29,6 +28,7 @@ interface Aboard {
 /** Requests take turns in its polls, so a relay cannot see a second opinion either. */
 export class Poller {
   readonly #mirror: Mirror;
+  readonly #courier: Courier;
   readonly #unixOffsetS = wallNowS() - steadyNowS();
   readonly #session: Session;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
@@ -36,9 +36,10 @@ export class Poller {
   #isBoarding = false; // A request waits until our epoch is confirmed.
   #heard = { epoch: 0, atS: -Infinity }; // from our gateway
 
-  constructor(mirror: Mirror, onAnonymitySet: (anonymitySet: number) => void) {
+  constructor(mirror: Mirror, courier: Courier, onAnonymitySet: (anonymitySet: number) => void) {
     this.#mirror = mirror;
-    this.#session = new Session(mirror.roster, this.#nowS() + PREPARE_S);
+    this.#courier = courier;
+    this.#session = new Session(mirror.roster, this.#nowS() + this.#prepareS);
     this.#onAnonymitySet = onAnonymitySet;
     void this.#run();
   }
@@ -60,6 +61,10 @@ export class Poller {
     this.prolong();
   }
 
+  get #prepareS(): number {
+    return PREPARE_PERIODS * this.#mirror.config.rules.pollPeriodS;
+  }
+
   #nowS(): number {
     return steadyNowS() + this.#unixOffsetS;
   }
@@ -68,7 +73,7 @@ export class Poller {
     try {
       while (!this.#session.isOver) {
         const atS = this.#session.nextAtS;
-        await sleep(atS - PREPARE_S - this.#nowS());
+        await sleep(atS - this.#prepareS - this.#nowS());
         const [route, probe] = this.#session.depart(this.#mirror.roster, this.#nowS());
         const aboard = this.#nextAboard();
         const sent = aboard ? this.#exchange(route, aboard, atS) : this.#post(route, null, atS);
@@ -84,7 +89,7 @@ export class Poller {
   }
 
   #recheck(atS: number): void {
-    if (this.#nowS() >= atS - PREPARE_S) return;
+    if (this.#nowS() >= atS - this.#prepareS / 2) return;
     for (const route of this.#session.recheck(this.#mirror.roster))
       void this.#post(route, null, atS);
   }
@@ -123,12 +128,12 @@ export class Poller {
 
   /**
    * To read a reply, and to seal a question in return, can take a slow phone a third of a period.
-   * A relay could hand the reply over just before our next poll, and see whether that is late.
+   * A relay could hand the reply over just before our next poll is made, and see if that is late.
    */
   async #keepClearOfPolls(atS: number): Promise<void> {
     const periodS = this.#mirror.config.rules.pollPeriodS;
     const sinceLastS = (this.#nowS() - atS) % periodS;
-    if (sinceLastS > periodS / 2) await sleep(periodS - sinceLastS + DEPARTURE_S);
+    if (sinceLastS > periodS / 2) await sleep(periodS - sinceLastS);
   }
 
   /** The session hears only of what an idle poll would also have met. */
@@ -156,8 +161,8 @@ export class Poller {
   async #send({ relay, gateway }: Route, poll: SignedPoll | null, atS: number): Promise<Heard> {
     const { rules } = this.#mirror.config;
     const exchange = await sealRequest(gateway.ohttpConfig, packPoll(rules, poll));
-    await sleep(atS - this.#nowS());
-    const response = await call(relay.url + RELAY_PREFIX + gateway.key, {
+    const url = relay.url + RELAY_PREFIX + gateway.key;
+    const response = await this.#courier.call(atS - this.#nowS(), url, {
       headers: { "Content-Type": REQUEST_TYPE },
       body: exchange.request,
       timeoutS: REPLY_TIMEOUT_POLLS * rules.pollPeriodS,

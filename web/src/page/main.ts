@@ -1,4 +1,5 @@
 import { isCutOff } from "../client/calls.ts";
+import { Courier } from "../client/courier.ts";
 import { Mirror } from "../client/mirror.ts";
 import type { Purse } from "../client/purse.ts";
 import { Replayer } from "../client/replayer.ts";
@@ -15,7 +16,7 @@ import { watchForFormerMirror } from "./launched.ts";
 import { Visit } from "./visit.ts";
 import { greet } from "./welcome.ts";
 import { offerLanguages, say } from "./words.ts";
-import { startWorker } from "./worker.ts";
+import { startWorker } from "./workers.ts";
 
 const LEAST_CROWD = 2;
 const LOOK_EVERY_MS = 500;
@@ -23,10 +24,11 @@ const LOOK_EVERY_MS = 500;
 const federation = readFederation();
 const config = openConfig(federation.config, federation.root);
 const mirror = new Mirror(config);
-const replayer = new Replayer(mirror, startWorker());
+const replayer = new Replayer(mirror, startWorker("replay"));
+const courier = new Courier(startWorker("courier"));
 
 async function open(purse: Purse): Promise<void> {
-  const visit = new Visit(mirror, new Wallet(purse), replayer, showCrowd);
+  const visit = new Visit(mirror, new Wallet(purse), replayer, courier, showCrowd);
   await visit.open();
   invite(visit);
 }

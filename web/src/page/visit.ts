@@ -11,6 +11,7 @@ import {
   type Wish,
 } from "../client/client.ts";
 import { sleep, steadyNowS, wallNowS } from "../client/clock.ts";
+import type { Courier } from "../client/courier.ts";
 import { BadToken, TooLong } from "../client/events.ts";
 import type { Mirror } from "../client/mirror.ts";
 import type { Replayer } from "../client/replayer.ts";
@@ -68,12 +69,13 @@ export class Visit {
     mirror: Mirror,
     wallet: Wallet,
     replayer: Replayer,
+    courier: Courier,
     onCrowd: (crowd: number) => void,
   ) {
     this.#mirror = mirror;
     this.#wallet = wallet;
     this.#replayer = replayer;
-    this.#client = new Client(mirror, wallet, replayer, (crowd) => {
+    this.#client = new Client(mirror, wallet, replayer, courier, (crowd) => {
       this.#crowd = crowd;
       onCrowd(crowd);
     });

@@ -127,13 +127,13 @@ export class Roster {
   readonly pairLottery: Lottery;
   readonly dealerLottery: Lottery;
   readonly judgesByGroup: ReadonlyMap<string, Machine>;
-  readonly #dealers: readonly Machine[];
-  readonly #encodedListing: Bytes;
-  readonly #listingDigest: Id;
-  readonly #byKey: ReadonlyMap<Id, Machine>;
-  #certificate: Certificate;
-  #removed: ReadonlySet<Id> = new Set();
-  #separated: ReadonlySet<string> = new Set(); // each couple's two keys, end to end, both ways
+  // `copy` could not reach fields that are private at run time.
+  private readonly dealers: readonly Machine[];
+  private readonly listingDigest: Id;
+  private readonly byKey: ReadonlyMap<Id, Machine>;
+  private latest: Certificate;
+  private removed: ReadonlySet<Id> = new Set();
+  private separated: ReadonlySet<string> = new Set(); // each couple's two keys, end to end, both ways
 
   constructor(known: Config, signed: Of<typeof SignedRoster>) {
     const config = signed.chain ? openChain(known, signed.chain) : known;
@@ -149,18 +149,17 @@ export class Roster {
     this.listing = listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
-    this.#dealers = dealers;
+    this.dealers = dealers;
     this.isThin = isThin(config.rules, this.pairs.flat(), dealers);
     this.pairLottery = new Lottery(this.pairs);
     this.dealerLottery = new Lottery(dealers.map((dealer) => [dealer]));
     this.judgesByGroup = new Map(this.listed("judge").map((judge) => [groupOf(judge), judge]));
     const working = this.pairs.slice(0, config.rules.maxPairs);
     this.seats = believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
-    this.#encodedListing = signed.listing;
-    this.#listingDigest = toHex(digest("listing", signed.listing));
-    this.#byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
-    this.#certificate = signed.certificate;
-    this.#adopt(signed.certificate);
+    this.listingDigest = toHex(digest("listing", signed.listing));
+    this.byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
+    this.latest = signed.certificate;
+    this.adopt(signed.certificate);
   }
 
   get epoch(): number {
@@ -168,19 +167,19 @@ export class Roster {
   }
 
   get certificate(): Certificate {
-    return this.#certificate;
+    return this.latest;
   }
 
+  /** It shares all that never changes, so that to begin a question takes no time from a poll. */
   copy(): Roster {
-    const signed = { listing: this.#encodedListing, certificate: this.#certificate, chain: null };
-    return new Roster(this.config, signed);
+    return Object.assign(Object.create(Roster.prototype), this);
   }
 
   /** Move to a later version of this epoch. An earlier one changes nothing. */
   amend(certificate: Certificate): void {
-    if (certificate.version.number <= this.#certificate.version.number) return;
+    if (certificate.version.number <= this.latest.version.number) return;
     checkCertificate(this.config, certificate);
-    this.#adopt(certificate);
+    this.adopt(certificate);
   }
 
   /** Fixed for the epoch: it includes those removed. */
@@ -193,21 +192,21 @@ export class Roster {
   }
 
   isServing(key: Id): boolean {
-    return this.#byKey.has(key) && !this.#removed.has(key);
+    return this.byKey.has(key) && !this.removed.has(key);
   }
 
   /** Whether all of them are in service, and no two of them have been separated. */
   allows(members: readonly Machine[]): boolean {
     return members.every(
       ({ key }) =>
-        this.isServing(key) && members.every((other) => !this.#separated.has(key + other.key)),
+        this.isServing(key) && members.every((other) => !this.separated.has(key + other.key)),
     );
   }
 
   /** Those in service. Judges' groups come last, since a seat for one rules out its judge. */
   dealersByGroup(): [string, Machine[]][] {
     const dealers = new Map<string, Machine[]>();
-    for (const dealer of this.#dealers.filter(({ key }) => this.isServing(key))) {
+    for (const dealer of this.dealers.filter(({ key }) => this.isServing(key))) {
       const kin = dealers.get(groupOf(dealer)) ?? [];
       kin.push(dealer);
       dealers.set(groupOf(dealer), kin);
@@ -225,10 +224,10 @@ export class Roster {
       throw new Unavailable("the roster has expired; check this machine's clock");
   }
 
-  #adopt(certificate: Certificate): void {
+  private adopt(certificate: Certificate): void {
     const version = certificate.version;
     const machines = this.listing.machines;
-    if (version.epoch !== this.epoch || version.listingDigest !== this.#listingDigest) {
+    if (version.epoch !== this.epoch || version.listingDigest !== this.listingDigest) {
       throw new PeerFault("the signatures are for another listing");
     }
     const keyAt = (position: number) => {
@@ -240,12 +239,12 @@ export class Roster {
     const separated = new Set(
       version.separated.flatMap(([a, b]) => [keyAt(a) + keyAt(b), keyAt(b) + keyAt(a)]),
     );
-    if (!includes(removed, this.#removed) || !includes(separated, this.#separated)) {
+    if (!includes(removed, this.removed) || !includes(separated, this.separated)) {
       throw new PeerFault("a later version may only remove machines");
     }
-    this.#certificate = certificate;
-    this.#removed = removed;
-    this.#separated = separated;
+    this.latest = certificate;
+    this.removed = removed;
+    this.separated = separated;
   }
 }
 
