@@ -53,6 +53,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Envelopes and nonces](envelopes-and-stamps.md): why no envelope runs twice.
 - [Stop and Hide](stop-and-hide.md): clearing the screen, or closing a program, without telling the relay.
 - [The web client](web-client.md): keeping a second client equal to the first.
+- [The page replays](the-page-replays.md): the reference in a browser, and polls that leave from a thread of their own.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
@@ -168,7 +169,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
 - [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. Fixed.
-- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Tried and failed:* later ones.
+- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Tried and failed:* later ones, but a copy now keeps to one mirror, and the page warns of it.
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.** *Not reached.*
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. Fixed.
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
@@ -207,7 +208,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-3](bug-n-clients-3-another-answer-ended-a-failed-run.md): another answer to the same words threw a failed run's credit away. Fixed.
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
 - [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
-- [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
+- [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits, now only under a model that is too large to replay. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
 - [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
 - [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. Fixed.
