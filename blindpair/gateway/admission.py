@@ -21,12 +21,12 @@ _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all 
 _FURTHER_RETRY_S = 0.04  # for each output token beyond those
 # Round trips hold steady, but queueing differs from pair to pair, and from minute to minute.
 _QUEUEING_MARGIN = 0.5
-# Where it must cover the retry too. From 0.08 s of queueing on, it is no less than both together.
-_WHOLE_QUEUEING_MARGIN = 0.75
+_LITTLE_QUEUEING = 0.2  # of a token's time, with the computing
 _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
 _STRAGGLING = 2.0  # times the usual pace
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt
 _RISE_PER_BATCH = 1.05
+_PART_SHARE = 0.85  # of the deadline. Parts that filled it would leave no room for more load.
 _SHORTEST_PART = 150  # tokens; the longest answer then needs seven
 
 _LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
@@ -74,12 +74,13 @@ class Admission:
         load = self.load + self._owed
         if load >= self.limit or (self.paces.is_belied and load >= self._unhindered):
             return Reason.BUSY, 0
-        fits = self.longest_answer(left_s, load)
-        if tokens <= fits:
+        if tokens <= self.longest_answer(left_s, load):
             return None
-        if tokens > USUAL_MAX_TOKENS and fits >= _SHORTEST_PART:
-            return Reason.TOO_LONG, int(fits)
-        if tokens <= USUAL_MAX_TOKENS and self._fits_whole(tokens, left_s, load):
+        if tokens > USUAL_MAX_TOKENS:
+            part = int(self.longest_answer(_PART_SHARE * left_s, load))
+            if part >= _SHORTEST_PART:
+                return Reason.TOO_LONG, part
+        elif self._fits_whole(tokens, left_s, load):
             return None
         fits_alone = self.longest_answer(left_s)
         return (Reason.TOO_LONG, int(fits_alone)) if tokens > fits_alone else (Reason.BUSY, 0)
@@ -87,11 +88,12 @@ class Admission:
     def _fits_whole(self, tokens: int, left_s: float, load: int) -> bool:
         """A usual answer is never split, and between homes its round trips take most of its time.
 
-        So one margin serves it both for a retry and for longer queues, whichever needs more.
+        Those hold steady. So once that has been measured, it needs no margin for longer queues.
         """
         prompt_s, token_s = self.paces.expected(load)
-        _, slower_s = self.paces.expected(load, _WHOLE_QUEUEING_MARGIN)
-        return prompt_s + tokens * max(slower_s, token_s + _RETRY_S / 2) + START_S <= left_s
+        is_steady = self.paces.fastest_s > (1 - _LITTLE_QUEUEING) * token_s
+        needed_s = START_S + prompt_s + tokens * (token_s + _RETRY_S / 2)
+        return is_steady and not self.paces.is_guessed and needed_s <= left_s
 
     def objection_to_retry(
         self, hosts: Hosts, tokens: int, left_s: float

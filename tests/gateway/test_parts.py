@@ -24,18 +24,23 @@ def between_homes() -> Rehearsal:
     return world
 
 
-@pytest.mark.parametrize(("round_trip_ms", "pace_s"), [(20, 0.13), (50, 0.24), (50, 0.26)])
+@pytest.mark.parametrize(
+    ("round_trip_ms", "idle_s", "pace_s"), [(20, 0.108, 0.14), (50, 0.243, 0.265)]
+)
 def test_at_half_of_the_capacity_under_1_percent_of_any_lengths_are_refused(
-    round_trip_ms: int, pace_s: float
+    round_trip_ms: int, idle_s: float, pace_s: float
 ) -> None:
-    """The round trips explain 0.09 s and 0.225 s of each token."""
+    """A token takes `idle_s` in an empty network, and `pace_s` when half of the seats are taken."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(round_trip_ms)):
         world = Rehearsal(VOLUNTEERS, SEATS)
-    world.set_pace(pace_s, round_trip_ms)
+    world.set_pace(idle_s, round_trip_ms)
     dice, capacity = Random(1), VOLUNTEERS / 2 * SEATS / (533 * pace_s)  # The mean is padded.
     while len(world.people) < 150:
         if dice.random() < capacity / 2 * STEP_S:
             world.ask(dice.randint(16, 1000))
+        taken = len(world.work[world.core]) / (VOLUNTEERS / 2 * SEATS)
+        for volunteer in world.volunteers.values():
+            volunteer.pace_s = idle_s + 2 * taken * (pace_s - idle_s)
         world.run(STEP_S)
     world.finish()
     assert sum(person.is_refused for person in world.people) < len(world.people) / 100
