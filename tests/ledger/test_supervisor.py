@@ -16,6 +16,7 @@ from blindpair.ledger import node, records
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.connection import call_once
 from blindpair.ledger.founding import write_off
+from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.wal import read_log
 from blindpair.ledger.store import Change, Store, StoreSettings
 from blindpair.protocol.tickets import Record
@@ -108,15 +109,12 @@ async def test_supervised_replicas_wait_for_the_one_that_remembers(
 async def test_the_rewound_cannot_elect_one_another_while_the_furthest_loads(
     tmp_path: Path,
 ) -> None:
-    slow = """
-import time
-resume = etcd.Etcd.resume
-def resume_late(self):
-    time.sleep(0 if settings.index else 5)
-    resume(self)
-etcd.Etcd.resume = resume_late
-"""
-    async with rigged(tmp_path, patched(slow)) as rig:
+    (slow := tmp_path / "slow-etcd").write_text(
+        f'#!/bin/sh\n[ -e ../slow ] && /bin/sleep 10\nexec {find_etcd()} "$@"\n'
+    )
+    slow.chmod(0o700)
+    async with rigged(tmp_path, patched(f"etcd.find_etcd = lambda: '{slow}'")) as rig:
+        rig.disk(A).root.with_name("slow").touch()
         await assert_all_wait_for_a(rig)
 
 
