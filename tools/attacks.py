@@ -24,7 +24,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.wallet import Wallet
-from blindpair.ledger import layout, meter, records
+from blindpair.ledger import layout, records
 from blindpair.ledger.connection import Replica, call_once, through_log
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.store import Entry, Store, StoreSettings
@@ -36,6 +36,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import enrol, invite
 from blindpair.protocol.notices import Accusation, Complaint, attest
 from blindpair.protocol.roster import Machine
+from blindpair.protocol.tickets import decode_record
 from blindpair.registry.pages import Pages
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.colluders import _shifted_masks
@@ -100,13 +101,17 @@ def _poisons(registry: str) -> Iterator[tuple[str, str, Any]]:
 
 def _undoings(tokens: dict[str, Entry], groups: dict[str, Entry]) -> Iterator[tuple[str, str, Any]]:
     for key, entry in Random().sample(list(tokens.items()), min(3, len(tokens))):
-        old = meter.decode_meter(entry.value)
-        unpaid = tuple(meter.Entry(each.attempt) for each in old.entries)
+        old = decode_record(entry.value)
+        last = old.entries[-1]
+        unsigned = replace(last, ticket=replace(last.ticket, number=last.ticket.number + 1))
+        diverted = replace(last, ticket=replace(last.ticket, members=last.ticket.members[::-1]))
         for tried, value in (
             ("a charge deleted", None),
             ("a charge spoilt", b"junk"),
             ("a charge emptied", encode(replace(old, entries=()))),
-            ("a debit taken back", encode(replace(old, entries=unpaid, is_closed=False))),
+            ("a charge backdated", encode(replace(old, charged_at_s=0))),
+            ("a ticket altered", encode(replace(old, entries=(*old.entries[:-1], diverted)))),
+            ("a ticket made up", encode(replace(old, entries=(*old.entries, unsigned)))),
         ):
             yield _GATEWAY, tried, _write(key.encode(), entry, value)
     for key, entry in groups.items():
@@ -127,9 +132,9 @@ def _write(key: bytes, before: Entry | None, value: bytes | None) -> Any:
 
 
 async def _send(founded: Path, node: str, part: Any) -> str:
-    """Returns the replica's answer."""
+    """A gate may answer a write that it has disarmed. The ledger's readings show which it took."""
     address = Random().choice(Office(founded / "office").config.replicas).client
-    replica, outcome = Replica(address, Credentials(founded / node)), "taken"
+    replica, outcome = Replica(address, Credentials(founded / node)), "answered"
     try:
         await call_once(replica.keys.Txn, through_log([part]))
     except Unavailable as error:

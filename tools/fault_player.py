@@ -116,6 +116,8 @@ class Player:
             role, settings = node.split("/")[1], self._data / node / "settings.toml"
             if lie := lies.get(node):
                 yield node, [*RECORD, "lie", role, settings, *self._span_of(lie)]
+            elif role == "cover":
+                yield node, [*RECORD, "cover", settings]
             else:
                 yield node, [*BLINDPAIR, role, settings]
         for number, node in enumerate(self._setup.volunteers_on(self._machine)):
@@ -124,7 +126,10 @@ class Player:
                 *("--dir", self._data / node, "--address", self._setup.hosts[self._machine]),
                 *("--port", FIRST_VOLUNTEER_PORT + number, "--cores", self._setup.cores),
             ]
-            if lie := lies.get(node):
+            if (lie := lies.get(node)) and lie.manner == plan.COLLUDES:
+                ring = self._founded / "ring"
+                yield node, [*RECORD, "collude", *joining, ring, *self._span_of(lie)]
+            elif lie:
                 manner = self._setup.keys.get(lie.manner, lie.manner)
                 yield node, [*RECORD, "cheat", *joining, *self._span_of(lie), "--manner", manner]
             else:
@@ -335,7 +340,7 @@ class Player:
         is_first = self._machine == ASKERS[0]
         if is_first:
             hosts, lasting = self._setup.hosts, ("--seconds", self._end_s - self._now_s())
-            replicas = [f"{hosts[machine]}:{LEDGER_PORT}" for machine in range(3)]
+            replicas = [f"{hosts[machine]}:{LEDGER_PORT}" for machine in plan.LEDGER_MACHINES]
             relays = [f"http://{hosts[machine]}:{RELAY_PORT}" for machine in (5, 6)]
             self._spawn("ledger", [*RECORD, "ledger", office, *replicas, *lasting])
             self._spawn("roster", [*RECORD, "roster", *relays, *lasting])
@@ -345,6 +350,7 @@ class Player:
         code = self._insist("office", "codes", group, "--dir", office).strip()
         card = self._founded / "alder" / "federation.card"
         self._insist("sign-in", card, "--dir", self._data / "member", "--code", code)
+        self._insist("stop", "--dir", self._data / "member")  # The recorder has its own clients.
         whole = Burst(plan.FIRST_ASK_S, self._schedule.length_s - plan.FIRST_ASK_S)
         if not is_first:
             self._start_asker(2, whole, 0.15 * rate)

@@ -1,7 +1,8 @@
 """Runs the outside check's schedule. From the repository's root: python -m tools.fault_run
 
-On 16 machines:
-1. `found` a federation for their addresses, and copy that folder to each.
+On 18 machines:
+1. `found` a federation for their addresses, and copy that folder to each. Colluders meet in its
+   folder `ring`, so they must share that.
 2. Start `play` on all at one moment. Setting clocks and filling disks needs --disposable, and root.
 3. Cut the network and the power as `outages` lists. After a power cut, start `play` as before.
 4. Gather every machine's OUT folder, and give all the .jsonl files to outside_check.py.
@@ -28,6 +29,7 @@ from tools.fault_schedule import GROUPS, MACHINES, Outage
 _RULES: tuple[str, ...] = (
     "cover_floor=0.5",
     "min_operators=4",
+    "min_groups=4",
     "plain_http=1",
     f"epoch_s={plan.EPOCH_S}",
 )
@@ -46,7 +48,7 @@ def found(
     rate: float = 8.0,
     burst: float = 40.0,
 ) -> None:
-    """By the founding guide. The defaults need about 41 cores in all."""
+    """By the founding guide, as a pilot. The defaults need about 41 cores in all."""
     if len(hosts) != MACHINES:
         raise typer.BadParameter(f"give {MACHINES} hosts")
     setup = Setup(hosts, acts.split(","), volunteers, cores, rate, burst)
@@ -68,7 +70,16 @@ def found(
     applications = [folder / group / f"{group}.application" for group in GROUPS]
     with ThreadPoolExecutor(6) as pool:
         list(pool.map(apply, GROUPS))
-        _blindpair("office", "found", "outside", "--dir", folder / "office", *rules, *applications)
+        _blindpair(
+            "office",
+            "found",
+            "outside",
+            "--dir",
+            folder / "office",
+            "--pilot",
+            *rules,
+            *applications,
+        )
         list(pool.map(accept, GROUPS))
         list(pool.map(invite, (v for each in plan.VOLUNTEERS for v in setup.volunteers_on(each))))
     # One gateway has worker processes and the other has none, so that both kinds are tried.

@@ -1,19 +1,21 @@
-"""The schedule of the outside check: who runs what on 16 machines, and what befalls them when.
+"""The schedule of the outside check: who runs what on 18 machines, and what befalls them when.
 
 It is made of acts, which are played one after another on one federation. Each act's times are in
 seconds from its own start. The faults within an act overlap on purpose.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
-MACHINES = 16
+MACHINES = 18
 EPOCH_S = 60
 TOKEN_KEY_S = 330  # so the issuers elect two more keys, both after the first act
 ASKERS = (14, 15)  # the first also holds the office, and reads the ledger and the roster
 VOLUNTEERS = range(7, 14)
+LEDGER_MACHINES = (0, 1, 2, 16, 17)
+FEDERATION = tuple(machine for machine in range(MACHINES) if machine not in ASKERS)
 INVITERS = ("thorn", "aspen", "beech", "elder", "pines", "reeds", "sedge", "vetch")
 PUBLISHER = "alder"  # of amendments
 GROUPS = {
@@ -31,15 +33,20 @@ GROUPS = {
     "olive": (9, ("judge",)),
     "rowan": (10, ("judge",)),
     **dict.fromkeys(INVITERS, (7, ())),
+    "lilac": (16, ("ledger",)),
+    "sloes": (17, ("ledger",)),
 }
 GATEWAYS = ("gorse/gateway", "hazel/gateway")
-REPLICAS = ("alder/ledger", "birch/ledger", "cedar/ledger")
+# Their faults are listed apart, so that the others' are the same as in runs with three replicas.
+LAST_REPLICAS = ("lilac/ledger", "sloes/ledger")
+REPLICAS = ("alder/ledger", "birch/ledger", "cedar/ledger", *LAST_REPLICAS)
+COLLUDES = "colludes"
 LEADER = "leader"  # stands for whichever ledger replica leads at the time
 MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
 FIRST_ASK_S = 22
 # In a restore, when the replicas accept the new ledger, the office fills it, and the rest accept.
 RESTORING_STEPS_S = (6, 25, 35)
-LAST_ANSWER_S = 180  # after the last act, by when its asks have ended and their meters have closed
+LAST_ANSWER_S = 180  # after the last act, by when its asks have ended
 # When the ledger retires the token keys below each number, counted from the end of the last act.
 # It takes up to 30 s to add up one key's records.
 RETIREMENTS = ((70, 1), (115, 2), (145, 3))
@@ -94,7 +101,9 @@ class Lie(NamedTuple):
     at_s: float
     node: str
     for_s: float = 10_000
-    manner: str = ""  # a volunteer's: quits, stalls, or the name of a judge that is its friend
+    manner: str = (
+        ""  # a volunteer's: quits, stalls, colludes, or the name of a judge that is its friend
+    )
 
 
 class Span(NamedTuple):
@@ -142,6 +151,15 @@ class Schedule:
 
 def _alone(machine: int) -> tuple[tuple[int, ...], ...]:
     return (machine,), tuple(other for other in range(MACHINES) if other != machine)
+
+
+def _replicas_apart() -> tuple[tuple[int, ...], ...]:
+    return tuple((machine,) for machine in LEDGER_MACHINES)
+
+
+def _first_nodes() -> list[str]:
+    nodes = (f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles)
+    return [node for node in nodes if node not in LAST_REPLICAS]
 
 
 def _crashes() -> Schedule:
@@ -193,7 +211,9 @@ def _crashes() -> Schedule:
         Fault(50, "kill", LEADER, 6),
         Fault(68, "pause", LEADER, 8),
         Fault(86, "wipe", "alder/ledger", 3),
+        Fault(86, "rewind", "lilac/ledger", 3, 50),
         Fault(110, "rewind", "birch/ledger", 3, 70),
+        Fault(110, "wipe", "sloes/ledger", 3),
         Fault(80, "kill", first, 10),
         Fault(105, "pause", second, 10),
         Fault(125, "pause", first, 10),
@@ -209,11 +229,11 @@ def _crashes() -> Schedule:
         Outage(70, "power", ((13,),), 8),
         Outage(88, "cut", _alone(6), 10),
         Outage(132, "cut", _alone(2), 10),
-        Outage(148, "cut", ((3,), (0, 1, 2)), 15),
+        Outage(148, "cut", ((3,), LEDGER_MACHINES), 15),
         Outage(178, "cut", _alone(10), 8),
         Outage(205, "cut", _alone(4), 8),
-        Outage(220, "cut", ((0,), (1,), (2,)), 15),
-        Outage(290, "power", (tuple(range(ASKERS[0])),), 10),
+        Outage(220, "cut", _replicas_apart(), 15),
+        Outage(290, "power", (FEDERATION,), 10),
     ]
     spans = [
         Span(25, "bearable", 210),
@@ -238,7 +258,7 @@ def _clocks_and_disks() -> Schedule:
         MachineFault(26, "clock", 6, 18, -3600),
         MachineFault(38, "clock", 3, 10, 3600),
     ]
-    disks = [MachineFault(52, "fill", machine, 30) for machine in (2, 3, 5, 8, 9)]
+    disks = [MachineFault(52, "fill", machine, 30) for machine in (2, 3, 5, 8, 9, 16)]
     cheaters = [Lie(5, volunteer(12, 4)), Lie(55, volunteer(13, 4)), Lie(60, volunteer(8, 5))]
     return Schedule(100, [*clocks, *disks, *cheaters, Span(0, "punctual", 100)])
 
@@ -257,8 +277,7 @@ def _liars() -> Schedule:
 
 def _upgrade() -> Schedule:
     """The groups change a rule, the page and the model, while every node is restarted in turn."""
-    roles = [f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles]
-    roles.sort(key=lambda node: node.split("/")[::-1])
+    roles = [*sorted(_first_nodes(), key=lambda node: node.split("/")[::-1]), *LAST_REPLICAS]
     volunteers = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
     restarts = [
         *(Fault(10 + 4 * turn, "restart", node) for turn, node in enumerate(roles)),
@@ -282,7 +301,8 @@ def _meddlers() -> Schedule:
         Fault(70, "starve", "dunes/relay", 10, 0.75),
     ]
     liars = [Lie(10, "dunes/relay", 25), Lie(20, GATEWAYS[0], 20), Lie(40, GATEWAYS[1], 20)]
-    return Schedule(85, [*liars, *starved])
+    ring = [Lie(0, volunteer(machine, 3), manner=COLLUDES) for machine in VOLUNTEERS]
+    return Schedule(85, [*liars, *ring, *starved])
 
 
 ACTS: dict[str, Callable[[], Schedule]] = {
@@ -308,23 +328,26 @@ def _unfetched() -> Schedule:
 def _three_blows() -> Schedule:
     """The ledger's outage, both gateways' deaths and the power cut, with no overload."""
     events: list[Event] = [
-        Outage(10, "cut", ((0,), (1,), (2,)), 15),
+        Outage(10, "cut", _replicas_apart(), 15),
         Span(13, "outage", 11),
         *(Fault(32, "kill", gateway, 3) for gateway in GATEWAYS),
-        Outage(46, "power", (tuple(range(ASKERS[0])),), 10),
+        Outage(46, "power", (FEDERATION,), 10),
     ]
     return Schedule(100, [*events, Span(0, "bearable", 100)])
 
 
 def _rewinds() -> Schedule:
-    """All replicas restart, and one is rewound. Once, the only one with the last writes is late."""
-    a, b, c = REPLICAS
+    """All replicas restart, two with bad disks. Once, the only one with the last writes is late."""
+    a, b, c, d, e = REPLICAS
     events: list[Event] = [
         *(Fault(20, "rewind", a, 2, 15), Fault(20, "kill", b, 2), Fault(20, "kill", c, 2)),
-        Outage(50, "cut", ((2,), (0, 1)), 7),
+        *(Fault(20, "rewind", d, 2, 15), Fault(20, "kill", e, 2)),
+        Outage(50, "cut", ((2, 17), (0, 1, 16)), 7),
         *(Fault(56, "kill", a, 12), Fault(56, "rewind", b, 2, 45), Fault(56, "kill", c, 2)),
+        *(Fault(56, "wipe", d, 2), Fault(56, "kill", e, 2)),
         Span(57, "outage", 11),
         *(Fault(100, "kill", a, 2), Fault(100, "kill", b, 2), Fault(100, "rewind", c, 2, 95)),
+        *(Fault(100, "kill", d, 2), Fault(100, "wipe", e, 2)),
     ]
     return Schedule(130, [*events, Span(0, "bearable", 130)])
 
@@ -348,28 +371,40 @@ def _model_alone() -> Schedule:
     return Schedule(130, [Amendment(30, ("model=dictionary",)), Span(0, "bearable", 130)])
 
 
+def _colluders() -> Schedule:
+    """A third of the volunteers forge whenever two of them meet, and nothing else happens."""
+    names = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
+    ring = [Lie(0, name, manner=COLLUDES) for name in names[2::3]]
+    return Schedule(100, [*ring, Span(0, "bearable", 100)])
+
+
 def _chaos() -> Schedule:
-    """In each role, one node at a time suffers a random fault. At times a machine is cut off."""
+    """In each role one node at a time suffers at random, or two replicas. Machines are cut off."""
     dice = Random(1)
     events: list[Event] = []
-    nodes = [f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles]
+    nodes = _first_nodes()
     volunteers = [volunteer(machine, number) for number in range(4) for machine in VOLUNTEERS]
     roles = ("ledger", "registry", "gateway", "relay", "issuer", "judge")
     kinds = [[node for node in nodes if node.endswith(role)] for role in roles]
-    for kind in (*kinds, volunteers[::2], volunteers[1::2]):
+
+    def harm(kind: Sequence[str]) -> None:
         at_s = dice.uniform(5, 25)
         while at_s < 210:
             do = dice.choice(("kill", "pause", "wipe", "rewind", "restart"))
             for_s = dice.choice((1, 4, 12, 28))
             events.append(Fault(at_s, do, dice.choice(kind), for_s, 4))
             at_s += for_s + dice.uniform(14, 30) + (20 if do == "restart" else 0)
+
+    for kind in (*kinds, volunteers[::2], volunteers[1::2]):
+        harm(kind)
     events += [Outage(at, "cut", _alone(dice.choice(VOLUNTEERS)), 9) for at in range(20, 220, 45)]
+    harm(LAST_REPLICAS)
     return Schedule(240, [*events, Span(0, "bearable", 240)])
 
 
 def _bad_writes() -> Schedule:
     """Three roles write all the harm that they can, and then every reader of it starts again."""
-    readers = (*REPLICAS, *GATEWAYS, "fjord/issuer", "alder/registry")
+    readers = (*REPLICAS[:3], *GATEWAYS, "fjord/issuer", "alder/registry", *LAST_REPLICAS)
     restarts = [Fault(25 + 3 * turn, "kill", node, 1) for turn, node in enumerate(readers)]
     attacks = [Attack(0, "bad-writes", 50), Attack(0, "leaked-code", 40)]
     return Schedule(60, [*attacks, *restarts, Span(0, "bearable", 60)])
@@ -416,6 +451,7 @@ FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "second-tries": _second_tries,
     "rolling": _rolling,
     "model-alone": _model_alone,
+    "colluders": _colluders,
     "chaos": _chaos,
     "bad-writes": _bad_writes,
     "complaints": _complaints,
@@ -435,6 +471,6 @@ def schedule_of(acts: Iterable[str]) -> Schedule:
             start_s = FIRST_ASK_S + 8
         whole.events += [event._replace(at_s=start_s + event.at_s) for event in act.events]
         whole.length_s = start_s + act.length_s
-    # Cover stops with the askers, so that every meter has closed when the accounts are added up.
+    # Cover stops with the askers, so that no token is in use when the accounts are added up.
     whole.events.append(Fault(whole.length_s, "kill", "dunes/cover", 2 * LAST_ANSWER_S))
     return whole

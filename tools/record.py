@@ -4,14 +4,15 @@ record.py asks MEMBER_FOLDER --rate 1 --seconds 300     what real clients send a
 record.py ledger OFFICE_FOLDER HOST:7400 ...            what etcd itself holds, as it changes
 record.py roster RELAY_URL  ...                         whom the roster strikes off, and when
 record.py cheat INVITATION ... --after UNIX_TIME        runs a volunteer that lies, and notes when
+record.py collude INVITATION RING ... --after UNIX_TIME one that forges with the others of RING
 record.py lie ROLE SETTINGS --after UNIX_TIME           the same, for any other role
+record.py cover SETTINGS                                runs cover, and notes its forged canaries
 record.py attack NAME FOUNDED FOLDER --seconds 60       see attacks.py
 """
 
 import asyncio
 import contextlib
 import http.client
-import itertools
 import math
 import os
 import time
@@ -29,12 +30,14 @@ import typer
 from aetcd import rpc
 
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
-from blindpair.client import settings
+from blindpair.client import replays, settings
 from blindpair.client.attempt import Attempt
+from blindpair.client.book import Book
 from blindpair.client.client import Client
-from blindpair.client.events import Accepted, Attempting, Event
+from blindpair.client.events import Accepted, Attempting, Event, InParts, PartEnded, Stopped
 from blindpair.client.mirror import follow
 from blindpair.client.question import Question
+from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.accounts import Accounts
@@ -45,16 +48,18 @@ from blindpair.net.folder import Folder
 from blindpair.ops import volunteering
 from blindpair.ops.office import Office
 from blindpair.ops.roles import run_node
-from blindpair.protocol.assignment import View
+from blindpair.protocol.assignment import Committee, View
 from blindpair.protocol.config import decode_config
 from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.polls import Stream
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
+from blindpair.protocol.tickets import TICKETS, NotNow
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.host import Hosted
 from blindpair_lab import clock
 from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
 from tools import attacks, tracing
@@ -67,9 +72,10 @@ _TEMPERATURES = (1, 0.8, 0)
 _PATIENCE_S = 200
 _LOOK_EVERY_S = 1.0
 _QUIT_AFTER_S = 0.02  # for its last message to leave
-_RECENT_TOKENS = 3  # so few that their meters are usually still open
-_SHORT_TOKENS = 100  # an answer that a used token's spare balance covers
-_resealed: set[bytes] = set()  # the manifests that were sealed without an offer
+_RECENT_TOKENS = 3  # so few that each is soon shown more often than its tickets open
+_SHORT_TOKENS = 100  # the longest answer that a thief asks for
+_REPLAY_PROCESSES = 2
+_tokens_of_events: dict[int, str] = {}  # by the event's id, until its asker has heard it
 
 app = typer.Typer(help=__doc__)
 app.add_typer(attacks.app, name="attack")
@@ -100,6 +106,9 @@ class _Asker(Wallet):
     async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
         return self._replays.get(asyncio.current_task()) or await super().take(roster, waited_s)
 
+    async def take_back(self, credit: Credit) -> bool:
+        return credit not in self.used and await super().take_back(credit)
+
     async def give_back(self, credit: Credit) -> None:
         if credit not in self.used:
             await super().give_back(credit)
@@ -128,7 +137,7 @@ class _Asker(Wallet):
             for credit in carried:
                 tell("token", token=credit.token.id.hex(), replay=is_replay)
             tell("end", **end)
-            if end["outcome"] != "failed" or is_replay or self._asks_twice:
+            if end["outcome"] != "failed" or is_replay:
                 break
         if end["outcome"] in ("answered", "left"):
             self.used.append(carried[-1])
@@ -155,72 +164,93 @@ class _Asker(Wallet):
         return end, had
 
 
+class _ThiefsBook(Book):
+    """A changed client's. It signs any ticket, open or not, until the ledger says to wait."""
+
+    def number(self, now_s: float) -> int:
+        return min(self._next, TICKETS - 1)
+
+    def note_not_now(self, not_now: NotNow) -> None:
+        self._next, self.is_void = not_now.number, not_now.wait_s > 0
+
+
 def _note_credits(asker: _Asker) -> None:
-    """A second try carries the first one's token, or a new one, or none if none was on sale."""
+    """A try carries the last one's token, or new ones, or none if none was on sale."""
     begin = Question.begin
 
-    def begin_and_note(question: Question, taken: Sequence[Credit], now_s: float) -> None:
-        begin(question, taken, now_s)
-        asker.carried[asyncio.current_task()] = [request.credit for request in question.requests]
+    def begin_and_note(question: Question, taken: Sequence[Credit], *others: Any) -> None:
+        begin(question, taken, *others)
+        carried = asker.carried.setdefault(asyncio.current_task(), [])
+        carried += [it.book.credit for it in question.requests if it.book.credit not in carried]
 
     mock.patch.object(Question, "begin", begin_and_note).start()
 
 
-def _outbid_on_replays(asker: _Asker) -> None:
-    """A thief numbers its attempts above the token's earlier ones, or it would only be ignored."""
-    begin, numbers = Request._begin, itertools.count(100, 100)
+def _steal_on_replays(asker: _Asker) -> None:
+    def open_book(credit: Credit) -> Book:
+        return _ThiefsBook(credit) if credit in asker.used else Book(credit)
 
-    def begin_higher(request: Request, credit: Credit, now_s: float) -> None:
-        begin(request, credit, now_s)
-        if credit in asker.used:
-            request._attempts = next(numbers)
+    mock.patch("blindpair.client.question.Book", open_book).start()
 
-    mock.patch.object(Request, "_begin", begin_higher).start()
+
+def _mark_events() -> None:
+    """An event does not say which half of a second opinion it is about."""
+    take = Request.take_events
+
+    def take_and_mark(request: Request) -> list[Event]:
+        events = take(request)
+        _tokens_of_events.update(dict.fromkeys(map(id, events), request.book.credit.token.id.hex()))
+        return events
+
+    mock.patch.object(Request, "take_events", take_and_mark).start()
 
 
 def _hear(tell: Callable[..., None], event: Event) -> None:
-    if isinstance(event, Accepted):
-        tell("accepted")
-    elif isinstance(event, Attempting):
-        committee = [key.hex() for key in event.committee.members]
-        tell(
-            "attempt",
-            committee=committee,
-            number=event.number,
-            manifest=event.manifest.hex(),
-            gateway=event.gateway.hex(),
-            start=event.start,
-            offered=event.manifest not in _resealed,
-        )
+    tell = partial(tell, token=_tokens_of_events.pop(id(event), ""))
+    match event:
+        case InParts():
+            tell("in_parts", count=event.count, length=event.length)
+        case Accepted():
+            tell("accepted", start=event.start, stop=event.stop)
+        case PartEnded():
+            tell("part_ended", stop=event.stop)
+        case Stopped():
+            tell("rejected", committee=_members(event.committee), index=event.index)
+        case Attempting():
+            tell(
+                "attempt",
+                committee=_members(event.committee),
+                ticket=event.ticket,
+                manifest=event.manifest.hex(),
+                gateway=event.gateway.hex(),
+                start=event.start,
+            )
 
 
-def _mark_reseals() -> None:
-    move_to = Request._move_to
-
-    def move_and_mark(request: Request, gateway: bytes, now_s: float) -> None:
-        before = request._submitted
-        move_to(request, gateway, now_s)
-        if request._submitted and request._submitted is not before:
-            _resealed.add(request._submitted.manifest)
-
-    mock.patch.object(Request, "_move_to", move_and_mark).start()
+def _members(committee: Committee) -> list[str]:
+    return [key.hex() for key in committee.members]
 
 
-def _note_reading() -> None:
-    """Which attempt gave how much, and which gave a wrong tag that its client saw."""
+def _after_reading(watch: Callable[[Attempt, str], None]) -> None:
+    """`watch` gets each attempt that was still being read, and what it has just given."""
     read = Attempt.read
 
-    def read_and_note(attempt: Attempt, stream: Stream, known: int) -> str:
-        had_objected = attempt.objection is not None
-        text = read(attempt, stream, known)
-        if text:
-            model = attempt.question.manifest.terms.model.hex()
-            note("read", manifest=attempt.manifest.hex(), count=len(text), model=model)
-        if attempt.objection and not had_objected:
-            note("doubt", manifest=attempt.manifest.hex())
+    def read_and_watch(attempt: Attempt, stream: Stream, have: int, replay: Replay | None) -> str:
+        was_spoilt, text = attempt.is_spoilt, read(attempt, stream, have, replay)
+        if not was_spoilt:
+            watch(attempt, text)
         return text
 
-    mock.patch.object(Attempt, "read", read_and_note).start()
+    mock.patch.object(Attempt, "read", read_and_watch).start()
+
+
+def _note_reading(attempt: Attempt, text: str) -> None:
+    """Which attempt gave how much, and which gave a wrong tag that its client saw."""
+    if text:
+        model = attempt.question.manifest.terms.model.hex()
+        note("read", manifest=attempt.manifest.hex(), count=len(text), model=model)
+    if attempt.objection:
+        note("doubt", manifest=attempt.manifest.hex())
 
 
 @app.command()
@@ -238,14 +268,21 @@ def asks(
     """With --twice, each is for a second opinion. With --hoard, it first uses that many tokens, one
     a second, and from then on shows only those.
     """
-    _note_reading()
-    _mark_reseals()
+    _after_reading(_note_reading)
+    _mark_events()
     member = settings.load(folder / settings.SETTINGS_FILE)
-    asyncio.run(_ask_for(member, rate, seconds, seed, twice, hoard))
+    with replays.Worker(_REPLAY_PROCESSES) as replay_by:
+        asyncio.run(_ask_for(member, replay_by, rate, seconds, seed, twice, hoard))
 
 
 async def _ask_for(
-    member: settings.Settings, rate: float, seconds: float, seed: int, twice: bool, hoard: int
+    member: settings.Settings,
+    replay_by: replays.ReplayBy,
+    rate: float,
+    seconds: float,
+    seed: int,
+    twice: bool,
+    hoard: int,
 ) -> None:
     config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
@@ -253,8 +290,8 @@ async def _ask_for(
         wallet_file = Path(member.dir) / f"{seed}-{settings.WALLET_FILE}"
         asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
         _note_credits(asker)
-        _outbid_on_replays(asker)
-        client = Client(mirror, asker, caller)
+        _steal_on_replays(asker)
+        client = Client(mirror, asker, caller, replay_by=replay_by)
         if hoard:
             asker.replay_share = 0
             while len(asker.used) < hoard and time.monotonic() < ends_at_s:
@@ -266,7 +303,6 @@ async def _ask_for(
             tasks.append(asyncio.create_task(asker.ask(client)))
             await asyncio.sleep(arrivals.expovariate(rate))
         await asyncio.wait(tasks, timeout=_PATIENCE_S)
-        await asyncio.sleep(2 * config.rules.poll_period_s)  # for the last acknowledgements
         client.hang_up()
 
 
@@ -345,9 +381,7 @@ def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
     return {
         each.key.decode(errors="replace").removeprefix("accounts/"): _decoded(each.value)
         for each in (*found, *reply.kvs)
-        if not each.key.startswith(
-            (b"accounts/batch", b"accounts/bar/", b"accounts/draw/", b"accounts/grant/")
-        )
+        if not each.key.startswith((b"accounts/batch", b"accounts/draw/", b"accounts/grant/"))
     }
 
 
@@ -448,6 +482,66 @@ def cheat(
 
     volunteering.set_up(folder, invitation, address, port, {"cores": cores})
     run_node("volunteer", folder / "settings.toml", run)
+
+
+class _Ring(Ring):
+    """Each member leaves its key in the folder. They forge from any two seats, in that span."""
+
+    def __init__(self, folder: Path, after: float, until: float) -> None:
+        super().__init__(folder)
+        self._after, self._until = after, until
+
+    def join(self, key: bytes) -> None:
+        self._folder.mkdir(exist_ok=True)
+        (self._folder / f"{key.hex()}.member").touch()
+
+    def _plot(self) -> tuple[Coalition | None, set[bytes]]:
+        files = self._folder.glob("*.member") if self._after < clock.unix_s() < self._until else ()
+        return None, {bytes.fromhex(file.stem) for file in files}
+
+
+@app.command()
+def collude(
+    invitation: Path,
+    ring_folder: Path,
+    folder: Annotated[Path, typer.Option("--dir")],
+    address: str = "",
+    port: int = 0,
+    cores: float = 1.0,
+    after: float = 0.0,
+    until: float = math.inf,
+) -> None:
+    """It forges past the MACs whenever its committee has another who shares RING_FOLDER."""
+
+    async def run(loaded: volunteer.Settings) -> None:
+        def committee_of(manifest: bytes) -> Committee:
+            return node._switchboard.core._requests[manifest].manifest.terms.committee
+
+        def on_forgery(manifest: bytes) -> None:
+            members = _members(committee_of(manifest))
+            note("forgery", machine=own_key.hex(), manifest=manifest.hex(), committee=members)
+
+        ring = _Ring(ring_folder, after, until)
+        node = volunteer.Node(loaded, Colluder(ring, committee_of, on_forgery).engine)
+        ring.join(own_key := node.member.signer.public)
+        note("cheat", machine=own_key.hex(), node=folder.name, manner="colludes")
+        await node.run()
+
+    volunteering.set_up(folder, invitation, address, port, {"cores": cores})
+    run_node("volunteer", folder / "settings.toml", run)
+
+
+@app.command()
+def cover(settings_file: Path) -> None:
+    """The honest node. A forged canary is where the federation first learns of colluders."""
+
+    def note_forgery(attempt: Attempt, _: str) -> None:
+        if attempt.is_forged:
+            members = _members(attempt.choice.committee)
+            note("canary", manifest=attempt.manifest.hex(), committee=members)
+
+    _after_reading(note_forgery)
+    run_node("cover", settings_file)
 
 
 @app.command()

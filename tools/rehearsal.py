@@ -1,10 +1,10 @@
 """The outside check on one machine. As root, from the repository's root, on 14 cores and 23 GB:
 
-    python -m tools.fault_run found FOUNDED 10.77.0.{1..16} --cores 0.25 --rate 4 --burst 20
+    python -m tools.fault_run found FOUNDED 10.77.0.{1..18} --cores 0.25 --rate 4 --burst 20
     python -m tools.rehearsal run FOUNDED OUT
     python -m tools.outside_check OUT/*/*.jsonl
 
-Each of the 16 machines is a network namespace, with a small tmpfs as its disk and a wall clock of
+Each of the 18 machines is a network namespace, with a small tmpfs as its disk and a wall clock of
 its own for its Python nodes. The round trip is 10 ms. A power cut is a kill, so writes that were
 never synced survive it.
 """
@@ -225,7 +225,8 @@ class _Rehearsal:
             subprocess.run(["umount", "--lazy", disk], check=False)
 
     def _wire_up(self) -> None:
-        _ip("", *(f"netns add {space}" for space in (self._switch, *self._spaces)))
+        for space in (self._switch, *self._spaces):
+            _add_namespace(space)
         switch = [sys.executable, _TOOLS / "switch.py", MACHINES, _ROUND_TRIP_S / 2]
         command = ["ip", "netns", "exec", self._switch, "nice", "-n", "-15", *map(str, switch)]
         self._switching = subprocess.Popen(command, stdout=subprocess.PIPE)
@@ -282,8 +283,17 @@ def _hardware(machine: int) -> str:
     return f"02:00:00:00:00:{machine:02x}"
 
 
+def _add_namespace(space: str) -> None:
+    """Addresses and neighbours are about to change, so make sure that they are not this host's."""
+    subprocess.run(["ip", "netns", "add", space], check=True)
+    own = "/proc/self/ns/net"
+    inside = subprocess.check_output(["ip", "netns", "exec", space, "readlink", own], text=True)
+    if inside.strip() == str(Path(own).readlink()):
+        raise RuntimeError(f"{space} is not a network namespace of its own")
+
+
 def _ip(space: str, *lines: str) -> None:
-    command = ["ip", *(("-netns", space) if space else ()), "-batch", "-"]
+    command = ["ip", "-netns", space, "-batch", "-"]
     subprocess.run(command, input="\n".join(lines), text=True, check=True)
 
 

@@ -6,12 +6,13 @@ from typing import Any
 from unittest import mock
 
 from blindpair.client.request import Request
+from blindpair.client.shortlist import Choice
 from blindpair.gateway.attempt import Attempt, Ending, State
-from blindpair.gateway.batch import Accounts
 from blindpair.gateway.core import Core
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Reason, Refusal
+from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow
 from tools.notes import note
 
 
@@ -46,15 +47,17 @@ def _short(key: bytes) -> str:
 
 def trace_clients() -> None:
     def say(request: Request, kind: str, **fields: object) -> None:
-        note(kind, holder=_short(request._holder.public), **fields)
+        note(kind, holder=_short(request.book.holder.public), **fields)
 
     def begun(_: None, request: Request, *__: object) -> None:
-        query, token = request._query, request.credit.token.id.hex()
+        query, token = request._query, request.book.credit.token.id.hex()
         say(request, "c_begin", prompt=query.prompt, token=token, model=query.model.digest.hex())
 
-    def refused(request: Request, refusal: Refusal, *_: object) -> None:
-        choice = request._submitted.choice if request._submitted else request._asked
-        where = {"place": choice.place, "epoch": choice.roster.epoch} if choice else {}
+    def put_off(request: Request, not_now: NotNow) -> None:
+        say(request, "c_not_now", number=not_now.number, wait_s=not_now.wait_s)
+
+    def refused(request: Request, choice: Choice, refusal: Refusal, *_: object) -> None:
+        where = {"place": choice.place, "epoch": choice.roster.epoch}
         told = {"reason": refusal.reason.name, "gateway": _short(request._gateway)}
         say(request, "c_refusal", state=request.state.name, **told, **where)
 
@@ -65,7 +68,8 @@ def trace_clients() -> None:
         if choice is None:
             say(request, "c_no_committee", epoch=request._shortlist.roster.epoch)
 
-    _after(Request, Request._begin, begun)
+    _after(Request, Request.begin, begun)
+    _before(Request, Request._take_not_now, put_off)
     _before(Request, Request._take_refusal, refused)
     _before(Request, Request._move_to, moved)
     _after(Request, Request._choose, chosen)
@@ -78,7 +82,8 @@ def trace_gateway() -> None:
     _before(Core, Core._enqueue, gateway.queued)
     _before(Core, Core._end, gateway.ended)
     _before(Core, Core._take_end, gateway.reported)
-    _before(Accounts, Accounts.saved, gateway.saved)
+    _before(Core, Core._start, gateway.started)
+    _before(Core, Core._refuse, gateway.refused)
     _after(Core, Core.tick, gateway.ticked)
 
 
@@ -89,15 +94,15 @@ class _GatewayTrace:
     def polled(self, _: Core, holder: bytes, *__: object) -> None:
         self._holder = holder
 
-    def vetted(self, result: object, core: Core, _: bytes, ask: Ask, now_s: float) -> None:
+    def vetted(self, result: object, core: Core, ask: Ask, now_s: float) -> None:
         if isinstance(result, Refusal):
             admission = core.admission
             note(
                 "g_refusal",
-                run=_short(core._run),
+                run=_short(core.runs.current),
                 holder=_short(self._holder),
                 reason=result.reason.name,
-                retry=ask.is_retry,
+                ticket=ask.number,
                 why=_obstacles(core, ask, now_s) if result.reason is Reason.UNAVAILABLE else [],
                 epoch=ask.epoch,
                 known=ask.epoch in core._directory.rosters,
@@ -109,12 +114,11 @@ class _GatewayTrace:
 
     def queued(self, core: Core, attempt: Attempt) -> None:
         members = [_short(key) for key in attempt.committee.members]
-        self._say(attempt, "g_queued", run=_short(core._run), members=members)
+        self._say(attempt, "g_queued", run=_short(core.runs.current), members=members)
 
-    def ended(self, _: Core, attempt: Attempt, ending: Ending) -> None:
+    def ended(self, _: Core, attempt: Attempt, ending: Ending, __: float) -> None:
         if attempt.state is not State.ENDED:
-            counts = {"made": attempt.output.count, "debited": attempt.allowed}
-            counts |= {"sent": attempt.sent, "of": attempt.length}
+            counts = {"made": attempt.output.count, "of": attempt.length}
             self._say(attempt, "g_end", ending=ending.name, state=attempt.state.name, **counts)
 
     def reported(self, _: Core, attempt: Attempt, seat: Seat, ended: Ended, __: float) -> None:
@@ -122,22 +126,22 @@ class _GatewayTrace:
             why = {"outcome": ended.outcome.name, "suspect": getattr(ended.suspect, "name", "")}
             self._say(attempt, "g_report", seat=seat.name, **why)
 
-    def saved(self, accounts: Accounts, results: list[object] | None) -> None:
-        for (attempt, write), result in zip(accounts._under_way[0], results or (), strict=False):
-            if (refusal := getattr(result, "name", "")) or not attempt.ordinal:
-                kind = type(write).__name__
-                self._say(attempt, "g_ledger", write=kind, result=refusal or "counted")
+    def started(self, _: Core, attempt: Attempt, *__: object) -> None:
+        self._say(attempt, "g_ledger", result="saved")
 
-    def ticked(self, _: None, core: Core, now_s: float) -> None:
+    def refused(self, _: Core, attempt: Attempt, refusal: NotNow | Refusal, __: float) -> None:
+        self._say(attempt, "g_ledger", result=type(refusal).__name__)
+
+    def ticked(self, _: None, core: Core, now_s: float, __: int) -> None:
         admission, directory = core.admission, core._directory
         note(
             "g_tick",
-            run=_short(core._run),
+            run=_short(core.runs.current),
             load=admission.load,
             limit=round(min(admission.limit, 9999)),
             pace=round(admission.paces.usual.token_s, 3),
             silent=admission.paces.is_silent,
-            no_ledger=core.accounts.lacks_ledger,
+            no_ledger=core.writer.lacks_ledger,
             held=len(core.queue._held_back),
             linked=len(core.health.volunteers),
             epochs=list(directory.rosters),
@@ -147,13 +151,13 @@ class _GatewayTrace:
         )
 
     def _say(self, attempt: Attempt, kind: str, **fields: object) -> None:
-        note(kind, holder=_short(attempt.holder), number=attempt.name.number, **fields)
+        note(kind, holder=_short(attempt.holder), number=attempt.number, **fields)
 
 
 def _obstacles(core: Core, ask: Ask, now_s: float) -> list[str]:
     members, found = ask.committee.members, []
     for key, seat in zip(members, Seat, strict=True):
-        if why := _obstacle(core, key, seat, ask.is_retry, now_s):
+        if why := _obstacle(core, key, seat, ask.number in BEFORE_NEWCOMERS, now_s):
             found.append(f"{_short(key)} {why}")
     for name, circuit in core.health._circuits.items():
         keys = [each for each in name if isinstance(each, bytes)]
