@@ -185,7 +185,6 @@ class Player:
             for node, command in self._commands.items():
                 if node not in self._held and (code := self._processes[node].poll()) is not None:
                     self._note("died", node=node, code=code)
-                    self._note_stop(node)
                     self._spawn(node, command)
 
     def _finish(self) -> None:
@@ -229,7 +228,6 @@ class Player:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 self._processes[node].wait(_DRAIN_S)
         self._signal(node, signal.SIGKILL)
-        self._note_stop(node)
         time.sleep(fault.for_s)
         if fault.do in ("wipe", "rewind"):
             self._keep_log(node)
@@ -287,12 +285,6 @@ class Player:
         cuts = (each for each in events if each.do == "power" and self._machine in each.sides[0])
         at_s = max(cut.at_s for cut in cuts if cut.at_s < self._now_s())
         self._note("fault", at_s=at_s, do="power", node="", for_s=self._now_s() - at_s)
-        for node in self._commands:
-            self._note_stop(node, at_s + 2)  # by when the cut has taken effect
-
-    def _note_stop(self, node: str, at_s: float | None = None) -> None:
-        if node in plan.GATEWAYS:
-            self._note("stopped", at_s=at_s, gateway=self._setup.keys[node])
 
     def _amend(self, amendment: Amendment) -> None:
         """By the upgrading guide. The signers' folders are here only to save carrying the file."""

@@ -85,8 +85,7 @@ def found(
     # One gateway has worker processes and the other has none, so that both kinds are tried.
     settings = folder / plan.GATEWAYS[0] / "settings.toml"
     settings.write_text("workers = 2\n" + re.sub(r"(?m)^workers = .*\n", "", settings.read_text()))
-    for node in (*plan.GATEWAYS, "larch/judge"):
-        setup.keys[node] = Folder(folder / node).signer().public.hex()
+    setup.keys["larch/judge"] = Folder(folder / "larch/judge").signer().public.hex()
     (folder / "setup.json").write_bytes(msgspec.json.encode(setup))
 
 

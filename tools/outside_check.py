@@ -1,11 +1,10 @@
 """Judges records against the promises in docs/PROMISES.md: outside_check.py RECORD.jsonl ...
 
 It takes only the plaintext reference from Blindpair, and excuses only what a promise excepts.
-Besides what record.py writes, a record may say when no two ledger replicas could meet, when a
-gateway stopped running, when a group's only code was revoked, and when the only faults were those
-under which new questions must still be taken:
+Besides what record.py writes, a record may say when no majority of the ledger could meet,
+when a group's only code was revoked, and when the only faults were those under which new
+questions must still be taken:
 {"is": "outage", "at": FROM, "until": TO}
-{"is": "stopped", "at": TIME, "gateway": KEY}
 {"is": "revoked", "at": TIME, "group": NAME}
 {"is": "bearable", "at": FROM, "until": TO}
 It may also say when at most one registry was at fault, when an amendment was published, where the
@@ -27,7 +26,7 @@ import json
 import math
 import os
 import sys
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from multiprocessing import Pool
@@ -46,13 +45,13 @@ VERDICT_DUE_S = 20
 LEAST_ALLOWANCE = 4
 WORK_IN_HAND_S = 10
 REVOCATION_S = 5
-SPARE_TOKENS = 128
-ATTEMPTS = 8
-DECLINED_ATTEMPTS = 16
-RECALL_S = 7.5  # it lasts 9 s, counted in batches, of which the first may have begun earlier
-OPEN, SETTLED, DECLINED, WRITTEN_OFF, FORFEITED = range(5)
+# When each of a token's tickets opens, after its charge. This is the whole bound on a liar: 7
+# attempts in 90 s, 11 in an hour, and 16 in all. It is copied from docs/protocol/polls.md.
+OPENS_AFTER_S = (0, 0, 0, 0, 16, 32, 64, 128, 256, 512, 2048, 8192, 32768, 131072, 524288, 2097152)
+ROUNDING_S = 1  # a record is dated in whole seconds
+PARTS = 7
+TRY_IN_PARTS_S = 600
 COMMITTEES = 3
-CLOSING_S = 140  # after an attempt was sealed: 120 s, and a ledger that may be away for 15
 LATE_EPOCH_S = 15  # registries give one draw up after 10 s
 WATCHING_S = 130  # each registry visits a mirror at some moment of every minute
 REFRESH_S = 20  # a client asks for the roster at least every 15 s
@@ -72,94 +71,38 @@ Question = tuple[str, str, int, int, float]  # model's digest, prompt, seed, len
 Reference = Callable[[Question], str]
 
 
-class Entry(NamedTuple):
-    attempt: tuple[int, str, list[str]]  # its number, its nonce and its committee
-    debited: int
-    status: int = OPEN
-    sent: int = 0
-    waste: int = 0
-    receipt: Any = ""  # sealed
-    opening: Any = ""
-    setback: Any = None
-
-    @property
-    def spent(self) -> int:
-        return {OPEN: self.debited, WRITTEN_OFF: 0}.get(self.status, self.sent)
-
-    @property
-    def made(self) -> int:
-        return self.spent + self.waste
-
-    @property
-    def yielded(self) -> int:
-        """The most that its client can have been sent."""
-        return self.debited if self.status in (OPEN, FORFEITED) else self.sent
-
-    @property
-    def is_written_off(self) -> bool:
-        """Even if it has been forfeited since, which then adds no waste."""
-        return self.status == WRITTEN_OFF or (self.status == FORFEITED and not self.waste)
-
-    @property
-    def committee(self) -> tuple[str, ...]:
-        return tuple(self.attempt[2])
+class Ticket(NamedTuple):
+    number: int
+    length: int
+    committee: tuple[str, ...]
 
 
-class Meter(NamedTuple):
+class Book(NamedTuple):
     """A token's record, as docs/protocol/federation.md lays it out."""
 
-    length: int
-    entries: list[Entry]
-    is_closed: bool
-    model: str = ""
-    kept: Any = ""  # sealed
+    charged_at: int
+    tickets: list[Ticket]
 
     @classmethod
-    def of(cls, stored: Any) -> "Meter":
-        length, entries, is_closed, model, *kept = stored
-        return cls(length, [Entry(*entry) for entry in entries], is_closed, model, *kept)
+    def of(cls, stored: Any) -> "Book":
+        _token, _holder, charged_at, entries = stored
+        signed = (ticket for ticket, _nonce in entries)
+        return cls(charged_at, [Ticket(number, length, (*of,)) for number, length, of, _ in signed])
 
     @property
-    def spent(self) -> int:
-        return sum(entry.spent for entry in self.entries)
-
-    @property
-    def yielded(self) -> int:
-        return sum(entry.yielded for entry in self.entries)
-
-    @property
-    def written_off(self) -> int:
-        return sum(entry.debited for entry in self.entries if entry.status == WRITTEN_OFF)
-
-    def is_reopened_in(self, later: "Meter") -> bool:
-        """A receipt has shown that some output never left. `debits` holds the token to that."""
-        count = len(self.entries)
-        return count < len(later.entries) and later.entries[count - 1].sent < self.entries[-1].sent
-
-    @property
-    def is_overdrawn(self) -> bool:
-        declined = [entry for entry in self.entries if entry.status == DECLINED]
-        counted = [entry for entry in self.entries if not entry.is_written_off]
-        forfeited = sum(entry.yielded for entry in self.entries if entry.status == FORFEITED)
-        return (
-            self.spent > _allowance(self.length)
-            or self.yielded - forfeited > self.length + SPARE_TOKENS
-            or sum(entry.debited for entry in counted) > 2 * _allowance(self.length)
-            or len(self.entries) - min(len(declined), DECLINED_ATTEMPTS) > ATTEMPTS
-            or any(entry.debited > entry.made for entry in counted)
-            or any(entry.debited > _allowance(self.length) for entry in self.entries)
-            or any(entry.sent or entry.waste for entry in declined)
-        )
+    def pay(self) -> Counter[str]:
+        """Each output token, counted back from the end, goes to the last that was asked for it."""
+        shares: Counter[str] = Counter()
+        for at, ticket in enumerate(self.tickets):
+            later = max((each.length for each in self.tickets[at + 1 :]), default=0)
+            shares.update(dict.fromkeys(ticket.committee, max(0, ticket.length - later)))
+        return shares
 
 
-def _allowance(length: int) -> int:
-    return length + min(SPARE_TOKENS, length)
-
-
-def meters_in(reading: Line) -> dict[str, Meter | None]:
-    """By token, those that it found changed. None for one that has vanished."""
+def books_in(reading: Line) -> dict[str, Book]:
+    """By token, those that it found new or changed."""
     records = (each for each in reading["changed"].items() if each[0].startswith("token/"))
-    return {key.split("/")[-1]: Meter.of(stored) if stored else None for key, stored in records}
+    return {key.split("/")[-1]: Book.of(stored) for key, stored in records if stored}
 
 
 class Ask:
@@ -173,7 +116,7 @@ class Ask:
         self.is_thief = any(line.get("replay") for line in self.every("token"))
 
     def _continued(self) -> Line:
-        """A second try is not accepted anew, so its time runs from when it was sent."""
+        """A second try cannot be refused. If it is never accepted, its time runs from its start."""
         return self.sent if self.sent.get("again") and self.outcome != "refused" else {}
 
     def every(self, kind: str) -> list[Line]:
@@ -181,6 +124,26 @@ class Ask:
 
     def first(self, kind: str) -> Line:
         return next(iter(self.every(kind)), {})
+
+    def ticket(self, attempt: Line) -> Ticket:
+        """What its client must have signed for that attempt: all that was still to come."""
+        length = _padded(self.sent["max_tokens"]) - attempt["start"]
+        return Ticket(attempt["ticket"], length, tuple(attempt["committee"]))
+
+    @property
+    def is_in_parts(self) -> bool:
+        whole = _padded(self.sent["max_tokens"])
+        return any(line["stop"] < whole for line in self.every("accepted"))
+
+    def parts(self) -> Iterator[tuple[Line, Line]]:
+        """Each one's acceptance, and its end or else the ask's."""
+        for accepted in self.every("accepted"):
+            ends = (
+                line
+                for line in self.every("part_ended")
+                if (line["token"], line["stop"]) == (accepted["token"], accepted["stop"])
+            )
+            yield accepted, next(ends, self.end)
 
     @property
     def is_free(self) -> bool:
@@ -197,7 +160,12 @@ class Record:
                 by_ask[line["ask"]].append(line)
         self.asks = [Ask(each) for each in by_ask.values()]
         self.ledger = {k: v for line in self.of["ledger"] for k, v in line["changed"].items() if v}
-        self.meters = {k: v for line in self.of["ledger"] for k, v in meters_in(line).items() if v}
+        self.books = {k: v for line in self.of["ledger"] for k, v in books_in(line).items()}
+        self.saved: dict[str, dict[Ticket, float]] = defaultdict(dict)  # and when it was first read
+        for line in self.of["ledger"]:
+            for token, book in books_in(line).items():
+                for ticket in book.tickets:
+                    self.saved[token].setdefault(ticket, line["at"])
         self.attempts = {line["manifest"]: line for line in self.of["attempt"]}
         self.models: dict[str, set[str]] = defaultdict(set)  # by prompt, since tries continue
         self.models_read: dict[str, set[str]] = defaultdict(set)  # by ask
@@ -211,13 +179,19 @@ class Record:
             self.tries[ask.sent["prompt"]].append(ask)
         self.listed = {k: v for line in self.of["listing"] for k, v in line["machines"].items()}
         self.groups = {key: operator.split("/")[0] for key, (operator, _) in self.listed.items()}
-        self.charged_at = {  # by token, when its record was first read
-            token: line["at"] for line in reversed(self.of["ledger"]) for token in meters_in(line)
-        }
+        self.ask_of = {ask.sent["ask"]: ask for ask in self.asks}
         self.asks_by_token: dict[str, list[Ask]] = defaultdict(list)
         for ask in self.asks:
             for token in ask.tokens or [""]:
                 self.asks_by_token[token].append(ask)
+
+    def paid_by(self, ask: Ask) -> set[str]:
+        """The tokens with a ticket of this ask's in the ledger, whatever its client heard."""
+        attempts = ask.every("attempt")
+        return {it["token"] for it in attempts if ask.ticket(it) in self.saved[it["token"]]}
+
+    def restores_before(self, at: float) -> int:
+        return sum(line["until"] < at for line in self.of["restored"])
 
     def questions(self, ask: Ask) -> list[Question]:
         """One for each model that it read from, or else that the try before it read from."""
@@ -260,18 +234,45 @@ def endings(record: Record) -> Iterator[str]:
         accepted = ask.accepted
         if ask.outcome in ("unended", "crashed"):
             yield f"ending: {ask.name} is {ask.outcome}"
-        elif accepted and (took_s := ask.end["at"] - accepted["at"]) > DEADLINE_S:
+        elif (took_s := _longest_accepted_s(ask)) > DEADLINE_S:
             yield f"ending: {ask.name} ended {took_s:.1f} s after it was accepted"
         decided = accepted or ask.end
         if decided and (took_s := decided["at"] - ask.sent["at"]) > ACCEPTANCE_S:
             yield f"waiting: {ask.name} was neither accepted nor ended for {took_s:.1f} s"
         limit_s = DEADLINE_S if ask.every("attempt") or ask.sent.get("again") else UNSEALED_S
+        limit_s = TRY_IN_PARTS_S if ask.is_in_parts else limit_s
         if ask.end and (took_s := ask.end["at"] - ask.sent["at"]) > limit_s:
             yield f"waiting: {ask.name} ended {took_s:.1f} s after it was sent"
         if ask.outcome == "refused" and (accepted or ask.every("piece")):
             yield f"refusal: {ask.name} was accepted first"
         if ask.outcome == "refused" and not ask.end["retry_after_s"] > 0:
             yield f"refusal: {ask.name} has no hint"
+
+
+def _longest_accepted_s(ask: Ask) -> float:
+    """Only an answer in parts has a deadline for each. A second opinion has one for both halves."""
+    spans = ask.parts() if ask.is_in_parts else [(ask.accepted, ask.end)]
+    return max((end["at"] - start["at"] for start, end in spans if start and end), default=0.0)
+
+
+def parts(record: Record) -> Iterator[str]:
+    """The asker is told first, and each part follows the last within one deadline."""
+    for ask in (each for each in record.asks if each.is_in_parts and each.end):
+        whole, spans = _padded(ask.sent["max_tokens"]), list(ask.parts())
+        short = next(accepted for accepted, _ in spans if accepted["stop"] < whole)
+        tries = (each for each in (ask, *record.tries[ask.sent["prompt"]]))
+        if not any(line["at"] <= short["at"] for it in tries for line in it.every("in_parts")):
+            yield f"parts: {ask.name} was not told that its answer would come in parts"
+        if whole <= 300 and record.models_read[ask.sent["ask"]] == {catalogue.SHIPPED["tiny"]}:
+            yield f"parts: {ask.name} was split, though it had at most 300 tokens of tiny"
+        for token in ask.tokens:
+            own = [span for span in spans if span[0]["token"] == token]
+            if len(own) > PARTS:
+                yield f"parts: {ask.name} came in {len(own)}"
+            nexts = [*(accepted for accepted, _ in own[1:]), ask.end]
+            for (accepted, end), following in zip(own, nexts, strict=False):
+                if accepted["stop"] < whole and following["at"] - end["at"] > DEADLINE_S:
+                    yield f"parts: {ask.name} waited over {DEADLINE_S} s for its next"
 
 
 class Ways:
@@ -293,7 +294,8 @@ class Ways:
 
     def were_too_few(self, ask: Ask) -> bool:
         """A record that does not say where its nodes ran excuses nothing."""
-        since, served_s = ask.accepted["at"], 0
+        last = ask.every("accepted")[-1] if ask.is_in_parts else ask.accepted
+        since, served_s = last["at"], 0
         resumes_at = since
         for at in (since + second for second in range(DEADLINE_S)):
             if self._machines and not self._exists(at):
@@ -358,7 +360,7 @@ def survival(record: Record) -> Iterator[str]:
             yield f"admission: {first.name} was neither accepted nor refused{cause}"
         elif first.was_served and not first.accepted:
             yield f"admission: {first.name} was served, and never accepted"
-        is_paid = any(_paid_by(record, ask) for ask in (first, *later))
+        is_paid = any(map(record.paid_by, (first, *later)))
         if is_paid and not any(ask.was_served for ask in (first, *later)):
             yield f"loss: the question of {first.name} was charged, and never answered"
 
@@ -375,40 +377,31 @@ def service(record: Record) -> Iterator[str]:
                 yield f"service: for {until - since:.1f} s, nothing that was asked was answered"
 
 
-def double_charges(record: Record) -> Iterator[str]:
-    """By the ledger, whether or not the client heard that it was accepted."""
-    for tries in record.tries.values():
+def charges(record: Record) -> Iterator[str]:
+    """By the ledger, whether or not the client heard that it was accepted. Nothing is excused."""
+    paid_for: dict[str, set[str]] = defaultdict(set)  # by token, the prompts
+    for prompt, tries in record.tries.items():
         first, last = tries[0], tries[-1]
-        paid = {token for ask in tries for token in _paid_by(record, ask)}
+        paid = {token for ask in tries for token in record.paid_by(ask)}
         if len(paid) > (2 if first.sent.get("second_opinion") else 1):
             yield f"charge: the question of {first.name} was charged {len(paid)} times"
-        if first.accepted and not paid:
+        if any(line["token"] not in paid for ask in tries for line in ask.every("accepted")):
             yield f"charge: the question of {first.name} was accepted, and never charged"
-        if last.outcome == "refused" and _paid_by(record, last):
+        if last.is_free and paid:
             yield f"charge: {last.name} was refused, and charged"
-
-
-def _paid_by(record: Record, ask: Ask) -> set[str]:
-    """A refused token goes back to the wallet, so its record may be a later question's."""
-
-    def is_anothers(token: str) -> bool:
-        return any(
-            other.sent["prompt"] != ask.sent["prompt"]
-            and other.end.get("at", math.inf) > ask.end.get("at", math.inf)
-            and other.sent["at"] < record.charged_at[token]
-            for other in record.asks_by_token[token]
-            if not other.is_thief
-        )
-
-    return {token for token in ask.tokens if token in record.meters and not is_anothers(token)}
+        for token in paid:
+            paid_for[token].add(prompt)
+    for token, prompts in paid_for.items():
+        if len(prompts) > 1:
+            yield f"charge: token {token} has tickets of {len(prompts)} honest questions"
 
 
 def continuations(record: Record) -> Iterator[str]:
     tries = {ask.sent["prompt"]: ask for ask in record.asks if not ask.sent.get("again")}
     for ask in (each for each in record.asks if each.sent.get("again")):
         first = tries[ask.sent["prompt"]]
-        if first.accepted and ask.tokens != first.tokens:
-            yield f"continuation: {ask.name} needed a second token to continue"
+        if first.accepted and not record.paid_by(first) <= {*ask.tokens}:
+            yield f"continuation: {ask.name} did not go on with the token that was charged"
 
 
 def committees(record: Record) -> Iterator[str]:
@@ -434,128 +427,73 @@ def _count_intact(record: Record, shown: set[tuple[str, ...]], since: float, unt
     return sum(not any(machines <= {*committee} for machines in removed) for committee in shown)
 
 
-def charges(record: Record) -> Iterator[str]:
-    for ask in record.asks:
-        if sum(_was_charged(record, ask, token) for token in ask.tokens) < len(
-            ask.every("accepted")
-        ):
-            yield f"charge: {ask.name} was accepted more often than it was charged"
-    for token, asks in record.asks_by_token.items():
-        meter = record.meters.get(token)
-        accepted = [ask for ask in asks if _has_news(ask) or _has_spent_all(ask)]
-        got = sum(_new(piece) for ask in asks for piece in ask.every("piece"))
-        uncounted = meter.yielded - meter.spent if meter else 0
-        length = _padded(accepted[0].sent["max_tokens"]) if accepted else 0
-        if accepted and got > min(_allowance(length) + uncounted, length + SPARE_TOKENS):
-            yield f"yield: token {token} gave {got} output tokens"
-        if accepted and not meter:
-            yield f"charge: token {token} was accepted for nothing"
-        if meter and all(ask.is_free for ask in asks):
-            yield f"charge: token {token} was charged, though its asker was told otherwise"
-
-
-def _was_charged(record: Record, ask: Ask, token: str) -> bool:
-    """A refused half's token goes back to the wallet, and its record is then another ask's."""
-    others = (each for each in record.asks_by_token[token] if each is not ask)
-    is_theirs = any(_has_spent_all(each) or each.sent["at"] > ask.sent["at"] for each in others)
-    return token in record.meters and (_has_spent_all(ask) or not is_theirs)
-
-
-def _has_spent_all(ask: Ask) -> bool:
-    """If only half of a second opinion is accepted, the record does not say which."""
-    return len(ask.every("accepted")) >= max(1, len(ask.tokens))
-
-
-def _new(piece: Line) -> int:
-    return int(piece.get("new", piece["stop"] - piece["index"]))
-
-
-def _has_news(ask: Ask) -> bool:
-    return any(map(_new, ask.every("piece")))
-
-
 def _padded(max_tokens: int) -> int:
     return next(each for each in (16, 32, *range(50, 1100, 50)) if each >= max_tokens)
 
 
-def payouts(record: Record) -> Iterator[str]:
-    """No committee is paid for more than it was asked for."""
-    for token, asks in record.asks_by_token.items():
-        for entry in record.meters[token].entries if token in record.meters else ():
-            lengths = [
-                _padded(ask.sent["max_tokens"]) - line["start"]
-                for ask in asks
-                for line in ask.every("attempt")
-                if tuple(line["committee"]) == entry.committee
-            ]
-            if not lengths:
-                yield f"payout: token {token} pays a committee that never had its question"
-            elif entry.debited > max(lengths):
-                yield f"payout: token {token} pays for more output than was asked for"
+def bound(record: Record) -> Iterator[str]:
+    """No ticket is saved before it opens, by the record's own clock and not by any gateway's.
+
+    A charge cannot come before its ticket was signed. Cover's signing is not in the record.
+    """
+    signed = [line for line in record.of["attempt"] if line["ticket"] == 0]
+    first_signed = {line["token"]: line["at"] - ROUNDING_S for line in reversed(signed)}
+    for reading in record.of["ledger"]:
+        for token, book in books_in(reading).items():
+            age_s = max(0, reading["at"] - first_signed.get(token, book.charged_at))
+            if [each.number for each in book.tickets] != list(range(len(book.tickets))):
+                yield f"bound: token {token} has tickets out of order"
+            if len(book.tickets) > sum(after_s <= age_s for after_s in OPENS_AFTER_S):
+                yield f"bound: token {token} had {len(book.tickets)} attempts in {age_s:.0f} s"
 
 
-def wages(record: Record) -> Iterator[str]:
-    """Nor for less than its client read, padding included, whatever became of its gateway."""
-    tokens_of = {ask.sent["ask"]: tuple(ask.tokens) for ask in record.asks}
-    read: Counter[tuple[tuple[str, ...], tuple[str, ...]]] = Counter()
-    for line in record.of["read"]:
-        attempt = record.attempts[line["manifest"]]
-        read[tokens_of[attempt["ask"]], tuple(attempt["committee"])] += line["count"]
-    for (tokens, committee), count in read.items():
-        meters = (record.meters[token] for token in tokens if token in record.meters)
-        entries = (each for meter in meters for each in meter.entries)
-        if (paid := sum(each.debited for each in entries if each.committee == committee)) < count:
-            yield f"payout: on {tokens}, a committee gave {count} and was paid for {paid}"
-    if record.of["piece"] and not read:
+def tickets(record: Record) -> Iterator[str]:
+    """Output comes only on a ticket that was saved first, and one ticket starts one attempt."""
+    readings, first_reads = record.of["ledger"], {}
+    for line in reversed(record.of["read"]):
+        first_reads[line["manifest"]] = line["at"]
+    runs: Counter[tuple[str, int, int]] = Counter()
+    for manifest, read_at in first_reads.items():
+        attempt = record.attempts[manifest]
+        token, ticket = attempt["token"], record.ask_of[attempt["ask"]].ticket(attempt)
+        runs[token, ticket.number, record.restores_before(attempt["at"])] += 1
+        due_at = next((line["at"] for line in readings if line["began"] > read_at), math.inf)
+        if not (saved_at := record.saved[token].get(ticket)) or saved_at > due_at:
+            yield f"ticket: token {token} gave output before the ledger had ticket {ticket.number}"
+    for (token, number, _), count in runs.items():
+        if count > 1:
+            yield f"bound: ticket {number} of token {token} gave output in {count} attempts"
+    if record.of["piece"] and not first_reads:
         yield "record: it does not say which committee gave what"
 
 
-def closed_in_time(record: Record) -> Iterator[str]:
-    """A committee may fail in the padding, after the answer is whole, and then nothing closes."""
-    watched_until = _watched_until(record)
+def payouts(record: Record) -> Iterator[str]:
+    """No committee is paid on a ticket that its asker did not sign."""
     for token, asks in record.asks_by_token.items():
-        meter, tried = record.meters.get(token), [ask for ask in asks if ask.every("attempt")]
-        if not meter or meter.is_closed or [ask.outcome for ask in tried] != ["answered"]:
-            continue
-        newest = meter.entries[-1]
-        named = _named(tried[0].every("attempt"), newest)
-        is_whole = named["start"] + newest.spent >= meter.length
-        is_due = named["at"] + CLOSING_S <= watched_until[token]
-        if is_whole and is_due and not _has_stopped(record, named):
-            yield f"charge: token {token} was answered, and is still open"
+        signed = {ask.ticket(line) for ask in asks for line in ask.every("attempt")}
+        if record.saved[token].keys() - signed:
+            yield f"payout: token {token} has a ticket that its client never signed"
 
 
-def _watched_until(record: Record) -> dict[str, float]:
-    """By token, the last reading before its own key was retired, which ends all writing."""
-    floor, last_at = 0, {}
-    for line in record.of["ledger"]:
-        floor = line["changed"].get("floor") or floor
-        last_at[floor] = line["began"]
-    return {
-        key.split("/")[-1]: max(
-            (at for below, at in last_at.items() if below <= _key_epoch(key)), default=0
-        )
-        for key in record.ledger
-        if key.startswith("token/")
-    }
+def wages(record: Record) -> Iterator[str]:
+    """Nor for less than an honest client read, padding included, whatever became of its gateway.
 
-
-def _named(attempts: list[Line], entry: Entry) -> Line:
-    """Later ones may have been refused, or be the other half of a second opinion."""
-    theirs = [line for line in attempts if tuple(line["committee"]) == entry.committee]
-    counted = [line for line in theirs if line["number"] == entry.attempt[0]]
-    return (counted or theirs or attempts)[-1]
-
-
-def _has_stopped(record: Record, attempt: Line) -> bool:
-    """Its gateway, or the whole ledger."""
-    stops = [line for line in record.of["stopped"] if line["gateway"] == attempt["gateway"]]
-    stops += record.of["restored"]
-    return any(attempt["at"] <= line["at"] <= attempt["at"] + CLOSING_S for line in stops)
+    By the rule, a thief's later ticket takes the pay, and so does one for another model.
+    """
+    read: dict[str, Counter[str]] = defaultdict(Counter)
+    for line in record.of["read"]:
+        attempt = record.attempts[line["manifest"]]
+        read[attempt["token"]].update(dict.fromkeys(attempt["committee"], line["count"]))
+    for token, gave in read.items():
+        asks, book = record.asks_by_token[token], record.books.get(token)
+        is_redone = any(ask.is_thief or len(record.models[ask.sent["prompt"]]) > 1 for ask in asks)
+        spans = {record.restores_before(line["at"]) for ask in asks for line in ask.lines}
+        if book and not is_redone and len(spans) < 2 and (short := gave - book.pay):
+            yield f"wage: on token {token}, a member went unpaid for {max(short.values())}"
 
 
 def earnings(record: Record) -> Iterator[str]:
-    """Once a token key is retired, its records' debits are their committees' shares."""
+    """Once a token key is retired, its records' pay is added to their committees' shares."""
     if record.of["restored"]:
         return
     if record.ledger.get("totals", [0])[0] < record.ledger.get("floor", 0):
@@ -563,8 +501,7 @@ def earnings(record: Record) -> Iterator[str]:
     owed: Counter[str] = Counter()
     for key, stored in record.ledger.items():
         if key.startswith("token/") and _key_epoch(key) < record.ledger.get("floor", 0):
-            for entry in Meter.of(stored).entries:
-                owed.update(dict.fromkeys(entry.committee, entry.debited))
+            owed += Book.of(stored).pay
     paid = {key: shares for key, shares in record.ledger.items() if key.startswith("payout/")}
     for key in paid.keys() | {f"payout/{machine}" for machine in owed}:
         if paid.get(key, 0) != (due := owed[key.removeprefix("payout/")]):
@@ -573,34 +510,6 @@ def earnings(record: Record) -> Iterator[str]:
 
 def _key_epoch(key: str) -> int:
     return int(key.split("/")[1])
-
-
-def debits(record: Record) -> Iterator[str]:
-    """A reading must find debited all the output that had come when it began."""
-    tokens_of = {ask.sent["ask"]: ask.tokens or [""] for ask in record.asks}
-    waiting = deque(record.of["piece"])
-    known: dict[str, Meter | None] = {}
-    got: Counter[str] = Counter()
-    for reading in record.of["ledger"]:
-        known |= {token: meter for token, meter in meters_in(reading).items() if meter}
-        touched = set(meters_in(reading))
-        while waiting and waiting[0]["at"] < reading["began"]:
-            piece = waiting.popleft()
-            got.update(dict.fromkeys(tokens_of[piece["ask"]], _new(piece)))
-            touched.update(tokens_of[piece["ask"]])
-        for token in touched:
-            meter = known.get(token)
-            if got[token] > (meter.yielded if meter else 0):
-                yield f"debit: token {token} gave output before the ledger had debited it"
-
-
-def closings(record: Record) -> Iterator[str]:
-    for reading in record.of["ledger"]:
-        for token, meter in meters_in(reading).items():
-            asks = record.asks_by_token.get(token, []) if meter and meter.is_closed else []
-            for ask in (ask for ask in asks if ask.sent["at"] > reading["at"]):
-                if ask.first("accepted") or _has_news(ask):
-                    yield f"yield: {ask.name} was served on a token that was closed"
 
 
 def durability(record: Record) -> Iterator[str]:
@@ -618,12 +527,10 @@ def durability(record: Record) -> Iterator[str]:
             old, known[key] = known.get(key), new
             if key.startswith("token/"):
                 is_folded = not new and _key_epoch(key) < floor
-                if old and not (is_folded or (new and _follows(Meter.of(old), Meter.of(new)))):
-                    yield f"durability: {key} vanished, was refilled, or changed once closed"
+                if old and not (is_folded or (new and _follows(old, new))):
+                    yield f"durability: {key} vanished, or lost or changed a ticket"
                 if new and _key_epoch(key) < earlier_floor:
                     yield f"durability: {key} was written after its key was retired"
-                if new and Meter.of(new).is_overdrawn:
-                    yield f"yield: {key} is overdrawn"
             elif old and _has_gone_back(old, new):
                 yield f"durability: {key} went back from {old} to {new}"
 
@@ -635,65 +542,14 @@ def _has_gone_back(old: Any, new: Any) -> bool:
     return old != new and not (isinstance(old, int) and isinstance(new, int) and old < new)
 
 
-def _follows(old: Meter, new: Meter) -> bool:
-    """Only the newest entry may grow, and an entry may shrink once, as it is settled.
-
-    After that, only a retry touches it, by its receipt or a change of model, and leaves its pay.
-    """
-    is_closed = old.is_closed and not old.is_reopened_in(new)
-    if is_closed or new.length != old.length or len(new.entries) < len(old.entries):
-        return new == old
-    has_retry = len(new.entries) > len(old.entries)
-    is_afresh = has_retry and new.model != old.model
-    for before, after in zip(old.entries, new.entries, strict=False):
-        is_forfeited = after.status == FORFEITED != before.status
-        if before.attempt != after.attempt or (is_forfeited and not is_afresh):
-            is_lawful = False
-        elif before.status != OPEN:
-            is_opened = before.status == after.status == SETTLED and after.sent < before.sent
-            is_by_retry = has_retry and (is_opened or (is_forfeited and not after.sent))
-            is_paid_alike = (after.debited, after.made) == (before.debited, before.made)
-            is_lawful = after == before or (is_by_retry and is_paid_alike)
-        elif after.debited > before.debited:
-            is_lawful = before is old.entries[-1]
-        else:
-            is_lawful = after.debited == before.debited or after.status != OPEN
-        if not is_lawful:
-            return False
-    return True
-
-
-def write_offs(record: Record) -> Iterator[str]:
-    """Only a retry that has waited out a recall may bring one.
-
-    That retry is then counted, unless the record has kept output for it.
-    Cover's attempts are not in the record, so its tokens cannot be judged.
-    """
-    known: dict[str, Meter] = {}
-    for reading in record.of["ledger"]:
-        for token, new in meters_in(reading).items():
-            if new is None or token not in record.asks_by_token:
-                continue
-            old, known[token] = known.get(token), new
-            if not old or new.written_off <= old.written_off:
-                continue
-            retries = {(it.attempt[0], it.committee) for it in new.entries[len(old.entries) :]}
-            hands_over = old.kept if retries else new.kept
-            if not any(
-                (
-                    (line["number"], tuple(line["committee"])) in retries
-                    or (hands_over and line["number"] > old.entries[-1].attempt[0])
-                )
-                and line["at"] + RECALL_S <= reading["at"]
-                for ask in record.asks_by_token.get(token, [])
-                for line in ask.every("attempt")
-            ):
-                yield f"yield: token {token} had a debit written off without a recall"
+def _follows(old: Any, new: Any) -> bool:
+    """Entries are added at the end, and nothing else ever changes."""
+    return bool(old[:-1] == new[:-1] and old[-1] == new[-1][: len(old[-1])])
 
 
 def credit(record: Record) -> Iterator[str]:
     groups = [entry for key, entry in record.ledger.items() if key.startswith("group/")]
-    used = record.meters.keys() | {token for ask in record.asks for token in ask.tokens}
+    used = record.books.keys() | {token for ask in record.asks for token in ask.tokens}
     if len(used) > sum(drawn for _, drawn in groups) + _forgotten_draws(record):
         yield "credit: more tokens exist than were paid for"
     if any(drawn > granted for granted, drawn in groups):
@@ -715,25 +571,25 @@ def _last_values(readings: Iterable[Line]) -> dict[str, Any]:
 
 
 def backups(record: Record) -> Iterator[str]:
-    """A restore keeps every draw and every closed record's pay from before its backup."""
+    """A restore keeps every draw and all the pay that was settled before its backup."""
     for restored in record.of["restored"]:
         readings, at = record.of["ledger"], restored["at"]
         saved = _last_values(line for line in readings if line["at"] < at - BACKUP_AGE_S)
         after = _last_values(line for line in reversed(readings) if line["at"] > at)  # the first
+        last = _last_values(line for line in readings if line["at"] < at)
         owed: Counter[str] = Counter()
         for key, old in saved.items():
             if key.startswith("group/") and after.get(key, old)[1] < old[1]:
                 yield f"restore: {key} got back credit that it had drawn"
-            if key.startswith("token/") and (meter := Meter.of(old)).is_closed:
-                for entry in meter.entries:
-                    owed.update(dict.fromkeys(entry.committee, entry.debited))
+            if key.startswith("token/") and last[key] == old:
+                owed += Book.of(old).pay
         for machine, due in owed.items():
             if (paid := record.ledger.get(f"payout/{machine}", 0)) < due:
                 yield f"restore: {machine[:8]} has {paid} shares, and had earned {due}"
 
 
 def restores(record: Record) -> Iterator[str]:
-    """No grant is lost, and no token that was used before serves again."""
+    """No grant is lost. A spent token may serve again, within `bound`."""
     for restored in record.of["restored"]:
         before: dict[str, Any] = {}
         after: dict[str, Any] = {}
@@ -743,22 +599,53 @@ def restores(record: Record) -> Iterator[str]:
         for key, old in before.items():
             if old and key.startswith("group/") and (after[key] or [0])[0] < old[0]:
                 yield f"restore: {key} lost a grant"
-        for token in (each for each, at in record.charged_at.items() if at < restored["at"]):
-            for ask in record.asks_by_token.get(token, []):
-                if ask.sent["at"] > restored["until"] and ask.first("accepted"):
-                    yield f"restore: {ask.name} was accepted on a token from before it"
 
 
 def opinions(record: Record) -> Iterator[str]:
-    for ask in record.asks:
-        own = {tuple(line["committee"]) for line in ask.every("attempt")}
-        halves = [
-            {member for each in meter.entries if each.committee in own for member in each.committee}
-            for meter in map(record.meters.get, ask.tokens)
-            if meter and ask.was_served
-        ]
-        if len(halves) > 1 and set.intersection(*halves):
-            yield f"opinion: the committees of {ask.name} share a machine"
+    for tries in record.tries.values():
+        halves = defaultdict[str, set[str]](set)  # by token, the operators that had the question
+        for ask in tries:
+            for line in ask.every("attempt"):
+                if ask.ticket(line) in record.saved[line["token"]]:
+                    operators = (record.listed.get(key, [key])[0] for key in line["committee"])
+                    halves[line["token"]].update(operators)
+        is_twice = tries[0].sent.get("second_opinion") and len(halves) > 1
+        if is_twice and set.intersection(*halves.values()):
+            yield f"opinion: the committees of {tries[0].name} share an operator"
+
+
+def rejections(record: Record) -> Iterator[str]:
+    """The device must not hide a fault of the MACs, which stop any one cheater by themselves."""
+    dishonest = {line["machine"] for kind in ("cheat", "falsehood") for line in record.of[kind]}
+    for line in (*record.of["rejected"], *record.of["canary"]):
+        if len(dishonest.intersection(line["committee"])) < 2:
+            yield f"replay: a committee without two cheaters got past the MACs at {line['at']:.0f}"
+    for line in record.of["rejected"]:
+        ask = record.ask_of[line["ask"]]
+        tries = record.tries[ask.sent["prompt"]] or [ask]
+        later = (it for each in tries for it in each.every("attempt") if it["at"] > line["at"])
+        if any(it["committee"] == line["committee"] for it in later):
+            yield f"replay: {ask.name} went back to a committee that had forged"
+    ring = [line for line in record.of["cheat"] if line["manner"] == "colludes"]
+    if ring and not record.of["forgery"]:
+        yield "record: the colluders forged nothing"
+
+
+def forgers(record: Record) -> Iterator[str]:
+    for machine, lasted_s in work_after_forging_s(record, "canary").items():
+        if lasted_s > EXCLUSION_S:
+            yield f"forger: {machine[:8]} got work {lasted_s:.1f} s after a canary caught it"
+
+
+def work_after_forging_s(record: Record, caught_by: str) -> dict[str, float]:
+    """From when a `canary`, or a person's device, first `rejected` what each had forged."""
+    work, lasted_s = list(_work_given(record)), dict[str, float]()
+    for line in record.of[caught_by]:
+        for forgery in record.of["forgery"]:
+            if forgery["committee"] == line["committee"] and forgery["at"] <= line["at"]:
+                last_at = _last_work_at(work, forgery["machine"])
+                lasted_s.setdefault(forgery["machine"], max(0, last_at - line["at"]))
+    return lasted_s
 
 
 def seats(record: Record) -> Iterator[str]:
@@ -915,8 +802,15 @@ def returns(record: Record) -> Iterator[str]:
             yield f"exclusion: {machine[:8]} was struck off, and then in service again"
 
 
+def _liars(record: Record, *kinds: str) -> set[str]:
+    """With every colluder that sat in a forging committee, if only to give its seeds away."""
+    ring = {line["machine"] for line in record.of["cheat"] if line["manner"] == "colludes"}
+    forged = {member for line in record.of["forgery"] for member in line["committee"]}
+    return {line["machine"] for kind in kinds for line in record.of[kind]} | (ring & forged)
+
+
 def honest_suspended(record: Record) -> set[str]:
-    liars = {line["machine"] for kind in ("lie", "stall", "falsehood") for line in record.of[kind]}
+    liars = _liars(record, "lie", "stall", "falsehood")
     # A group that makes up machines answers for them with all that it has invited.
     groups = record.groups
     rogues = {groups.get(it["machine"]) for it in record.of["falsehood"] if it["role"] == "dealer"}
@@ -925,22 +819,12 @@ def honest_suspended(record: Record) -> set[str]:
 
 
 def _work_given(record: Record) -> Iterator[tuple[float, list[str]]]:
-    """Every committee that a gateway offered, or that the ledger counted, and when.
-
-    A client that changes gateway seals its question again without an offer. That is work only if
-    the ledger then counts it, and the ledger keeps every attempt that it has counted.
-    """
-    counted: Counter[str] = Counter()
-    for reading in record.of["ledger"]:
-        for token, meter in meters_in(reading).items():
-            for entry in meter.entries[counted[token] :] if meter else ():
-                counted[token] += 1
-                yield reading["at"], list(entry.committee)
-    for ask in record.asks:
-        for before, line in pairwise([{}, *ask.every("attempt")]):
-            is_same = before.get("committee") == line["committee"]
-            if line.get("offered") or not is_same or before["gateway"] == line["gateway"]:
-                yield line["at"], line["committee"]
+    """Every committee that a gateway offered, or whose ticket the ledger saved, and when."""
+    for saved in record.saved.values():
+        for ticket, at in saved.items():
+            yield at, list(ticket.committee)
+    for line in record.of["attempt"]:
+        yield line["at"], line["committee"]
 
 
 def work_after_lying_s(record: Record) -> dict[str, float]:
@@ -982,8 +866,7 @@ def _evicted(roster: Line) -> list[str]:
 
 
 def rosters(record: Record) -> Iterator[str]:
-    liars = {line["machine"] for line in (*record.of["lie"], *record.of["falsehood"])}
-    for machine in evicted_at(record).keys() - liars:
+    for machine in evicted_at(record).keys() - _liars(record, "lie", "falsehood"):
         yield f"eviction: {machine[:8]} was evicted, and never lied"
     known: dict[tuple[int, ...], object] = {}
     for line in record.of["roster"]:
@@ -1093,11 +976,11 @@ def substance(record: Record) -> Iterator[str]:
 
 
 def judge(record: Record, reference: Reference) -> list[str]:
-    accounts = (charges, continuations, debits, closings, durability, credit, revocations, majority)
+    accounts = (charges, continuations, bound, tickets, durability, credit, revocations, majority)
     exclusions = (cheaters, stallers, evicted_work, rosters, epochs, amendments, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
-    checks += (wages, closed_in_time, write_offs, double_charges, *accounts, *exclusions)
+    checks += (wages, parts, rejections, forgers, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
     checks += (restores, backups)
     found = [*answers(record, reference), *pages(record, reference)]
@@ -1106,10 +989,13 @@ def judge(record: Record, reference: Reference) -> list[str]:
 
 def figures(record: Record) -> dict[str, object]:
     accepted = [ask for ask in record.asks if ask.first("accepted") and ask.end]
-    waits_s = [ask.end["at"] - ask.first("accepted")["at"] for ask in accepted]
+    books = record.books.values()
+    first_tries = [tries[0] for tries in record.tries.values()]
     return {
         "outcomes": Counter(ask.outcome for ask in record.asks),
-        "said": Counter(line["said"].split("; try")[0] for line in record.of["end"]),
+        "on_stolen_tokens": Counter(ask.outcome for ask in record.asks if ask.is_thief),
+        "second_tries": Counter(ask.outcome for ask in record.asks if ask.sent.get("again")),
+        "said": Counter(line["said"].split("; ")[0] for line in record.of["end"]),
         "accepted_and_failed": sum(
             ask.outcome == "failed" and not (ask.is_thief or ask.sent.get("again"))
             for ask in accepted
@@ -1119,9 +1005,11 @@ def figures(record: Record) -> dict[str, object]:
         ),
         "retried": sum(len(ask.every("attempt")) > 1 for ask in record.asks),
         "replays": sum(line["replay"] for line in record.of["token"]),
-        "longest_after_acceptance_s": round(max(waits_s, default=0), 1),
-        "charged_with_cover": len(record.meters),
-        "still_open": sum(not meter.is_closed for meter in record.meters.values()),
+        "longest_after_acceptance_s": round(max(map(_longest_accepted_s, accepted), default=0), 1),
+        "in_parts": sum(ask.is_in_parts for ask in record.asks),
+        "questions_charged": sum(bool(record.paid_by(ask)) for ask in first_tries),
+        "charged_with_cover": len(record.books),
+        "tokens_by_tickets": dict(sorted(Counter(len(it.tickets) for it in books).items())),
         "shares_paid": sum(n for key, n in record.ledger.items() if key.startswith("payout/")),
         "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
         "seen_evicted": len(evicted_at(record)),
@@ -1133,13 +1021,22 @@ def figures(record: Record) -> dict[str, object]:
             {_key_epoch(key) for key in record.ledger if key.startswith("token/")}
         ),
         "lies": len(record.of["lie"]),
+        "forgeries": len({line["manifest"] for line in record.of["forgery"]}),
+        "rejected_by_devices": len(record.of["rejected"]),
+        "rejected_by_canaries": len(record.of["canary"]),
+        "work_after_a_canary_s": _rounded(work_after_forging_s(record, "canary")),
+        "work_after_a_device_s": _rounded(work_after_forging_s(record, "rejected")),
         "unsigned_lies": len(record.of["stall"]),
         "falsehoods": Counter(f"{line['role']}: {line['told']}" for line in record.of["falsehood"]),
         "attacks": Counter(f"{line['name']}: {line['tried']}" for line in record.of["attack"]),
         "faults": Counter(line["do"] for line in record.of["fault"]),
         "died_unbidden": Counter(line["node"] for line in record.of["died"]),
-        "work_after_lying_s": [round(each, 1) for each in work_after_lying_s(record).values()],
+        "work_after_lying_s": _rounded(work_after_lying_s(record)),
     }
+
+
+def _rounded(by_machine: dict[str, float]) -> list[float]:
+    return [round(each, 1) for each in by_machine.values()]
 
 
 def _has_ended_early(ask: Ask) -> bool:

@@ -4,34 +4,22 @@ from typing import Any
 
 import pytest
 
-from tools.outside_check import (
-    DECLINED,
-    FORFEITED,
-    SETTLED,
-    WRITTEN_OFF,
-    Entry,
-    Meter,
-    Record,
-    judge,
-)
+from blindpair.model.catalogue import SHIPPED
+from tools.outside_check import OPENS_AFTER_S, Record, judge
 
 ANSWER = "because" * 30
 COMMITTEE = ["a", "b", "c", "d"]
 OTHERS = [[f"{member}{number}" for member in COMMITTEE] for number in range(3)]
-FIRST = Entry((1, "nonce", COMMITTEE), 16)
-OPEN = Meter(16, [FIRST._replace(debited=2)], is_closed=False)
-WHOLE = Meter(16, [FIRST], is_closed=False)
-PAID = Meter(16, [FIRST._replace(status=SETTLED, sent=16)], is_closed=True)
+FIRST = (0, 16, COMMITTEE)
+RETRIED = (1, 16, COMMITTEE)
 
 
-def entry(number: int, committee: list[str], debited: int = 0) -> Entry:
-    return Entry((number, "nonce", committee), debited)
+def book(*tickets: tuple[int, int, list[str]], charged_at: int = 103) -> list[Any]:
+    """A token's record, of tickets that are each a number, a length and a committee."""
+    return ["token", "holder", charged_at, [[[*each, "signed"], "nonce"] for each in tickets]]
 
 
-def closed(*entries: Entry) -> Meter:
-    return Meter(16, list(entries), is_closed=True)
-
-
+PAID = book(FIRST)
 SECOND = {"is": "token", "at": 100, "ask": "1", "token": "t3"}
 REVOKED = {"is": "revoked", "at": 143, "group": "g"}
 ACCOUNTS = {"token/0/t1": PAID, "group/g": [9, 2]}
@@ -47,16 +35,18 @@ ATTEMPT = {
     "is": "attempt",
     "at": 102,
     "ask": "1",
-    "number": 1,
+    "token": "t1",
+    "ticket": 0,
     "committee": COMMITTEE,
     "manifest": "m",
     "gateway": "g",
     "start": 0,
 }
+ACCEPTED = {"is": "accepted", "at": 101, "ask": "1", "token": "t1", "start": 0, "stop": 16}
 SOUND: dict[str, dict[str, Any]] = {
     "sent": {"is": "sent", "at": 100, "ask": "1", **QUESTION},
     "token": {"is": "token", "at": 100, "ask": "1", "token": "t1"},
-    "accepted": {"is": "accepted", "at": 101, "ask": "1"},
+    "accepted": ACCEPTED,
     "attempt": ATTEMPT,
     "piece": {"is": "piece", "at": 103, "ask": "1", "index": 0, "stop": 2, "text": "be"},
     "rest": {"is": "piece", "at": 104, "ask": "1", "index": 2, "stop": 4, "text": "ca"},
@@ -67,7 +57,7 @@ SOUND: dict[str, dict[str, Any]] = {
     "end 2": {"is": "end", "at": 111, "ask": "2", "outcome": "refused", "retry_after_s": 3},
     "lie": {"is": "lie", "at": 74.5, "machine": "a"},
     "outage": {"is": "outage", "at": 105, "until": 120},
-    "early": {"is": "ledger", "at": 104.5, "began": 104, "changed": {"token/0/t1": OPEN}},
+    "early": {"is": "ledger", "at": 104.5, "began": 104, "changed": {"token/0/t1": PAID}},
     "read": {"is": "ledger", "at": 150, "began": 149, "changed": ACCOUNTS},
     "reread": {"is": "ledger", "at": 300, "began": 299, "changed": {}},
     "roster": {"is": "roster", "at": 110, **ROSTER},
@@ -78,74 +68,34 @@ FOUR = {
     for n, each in enumerate(OTHERS)
 }
 STALL = {"is": "stall", "at": 102, "machine": "c", "manifest": "m"}
-MOVED = ATTEMPT | {"at": 140, "gateway": "h"}
-COUNTED = {"token/0/t1": closed(FIRST, entry(2, COMMITTEE))}
+MOVED = ATTEMPT | {"at": 104.2, "gateway": "h", "ticket": 1, "manifest": "r"}
+ACCEPTED_2 = ACCEPTED | {"at": 130, "ask": "2", "token": "t2"}
+TRIED_2 = ATTEMPT | {
+    "at": 110.5,
+    "ask": "2",
+    "token": "t2",
+    "committee": OTHERS[0],
+    "manifest": "o",
+}
+PAID_2 = book((0, 16, OTHERS[0]))
 HALF: dict[str, Any] = {
     "second": SECOND | {"at": 110, "ask": "2"},
-    "late": {"is": "accepted", "at": 130, "ask": "2"},
+    "late": ACCEPTED_2,
     "end 2": {"at": 131, "outcome": "failed", "said": ""},
     "read": {"changed": ACCOUNTS | {"group/g": [9, 3]}},
 }
-HONEST = closed(FIRST, entry(2, COMMITTEE), entry(3, OTHERS[0]))
-OVERTAKEN: dict[str, Any] = {
-    "moved": MOVED,
-    "honest": MOVED | {"at": 140.5, "committee": OTHERS[0], "manifest": "h"},
-    "read": {
-        "at": 141,
-        "began": 140.9,
-        "changed": ACCOUNTS | {"token/0/t1": HONEST},
-    },
-}
-REUSED: dict[str, Any] = HALF | {
-    "sent 3": {"is": "sent", "at": 160, "ask": "3", **QUESTION, "prompt": "who?"},
-    "token 3": SECOND | {"at": 160, "ask": "3"},
-    "attempt 3": ATTEMPT | {"at": 161, "ask": "3", "committee": OTHERS[1], "manifest": "n"},
-    "fetched 3": SOUND["fetched"] | {"at": 163, "manifest": "n"},
-    "accepted 3": {"is": "accepted", "at": 162, "ask": "3"},
-    "piece 3": {"is": "piece", "at": 163, "ask": "3", "index": 0, "stop": 4, "text": "beca"},
-    "end 3": {"is": "end", "at": 164, "ask": "3", "outcome": "answered", "said": ""},
-    "read 3": {
-        "is": "ledger",
-        "at": 170,
-        "began": 169,
-        "changed": {"token/0/t3": closed(entry(1, OTHERS[1], 16))},
-    },
-}
-UNHEARD = {
-    "accepted 3": None,
-    "piece 3": None,
-    "fetched 3": None,
-    "end 3": REUSED["end 3"] | {"outcome": "failed"},
-}
 BEARABLE = {"is": "bearable", "at": 100, "until": 110}
 AGAIN = {"at": 192, "prompt": "why?", "again": True}
-STILL_OPEN = {"changed": ACCOUNTS | {"token/0/t1": WHOLE}}
 FOLDED = {"floor": 1, "totals": [1], "token/0/t1": None} | {
     f"payout/{member}": 16 for member in COMMITTEE
 }
 STOLEN = {"token": "t1", "replay": True}
-REPLAY = {"end 2": {"at": 160, "outcome": "failed", "said": ""}}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
 CHANGED_PAGE = {"is": "falsehood", "at": 55, "role": "mirror", "machine": "m"}
 SEARCHED = {"is": "searched", "at": 120, "holders": ["asks-0"]}
 AMENDED = {"is": "amended", "at": 0, "version": 2, "model": "", "epoch_s": 60}
 AMENDED_EPOCH = NEXT_EPOCH | {"at": 75, "version": [2**20 + 1, 0], "struck": {}}
-TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
-LOST = entry(2, COMMITTEE, 26)._replace(status=WRITTEN_OFF, sent=26)
-NEVER_RAN = entry(2, COMMITTEE)._replace(status=DECLINED)
-RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, sent=16), entry(2, COMMITTEE, 16))
-KEEPING = WHOLE._replace(kept="sealed")
-HANDED_OVER = Meter(16, RETRIED.entries[:1], is_closed=False, kept="sealed")
-AFRESH = closed(FIRST._replace(status=FORFEITED, waste=16), entry(2, COMMITTEE, 16))
-
-
-def reopened(sent: int) -> Meter:
-    """The first ask has had 4 output tokens."""
-    return closed(FIRST._replace(status=SETTLED, sent=sent, waste=16 - sent), entry(2, COMMITTEE))
-
-
-RETRY = ATTEMPT | {"at": 292.5, "number": 2, "manifest": "r"}
 FAILED = {"outcome": "failed", "said": ""}
 SECOND_TRY: dict[str, Any] = {
     "accepted": None,
@@ -189,38 +139,57 @@ def four_evicted(*operators: str) -> dict[str, Any]:
     return {"listing": everyone["listing"] | {"epoch": 1}, "later": later, **lies}
 
 
-def wasted(count: int) -> list[Entry]:
-    entries = (entry(number + 1, COMMITTEE, 16) for number in range(count))
-    return [each._replace(status=SETTLED, waste=16) for each in entries]
+def reread(stored: list[Any] | None, token: str = "t1") -> dict[str, dict[str, Any] | None]:
+    return {"reread": {"changed": {f"token/0/{token}": stored}}}
 
 
-def changed_from(old: Meter, new: Meter) -> dict[str, dict[str, Any] | None]:
-    return {"read": {"changed": ACCOUNTS | {"token/0/t1": old}}} | reread(new)
-
-
-def reread(meter: Meter | None, token: str = "t1") -> dict[str, dict[str, Any] | None]:
-    return {"reread": {"changed": {f"token/0/{token}": meter}}}
-
-
-def second_answer(tokens: int, at: float = 125) -> dict[str, Any]:
-    """On the first ask's token, which the ledger has debited to the last."""
-    accounts = {"token/0/t1": closed(FIRST, entry(2, OTHERS[0], 16)), "group/g": [9, 2]}
-    piece = {"is": "piece", "at": at + 1, "ask": "2", "index": 0, "stop": tokens}
-    attempt = ATTEMPT | {"at": at, "ask": "2", "committee": OTHERS[0], "manifest": "n"}
-    fetched = SOUND["fetched"] | {"at": at + 1, "manifest": "n", "count": 16}
-    moved = {"sent 2": {"at": at, "max_tokens": 200}, "token 2": {"at": at, **STOLEN}}
-    served = {
-        "attempt 2": attempt,
-        "fetched 2": fetched,
-        "piece 2": piece | {"text": ANSWER[:tokens]},
+def stealing(count: int, by: float) -> dict[str, Any]:
+    """A thief has so many attempts on the first ask's token. It was first signed at 102."""
+    attempts = {
+        f"theft {n}": TRIED_2 | {"at": 111, "token": "t1", "ticket": n, "manifest": n}
+        for n in range(1, count)
     }
-    return REPLAY | moved | served | {"read": {"changed": accounts}}
+    stolen = book(FIRST, *((n, 16, OTHERS[0]) for n in range(1, count)))
+    reading = {"is": "ledger", "at": by, "began": by, "changed": {"token/0/t1": stolen}}
+    thief = {"token 2": STOLEN, "end 2": FAILED | {"at": 112}}
+    return attempts | thief | {"stolen": reading, "read": {"changed": {"group/g": [9, 2]}}}
 
 
-# The refused token is charged before it serves a later question.
-LATER_REUSED = {name: line for name, line in REUSED.items() if name.endswith(" 3")} | {
-    "token 3": SECOND | {"at": 160, "ask": "3", "token": "t2"},
-    "read": {"changed": ACCOUNTS | {"token/0/t2": OPEN}},
+def in_parts(second_at: float = 200, ended_at: float = 290) -> dict[str, Any]:
+    """The first ask's answer comes as 16 tokens and 16 more, with 90 s for each and between."""
+    second = {"at": second_at, "start": 16, "stop": 32}
+    tickets = book((0, 32, COMMITTEE), (1, 16, COMMITTEE))
+    rest = {"is": "piece", "at": ended_at, "ask": "1", "index": 4, "stop": 32}
+    ended = {"is": "part_ended", "at": 110, "ask": "1", "token": "t1", "stop": 16}
+    return UNPUNISHED | {
+        "sent": {"max_tokens": 32},
+        "told": {"is": "in_parts", "at": 100.5, "ask": "1"},
+        "part": ended,
+        "next attempt": ATTEMPT | {"at": 111, "ticket": 1, "start": 16, "manifest": "p"},
+        "next part": ACCEPTED | second,
+        "last piece": rest | {"text": ANSWER[4:32]},
+        "last part": ended | {"at": ended_at, "stop": 32},
+        "end": {"at": ended_at},
+        "early": {"changed": {"token/0/t1": book((0, 32, COMMITTEE))}},
+        "read": {"changed": ACCOUNTS | {"token/0/t1": tickets}},
+    }
+
+
+def colluding(*ring: str) -> dict[str, Any]:
+    """The first of them forges, and the first ask's device rejects that."""
+    cheats = {key: {"is": "cheat", "at": 0, "machine": key, "manner": "colludes"} for key in ring}
+    forgery = {"is": "forgery", "at": 103, "machine": ring[0], "manifest": "m"}
+    rejected = {"is": "rejected", "at": 104.1, "ask": "1"}
+    told = {"committee": COMMITTEE}
+    return cheats | {"forgery": forgery | told, "rejected": rejected | told}
+
+
+CANARY = {"is": "canary", "at": 112, "committee": COMMITTEE}
+OPINION: dict[str, Any] = {
+    "sent": {"second_opinion": True},
+    "second": SECOND,
+    "its committee": ATTEMPT | {"token": "t3", "committee": OTHERS[1], "manifest": "n"},
+    "read": {"changed": ACCOUNTS | {"group/g": [9, 3], "token/0/t3": book((0, 16, OTHERS[1]))}},
 }
 UNPUNISHED: dict[str, Any] = {"lie": None, "roster": {"struck": {}}, "roster again": None}
 PAGE = {"is": "page", "at": 120, "question": ["old", "why?", 1, 4, 1], "status": "done"} | {
@@ -228,17 +197,16 @@ PAGE = {"is": "page", "at": 120, "question": ["old", "why?", 1, 4, 1], "status":
     "shown": ["", "be", "beca"],
 }
 RESTORED: dict[str, Any] = {
+    "early": None,
     "restored": {"is": "restored", "at": 165, "until": 210},
     "reread": {"changed": {"group/g": [9, 1], "token/0/t1": None}},
 }
 BACKED_UP = RESTORED | {"restored": RESTORED["restored"] | {"at": 165.1}}
-ACCEPTED_LATER = {"accepted 2": {"is": "accepted", "at": 220.5, "ask": "2"}, "end 2": {"at": 222}}
 THIRD_READING = {"is": "ledger", "at": 310, "began": 309, "changed": {"group/g": [9, 0]}}
 MADE_UP = suspending("d") | {
     "made up": {"is": "falsehood", "at": 100, "role": "dealer", "machine": "x"}
 }
 FEWER = ACCOUNTS | {"payout/a": 2}
-WRITTEN_OFF_OFTEN = [each._replace(status=FORFEITED) for each in wasted(8)]
 
 # For each fault: what must be said, and the fields to change. None drops a line.
 PLANTS: list[tuple[str, dict[str, Any]]] = [
@@ -262,9 +230,12 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("ask 2 was neither accepted nor refused", {"end 2": FAILED}),
     ("ask 1 was served, and never accepted", {"accepted": None}),
     ("ask 1 was charged, and never answered", SECOND_TRY | {"end 2": {"at": 194, **FAILED}}),
-    ("ask 1 was charged 2 times", SECOND_TRY | reread(PAID, "t2")),
+    (
+        "ask 1 was charged 2 times",
+        SECOND_TRY | {"tried": TRIED_2 | {"at": 193}} | reread(PAID_2, "t2"),
+    ),
     ("accepted, and never charged", {"early": None, "read": {"changed": {"group/g": [9, 2]}}}),
-    ("ask 2 was refused, and charged", LATER_REUSED),
+    ("ask 2 was refused, and charged", {"tried": TRIED_2} | reread(PAID_2, "t2")),
     ("for 30.1 s, nothing", {"bearable": BEARABLE | {"until": 130.1}}),
     ("30.1 s after it was detected", {"s": STALL, "p": PARTED, "w": C_AGAIN | {"at": 142.1}}),
     ("30.1 s after it was struck off", suspending("c") | {"w": C_AGAIN | {"at": 142.1}}),
@@ -295,7 +266,6 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("got back credit", BACKED_UP),
     ("has 0 shares, and had earned 16", BACKED_UP),
     ("more tokens exist", RESTORED | {"second": SECOND}),
-    ("from before it", RESTORED | second_answer(1, at=220) | ACCEPTED_LATER),
     ("went back", RESTORED | {"third": THIRD_READING}),
     ("d was suspended", MADE_UP | listing(x=["rogue/1", "volunteer"], d=["thorn/2", "volunteer"])),
     (
@@ -307,85 +277,89 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("ended by itself", {"died": DIED | {"at": 133.1}, "filled": FILLED}),
     ("ended by itself", {"died": DIED | {"machine": 4}, "filled": FILLED}),
     ("did not find prompts", {"s": SEARCHED, "files": SEARCHED | {"in": "files", "holders": []}}),
-    ("gave 145 output tokens", second_answer(141) | reread(closed(*WRITTEN_OFF_OFTEN))),
-    ("accepted first", {"late": {"is": "accepted", "at": 130, "ask": "2"}}),
+    ("accepted first", {"late": ACCEPTED_2}),
     ("no hint", {"end 2": {"retry_after_s": 0}}),
     ("was shown to 4", FOUR),
-    ("gave 33 output tokens", second_answer(29)),
-    ("that was closed", second_answer(1, at=150.1)),
-    ("that was closed", second_answer(1, at=150.1) | changed_from(PAID, reopened(4))),
-    ("for nothing", {"early": None, "read": {"changed": {"group/g": [9, 2]}}}),
-    ("for nothing", {"late": {"is": "accepted", "at": 110.5, "ask": "2"}}),
-    ("before the ledger had debited", {"early": {"began": 104.1}}),
-    ("before the ledger had debited", {"early": {"changed": {}}}),
-    ("told otherwise", reread(PAID, "t2")),
-    ("told otherwise", {"end": {"outcome": "failed", "said": "nothing was charged"}}),
-    ("never had its question", {"attempt": {"committee": ["a", "b", "c", "e"]}}),
-    ("more output than was asked for", {"attempt": {"start": 1}}),
-    ("gave 17 and was paid for 16", {"fetched": {"count": 17}}),
+    ("had 5 attempts in 16 s", stealing(5, by=116.9)),
+    ("had 6 attempts in 32 s", stealing(6, by=132.9)),
+    ("had 7 attempts in 64 s", stealing(7, by=164.9)),
+    ("had 8 attempts in 128 s", stealing(8, by=228.9)),
+    ("had 12 attempts in 8192 s", stealing(12, by=8292.9)),
+    ("had 17 attempts", stealing(17, by=10**9)),
+    ("had 5 attempts", reread(book(*((n, 16, COMMITTEE) for n in range(5)), charged_at=290), "t9")),
+    ("out of order", reread(book(FIRST, (2, 16, COMMITTEE)))),
+    ("out of order", reread(book(FIRST, FIRST))),
+    ("in 2 attempts", {"r": MOVED | {"ticket": 0}, "more": SOUND["fetched"] | {"manifest": "r"}}),
+    ("before the ledger had ticket 0", {"early": {"began": 104.1, "changed": {}}}),
+    ("before the ledger had ticket 1", {"r": MOVED, "more": SOUND["fetched"] | {"manifest": "r"}}),
+    ("ask 2 was accepted, and never charged", HALF),
+    ("ask 1 was accepted, and never charged", {"other half": ACCEPTED | {"token": "t3"}}),
+    ("ask 1 was charged 2 times", OPINION | {"sent": {"second_opinion": False}}),
+    ("refused, and charged", {"end": {"outcome": "failed", "said": "nothing was charged"}}),
+    ("2 honest questions", stealing(2, by=120) | {"token 2": {"token": "t1"}}),
+    ("never signed", {"attempt": {"committee": ["a", "b", "c", "e"]}}),
+    ("never signed", {"attempt": {"start": 1}}),
+    ("never signed", reread(book(FIRST, RETRIED))),
+    ("unpaid for 1", {"fetched": {"count": 17}}),
+    (
+        "unpaid for 16",
+        {"r": MOVED | {"committee": OTHERS[0]}} | reread(book(FIRST, (1, 16, OTHERS[0]))),
+    ),
+    ("90.1 s after it was accepted", in_parts(ended_at=290.1)),
+    ("90.1 s after it was accepted", in_parts() | {"part": in_parts()["part"] | {"at": 191.1}}),
+    (
+        "90.1 s after it was accepted",
+        OPINION | {"half": ACCEPTED | {"at": 140, "token": "t3"}, "end": {"at": 191.1}},
+    ),
+    ("waited over 90 s for its next", in_parts(second_at=200.1)),
+    ("was not told", in_parts() | {"told": None}),
+    ("was not told", in_parts() | {"told": in_parts()["told"] | {"at": 101.1}}),
+    ("at most 300 tokens of tiny", in_parts() | {"fetched": {"model": SHIPPED["tiny"]}}),
+    ("came in 8", in_parts() | {f"part {n}": ACCEPTED | {"at": 105} for n in range(6)}),
+    ("got past the MACs", colluding("c")),
+    ("got past the MACs", colluding("c", "x")),
+    ("got past the MACs", {"canary": CANARY}),
+    ("a committee that had forged", colluding("c", "d") | {"again": MOVED}),
+    ("forged nothing", colluding("c", "d") | {"forgery": None}),
+    (
+        "30.1 s after a canary",
+        colluding("c", "d") | {"canary": CANARY, "w": C_AGAIN | {"at": 142.1}},
+    ),
+    ("x was evicted", colluding("c", "d", "x") | {"roster": {"struck": {"x": "evicted"}}}),
     ("does not say which committee", {"fetched": None}),
-    ("still open", {"read": STILL_OPEN}),
-    ("still open", {"read": {"changed": {"floor": 1, "token/1/t1": WHOLE}}}),
-    ("still open", {"read": STILL_OPEN, "stop": {"is": "stopped", "at": 242.1, "gateway": "g"}}),
     ("has 2 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": 2}}}),
     ("has 0 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": None}}}),
     ("has 1 shares, and earned 0", {"reread": {"changed": FOLDED | {"payout/e": 1}}}),
     ("not all been added up", {"reread": {"changed": FOLDED | {"totals": [0]}}}),
     ("nothing asked from 101", {"bearable": BEARABLE | {"at": 101}}),
-    ("second token to continue", {"sent 2": AGAIN, "token 2": {"at": 193}, "end 2": {"at": 194}}),
+    ("the token that was charged", {"sent 2": AGAIN, "token 2": {"at": 193}, "end 2": {"at": 194}}),
     (
         "91.0 s after",
         {"sent 2": AGAIN, "token 2": {"at": 193}, "end 2": {"at": 283, "outcome": "failed"}},
     ),
     ("vanished", reread(None)),
     ("vanished", {"reread": {"changed": {"floor": 0, "token/0/t1": None}}}),
-    ("changed once closed", reread(closed(FIRST, entry(2, COMMITTEE)))),
-    ("changed once closed", reread(PAID._replace(is_closed=False))),
-    ("refilled", changed_from(WHOLE, OPEN)),
-    ("refilled", changed_from(WHOLE, WHOLE._replace(length=32))),
-    ("refilled", changed_from(WHOLE, closed(entry(2, COMMITTEE, 16)))),
-    ("refilled", changed_from(TWO, closed(FIRST))),
-    ("refilled", changed_from(TWO, closed(FIRST._replace(debited=17), TWO.entries[1]))),
-    ("refilled", changed_from(PAID._replace(is_closed=False), closed(entry(1, COMMITTEE, 4)))),
-    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, entry(2, COMMITTEE, 17)))),
-    ("t1 is overdrawn", changed_from(WHOLE, closed(*wasted(4), entry(5, COMMITTEE, 1)))),
-    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST._replace(status=SETTLED, sent=15)))),
-    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[entry(2, COMMITTEE)] * 8))),
-    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[NEVER_RAN] * 24))),
-    ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
-    ("without a recall", changed_from(WHOLE, HANDED_OVER) | {"retry": RETRY | {"at": 292.6}}),
-    ("without a recall", changed_from(WHOLE, HANDED_OVER._replace(kept="")) | {"retry": RETRY}),
-    ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"number": 3}}),
-    ("without a recall", changed_from(KEEPING, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
-    ("without a recall", changed_from(KEEPING, HANDED_OVER)),
-    ("refilled", changed_from(PAID._replace(is_closed=False), RETRIED)),
-    ("refilled", changed_from(PAID._replace(is_closed=False), AFRESH)),
-    ("before the ledger had debited", changed_from(PAID, reopened(3))),
-    ("changed once closed", changed_from(PAID, reopened(16))),
+    ("changed a ticket", reread(book((0, 16, OTHERS[0])))),
+    ("changed a ticket", reread(book(FIRST, charged_at=0))),
     (
-        "t1 is overdrawn",
-        changed_from(WHOLE, closed(FIRST, *[LOST] * 5)),
+        "changed a ticket",
+        {"read": {"changed": {"token/0/t1": book(FIRST, RETRIED)}}} | reread(PAID),
     ),
-    ("gave 33 output tokens", second_answer(29) | reread(RETRIED._replace(entries=wasted(1)))),
     ("key came back", {"early": {"changed": {"floor": 1}}, "reread": {"changed": {"floor": 0}}}),
     ("after its key was retired", {"early": {"changed": {"floor": 1}}}),
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
-    ("t3 was accepted for nothing", {"second": SECOND}),
-    ("before the ledger had debited", {"second": SECOND}),
-    ("more often than it was charged", HALF),
-    ("ask 2 was accepted more often", REUSED),
-    ("ask 2 was accepted more often", REUSED | UNHEARD),
-    ("share a machine", {"second": SECOND, "reread": {"changed": {"token/0/t3": PAID}}}),
+    (
+        "share an operator",
+        OPINION | listing(a=["thorn/1", "volunteer"], a1=["thorn/1", "volunteer"]),
+    ),
     ("code was revoked", {"revoked": REVOKED, "reread": {"changed": {"group/g": [9, 3]}}}),
     ("10.1 s after its eviction", {"rest": {"at": 120.1}}),
     ("ledger had none", {"outage": {"at": 99}}),
     ("got work 30.1 s", {"lie": {"at": 74.4}}),
     ("got work 31.0 s", {"offer": ATTEMPT | {"at": 105.5}}),
-    ("got work 75.5 s", {"moved": MOVED, "read": {"changed": ACCOUNTS | COUNTED}}),
-    ("got work 66.5 s", OVERTAKEN),
-    ("got work 65.5 s", {"moved": MOVED | {"offered": True}}),
+    ("got work 225.5 s", {"moved": MOVED} | reread(book(FIRST, RETRIED))),
     (
         "with its victim again",
         {"stall": STALL, "lie": {"at": 140}, "again": ATTEMPT | {"at": 132.1}},
@@ -419,47 +393,49 @@ def test_a_record_at_the_very_limits_passes() -> None:
 
 
 def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or_eviction() -> None:
-    other, drawn = ["e", "f", "g", "h"], {"group/g": [9, 3]}
-    accounts = ACCOUNTS | drawn | {"token/0/t3": closed(entry(1, other, 16))}
-    attempt = SOUND["attempt"] | {"committee": other, "manifest": "n"}
-    second = {"second": SECOND, "its committee": attempt, "read": {"changed": accounts}}
-    assert judged(second | UNPUNISHED | {"sent": {"second_opinion": True}, "early": None}) == []
+    drawn = {"group/g": [9, 3]}
+    assert judged(OPINION) == []
     assert judged({"revoked": REVOKED | {"at": 144}, "reread": {"changed": drawn}}) == []
     assert judged({"rest": {"at": 120}}) == []
 
 
-def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
-    assert judged(second_answer(28)) == []
+def test_so_does_what_a_promise_itself_excepts() -> None:
     assert judged({"moved": MOVED}) == []
     assert judged(RESTORED | {"page": PAGE}) == []
     assert judged(BACKED_UP | {"reread": {"changed": FOLDED | {"group/g": [9, 2]}}}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
-    tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
-    charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
-    for half in (HALF, REUSED):  # They fail, but their charges are in order.
-        found = judged(half | charged | {"tried": tried})
-        assert [each.split(":")[0] for each in found] == ["survival", "loss"]
-    uncounted = ACCOUNTS | {"token/0/t1": closed(FIRST, entry(3, OTHERS[0]))}
-    assert judged(OVERTAKEN | {"read": {"changed": uncounted}}) == []
+    found = judged(HALF | {"tried": TRIED_2} | reread(PAID_2, "t2"))  # Its charge is in order.
+    assert [each.split(":")[0] for each in found] == ["survival", "loss"]
     assert judged(FOUR | {"roster": {"at": 107.5}}) == []
     assert judged(FOUR | {"gone": {"is": "unlisted", "at": 102, "machine": "c"}}) == []
-    stopped = {"is": "stopped", "at": 242, "gateway": "g"}
-    assert judged({"read": STILL_OPEN, "stopped": stopped}) == []
     assert judged({"reread": {"changed": FOLDED}, "bearable": BEARABLE}) == []
 
 
-def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written_off() -> None:
-    def passes(old: Meter, new: Meter, **more: Any) -> bool:
-        return judged(changed_from(old, new) | UNPUNISHED | more) == []
+@pytest.mark.parametrize(("count", "age_s"), [(4, 11), (5, 16), (7, 64), (8, 128), (16, 2**21)])
+def test_so_does_a_thief_that_uses_each_ticket_as_it_opens(count: int, age_s: int) -> None:
+    assert judged(stealing(count, by=101 + age_s) | {"end 2": {"at": 112, "outcome": "left"}}) == []
 
-    assert passes(WHOLE, RETRIED, retry=RETRY)
-    assert passes(WHOLE, HANDED_OVER, retry=RETRY)
-    cover = {"read": {"changed": ACCOUNTS | {"token/0/t9": WHOLE, "group/g": [9, 3]}}}
-    assert judged(cover | reread(RETRIED, "t9") | UNPUNISHED) == []
-    assert passes(PAID._replace(is_closed=False), AFRESH._replace(model="new"))
-    assert passes(PAID, reopened(4))
-    assert passes(WHOLE, closed(FIRST, *wasted(3)))
-    assert passes(WHOLE, closed(FIRST, *[NEVER_RAN] * 23))
+
+def test_the_table_allows_7_attempts_in_90_s_11_in_an_hour_and_16_in_all() -> None:
+    spans_s = (90, 3600, 10**9)
+    assert [sum(at <= span_s for at in OPENS_AFTER_S) for span_s in spans_s] == [7, 11, 16]
+
+
+def test_an_answer_in_parts_passes_if_each_is_only_just_in_time() -> None:
+    assert judged(in_parts()) == []
+
+
+def test_a_retry_for_the_rest_leaves_the_first_committee_its_pay() -> None:
+    retry = MOVED | {"committee": OTHERS[0], "start": 4}
+    saved = ACCOUNTS | {"token/0/t1": book(FIRST, (1, 12, OTHERS[0]))}
+    pay = {f"payout/{key}": 4 for key in COMMITTEE} | {f"payout/{key}": 12 for key in OTHERS[0]}
+    ledger = {"read": {"changed": saved}, "reread": {"changed": FOLDED | pay}}
+    assert judged(ledger | {"retry": retry, "fetched": {"count": 4}}) == []
+
+
+def test_two_colluders_may_forge_what_is_rejected_and_be_evicted_for_it() -> None:
+    evicted = {"roster again": None, "roster": {"struck": {"a": "evicted", "d": "evicted"}}}
+    assert judged(colluding("c", "d") | evicted | {"canary": CANARY, "work": C_AGAIN}) == []
 
 
 def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> None:
@@ -551,7 +527,7 @@ def test_an_undecided_ask_is_always_named_and_so_is_the_lack_of_a_way_to_hear_th
         {"is": "playing", "at": 0, "machine": machine, "nodes": nodes, "asks": not nodes}
         for machine, nodes in enumerate(NODES)
     ]
-    sealed = [ATTEMPT | {"at": sealed_at, "ask": "2", "manifest": "n"}] if sealed_at else []
+    sealed = [TRIED_2 | {"at": sealed_at}] if sealed_at else []
     lines = {f"line {number}": line for number, line in enumerate(players + faults + sealed)}
     found = judged(lines | {"sent 2": {"at": 94}, "end 2": FAILED | {"at": 139}})
     (finding,) = (each for each in found if each.startswith("admission"))
