@@ -196,7 +196,7 @@ PAGE = {"is": "page", "at": 120, "question": ["old", "why?", 1, 4, 1], "status":
     "text": "beca",
     "shown": ["", "be", "beca"],
 }
-RESTORED: dict[str, Any] = {
+RESTORED: dict[str, Any] = UNPUNISHED | {
     "early": None,
     "restored": {"is": "restored", "at": 165, "until": 210},
     "reread": {"changed": {"group/g": [9, 1], "token/0/t1": None}},
