@@ -56,11 +56,12 @@ def test_a_wrong_token_convicts_though_its_asker_has_hung_up() -> None:
 
 
 def test_no_answer_is_free_for_want_of_a_ledger() -> None:
-    """The answer waits for the ledger, and is made again if its gateway dies meanwhile."""
+    """A paid attempt needs no ledger. If its gateway dies, the next waits for its ticket."""
     stage = staged.the_ledger_goes_as_the_charge_is_saved
     waited, restarted = play(stage, 2, first=2, step=2), play(stage, 2, first=1, step=2)
     assert (waited["finished"], waited["retries"]) == (2, 0)
     assert restarted["finished"] == 2 <= restarted["retries"] <= 4
+    assert (waited["ledger writes"], restarted["attempts started"]) == (2, 4)
 
 
 def test_a_short_outage_of_the_ledger_fails_nothing() -> None:

@@ -125,7 +125,7 @@ def a_host_sends_a_wrong_token_that_nobody_reads(schedule: Schedule) -> Schedule
 
 
 def the_ledger_goes_as_the_charge_is_saved(schedule: Schedule) -> Schedule:
-    """For odd seeds, both gateways restart after the committee is done and before it is back."""
+    """For odd seeds, both gateways restart in mid-answer, before it is back."""
     strike, saved = _striker(schedule, "ledger"), Core.saved
 
     def falter(core: Core, save: Save, found: Any, now_s: float) -> None:
@@ -135,7 +135,7 @@ def the_ledger_goes_as_the_charge_is_saved(schedule: Schedule) -> Schedule:
 
     substitute(Core, saved=falter)
     restarts = [ScheduledFault(30, Harm.RESTART, "gateway", 1)] * (schedule.seed % 2 * 2)
-    return _with_one_ask(schedule, *restarts, tokens=100)
+    return _with_one_ask(schedule, *restarts, tokens=200)
 
 
 def the_ledger_has_no_majority_for_15_s(schedule: Schedule) -> Schedule:
