@@ -42,6 +42,27 @@ Putting the old roster in the directory would have been shorter, but the registr
 
 A handover that cannot be read is logged. If none can, and more registries have left one than could be lying, no roster is signed. Waiting on a single unreadable one would have let one liar stop a restored federation.
 
+## A local network's ports
+
+A stopped network's ports are free for any program to take, and its configuration is signed with some of them. We first took back all of them, about 85 with six volunteers. On a machine where many test networks were starting, that failed twice in a row.
+With only the public half it still failed once in three runs. Now it needs only the 20 or 28 that the configuration names, and waits a minute for those. Any other node moves if it must.
+No design removes the rest, short of a process that holds the ports while the network is down.
+
+Killing `up` as it grew the ledger showed that the fifth replica's folder had no configuration yet, so the next start failed. The test now does that.
+
+## Growth and the gateways
+
+Each group's service restarted every client of the ledger when the list of replicas changed. A gateway that drains refuses askers for up to 95 s, and groups take turns of only 15 s, so adding a seat could have closed all gateways at once.
+Any three of five replicas include one that is up whenever the ledger works. So a gateway or an issuer now restarts only when one of the first three changes.
+
+## Times
+
+`blindpair up --dir D --detach` on seven cores, with 8 volunteers, three runs each, in seconds. The other cores of the machine were overloaded.
+
+| New, by 0.4.0 | New, with five replicas | Stopped by `down` | Made by 0.4.0: three amendments, and two joins |
+|---|---|---|---|
+| 10.0, 10.2, 10.8 | 10.3, 9.2, 9.0 | 6.4, 7.0, 6.2 | 21.0, 23.3, and one that failed for a port, as above |
+
 ## The test
 
 It builds the real 0.4.0 from the history with `git archive` and `pip`. A committed archive would also work in a copy with no history, but would put 600 KB of opaque, executable data among the tests of a security project.

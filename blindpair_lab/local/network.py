@@ -7,7 +7,15 @@ import itertools
 import math
 import shutil
 import signal
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -50,6 +58,7 @@ NOT_STARTED = Process(pid=0, started_ticks=0)
 _READY_WITHIN_S = 120.0
 _LOOK_EVERY_S = 0.1
 _CORES_PER_WIRE = 3
+_IN_THE_CONFIG = ("ledger", "registry", "relay", "mirror")
 
 
 @dataclass(eq=False)
@@ -124,16 +133,21 @@ class Network:
             self._keep_kit(node)
 
     async def recall(self) -> None:
-        """In place of `found`, for a network that was stopped. Every node keeps its addresses."""
+        """In place of `found`, for a network that was stopped.
+
+        A node whose port has been taken gets another, unless the configuration names that port.
+        """
         self._was_ready = True
         self.office = LocalOffice(self.layout.office)
         members = {group.name for group in self.office.config.groups}  # Some may have left.
         entries = [
             each for each in self.layout.census().nodes if group_of(each.operator) in members
         ]
-        addresses = [saved_addresses(self.layout, entry) for entry in entries]
-        await self.wiring.keep(address for each in addresses for address in each.values())
-        for entry, kept in zip(entries, addresses, strict=True):
+        saved = {entry.name: saved_addresses(self.layout, entry) for entry in entries}
+        signed = (saved[entry.name] for entry in entries if entry.role in _IN_THE_CONFIG)
+        free = await self.wiring.keep(_addresses(saved.values()), _addresses(signed))
+        for entry in entries:
+            kept = {port: each for port, each in saved[entry.name].items() if each in free}
             site = (await self._wire(entry.name, entry.role, entry.operator, kept)).site
             edit_settings(site, **place_of(site))
             (site.folder / STATUS_FILE).unlink(missing_ok=True)  # It is stale.
@@ -319,6 +333,10 @@ async def empty_network(folder: Path, plan: Plan) -> AsyncIterator[Network]:
         stack.callback(stop_in, layout.wallet)
         ports = stack.enter_context(contextlib.closing(Ports()))
         yield Network(layout, plan, await _start_helpers(stack, plan), ports)
+
+
+def _addresses(nodes: Iterable[Mapping[str, str]]) -> set[str]:
+    return {address for by_port in nodes for address in by_port.values()}
 
 
 async def _start_helpers(stack: contextlib.AsyncExitStack, plan: Plan) -> list[Helper]:

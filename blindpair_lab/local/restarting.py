@@ -127,9 +127,20 @@ async def _until_served(network: Network) -> None:
         states = {node: each.state if each else State.WAITING for node, each in volunteers.items()}
         serving = [node for node, state in states.items() if state is State.SERVING]
         are_all_in = set(states.values()) <= {State.SERVING, State.EVICTED}
-        return (are_all_in or time.monotonic() > due_s) and await network.is_served_by(serving)
+        is_due = are_all_in or time.monotonic() > due_s
+        return is_due and await network.is_served_by(serving) and await _has_new_ports(network)
 
     await network.until(is_served)
+
+
+async def _has_new_ports(network: Network) -> bool:
+    """The registries come back with the last roster, which may name a port that a node has lost."""
+    ours = {"", *(port.address for node in network.nodes for port in node.site.ports.values())}
+    with contextlib.suppress(Unavailable):
+        roster = await network.office.roster()
+        serving = (each for each in roster.listing.machines if roster.is_serving(each.key))
+        return all({each.address, each.url.removeprefix("http://")} <= ours for each in serving)
+    return False
 
 
 def _equip_client(network: Network) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from blindpair.base.errors import Unavailable
 from blindpair.net.links import split_address
@@ -34,13 +34,18 @@ class Wiring:
         await next(self._in_turn).call(Forward(node, public, private, round_trip_ms / 2000, name))
         return port
 
-    async def keep(self, addresses: Iterable[str]) -> None:
-        """From before the network was stopped. Keep them all before taking any new port."""
-        wanted = {split_address(address)[1] for address in addresses}
-        due_s = time.monotonic() + _LINGER_S
-        while wanted := {port for port in wanted if not self._ports.claim(port)}:
+    async def keep(self, addresses: set[str], needed: set[str]) -> set[str]:
+        """Takes back those that are still free, and returns them. It waits for those `needed`.
+
+        They are from before the network was stopped. Call it before taking any new port.
+        """
+        taken, due_s = addresses, time.monotonic() + _LINGER_S
+        while True:
+            taken = {each for each in taken if not self._ports.claim(split_address(each)[1])}
+            if taken.isdisjoint(needed):
+                return addresses - taken
             if time.monotonic() > due_s:
-                raise Unavailable(f"the network needs port {min(wanted)}, which is in use")
+                raise Unavailable(f"the network needs {min(taken & needed)}, which is in use")
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def cut_off(self, nodes: Mapping[str, Process]) -> None:

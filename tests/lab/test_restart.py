@@ -62,7 +62,8 @@ def stop_and_keep(layout: Layout, ports: Ports, stop: Callable[[], object]) -> N
             wanted = {port for port in wanted if not ports.claim(port)}
             time.sleep(0.005)
         stopping.result()
-    assert all(map(ports.claim, wanted))
+    for port in wanted:
+        ports.claim(port)
 
 
 async def start_and_stop(layout: Layout) -> None:
@@ -89,7 +90,15 @@ def test_a_stopped_network_starts_again_with_its_accounts_and_keys(
     with socket.create_server(address), pytest.raises(Unavailable, match=str(address[1])):
         asyncio.run(start_and_stop(layout))
 
-    with contextlib.closing(LocalNetwork(tmp_path)):
+    # The configuration names none of these ports, so their nodes can move.
+    firsts = ("gateway-0", "issuer-0", "judge-0", "volunteer-0")
+    moving = (
+        saved_addresses(layout, node) for node in layout.census().nodes if node.name in firsts
+    )
+    with contextlib.ExitStack() as stack:
+        for taken in (each for addresses in moving for each in addresses.values()):
+            stack.enter_context(socket.create_server(split_address(taken)))
+        stack.enter_context(contextlib.closing(LocalNetwork(tmp_path)))
         after = status(tmp_path)
         for name in ("accounts", "member_code", "page_url", "config_version"):
             assert after[name] == before[name]
