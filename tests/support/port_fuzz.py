@@ -211,11 +211,19 @@ class Fuzzer:
         node = self._of("ledger")[-1]
         context = Credentials(node.dir).among_replicas(server=True)
         reports = itertools.cycle(self._forger.covering(recovery.Report, in_one=True))
+        asked = asyncio.Event()
 
         def report(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             self.reached["replica's impostor, asked"] += 1
             writer.write(self._noted(next(reports)))
             writer.close()
+            asked.set()
+
+        async def provoke() -> None:
+            """A replica that is serving asks for no reports. One that is starting does."""
+            asked.clear()
+            self._restart(self._of("ledger")[0])
+            await asyncio.wait_for(asked.wait(), PATIENCE_S)
 
         self._kill(node)
         address = split_address(node.settings["listen"]["supervisor"])
@@ -226,7 +234,7 @@ class Fuzzer:
                     break
                 await asyncio.sleep(0.1)
         with contextlib.closing(server):
-            await self._until_sent(partial(asyncio.sleep, 0.5), recovery.Report)
+            await self._until_sent(provoke, recovery.Report)
             await asyncio.sleep(1)  # for the last to be read
 
     def left_out(self) -> list[str]:
