@@ -76,6 +76,7 @@ class Player:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._held: set[str] = set()  # nodes that are down on purpose
         self._lock = threading.Lock()
+        self._signed_in = threading.Event()
         anchor = out / "start.json"
         self._is_back = anchor.exists()
         if not self._is_back:
@@ -343,6 +344,7 @@ class Player:
         card = self._founded / "alder" / "federation.card"
         self._insist("sign-in", card, "--dir", self._data / "member", "--code", code)
         self._insist("stop", "--dir", self._data / "member")  # The recorder has its own clients.
+        self._signed_in.set()
         whole = Burst(plan.FIRST_ASK_S, self._schedule.length_s - plan.FIRST_ASK_S)
         if not is_first:
             self._start_asker(2, whole, 0.15 * rate)

@@ -123,6 +123,7 @@ class _Player(Player):
     def _attack(self, attack: Attack) -> None:
         self._wait_until(attack.at_s)
         self._note("attacker", name=attack.name)
+        self._signed_in.wait()  # On a slow machine, the federation may still be starting.
         lasting = ("--seconds", min(attack.for_s, self._schedule.length_s - attack.at_s))
         member, launcher = self._data / "member", self._founded / "birch" / "launcher.html"
         if attack.name == "spent-tokens":
