@@ -26,6 +26,7 @@ NOT_FUZZED = {
         "protocol.evidence.Secrets",
         "protocol.privacy_pass.Credit",
         "protocol.privacy_pass.Draw",
+        "protocol.tickets.Use",
         "registry.agreement.Memory",
         "registry.suspension.OpenConflict",
         "registry.suspension.Record",
@@ -44,11 +45,13 @@ NOT_FUZZED = {
         "protocol.polls.Refusal",
         "protocol.polls.Reply",
         "protocol.polls.Stream",
+        "protocol.tickets.NotNow",
     ),
     "has an encoding of its own, which tests/protocol fuzzes": (
         "protocol.bhttp.Request",
         "protocol.ohttp.KeyConfig",
     ),
+    "is what 0.4.0 stored, and is read only to take that over": ("protocol5",),
     "is asked for only after an amendment": ("ledger.membership.Versions",),
 }
 
