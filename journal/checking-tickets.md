@@ -25,7 +25,7 @@ One thing cannot be promised. A gateway that holds ticket 0 can refuse the poll 
 
 A gateway's metrics give the longest wait for a batch and for the ledger over its whole life. From those, one election would hide every later wait, and the two could not be added, since they may be of different attempts. So the lab notes both for each attempt, inside the gateway's process. A sum over 2 s is a violation, unless a replica or that gateway was struck then or in the 15 s before. A restart that is held back until its committee has room waits for volunteers, and that time is in neither figure.
 
-## What the first 3,600 schedules found
+## What the first 4,400 schedules found
 
 One failure was the system's. A small network can draw the same four machines for two places of a shortlist, and the client remembered forgers by place, so it went back to them (seed 22). It now remembers their keys.
 
@@ -40,6 +40,7 @@ The others were mistakes of the new checker, or limits that it had to learn to n
 | 581, 900230, 900289 | The warning of parts came in the first try, and the part in the second | Either try's warning counts |
 | 900912, 902484 | Two committees forged, and a machine that drops its work sat in the third. One token lost eight tickets to it | Counted with N-pace-4, which forgers make likelier: one bad machine need now sit in only one committee |
 | 900630, 900795, 902226, 902562 | A host signed a lie while both its dealers forged. The judges gave no verdict, and after 20 s the committee was suspended, its honest host too | The checker takes that for the outcome, only where both dealers forged that attempt. The system is unchanged |
+| 903217 | A committee was removed, a fourth took its place, and the first came back and forged | A forger counts for good only from its forgery |
 | 901367, 901588, 902020 | A gateway refused ticket 0 and wrote it. The one further try was refused too | The asker goes on for two minutes while it is only refused. For one who gives up, it is the known bug N-tickets-1 |
 
 ## Measured

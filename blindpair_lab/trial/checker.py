@@ -110,15 +110,16 @@ def _check_committees(record: Record, removals: list[Removal]) -> Findings:
     """A committee counts from when anything is sealed for it, until the roster breaks it up.
 
     A removal from before the ask counts too, since the client's roster may have been older.
-    One that has forged output counts for good.
+    One that has forged output counts for good, from then on.
     """
-    forgers = {tuple(stop.committee) for each in record.tries for stop in each.stops}
+    stops = [stop for each in record.tries for stop in each.stops]
     shown: set[tuple[str, ...]] = set()  # by seat, since who can read it depends on the seats
     for attempt in (attempt for each in record.tries for attempt in each.attempts):
         shown.add(tuple(attempt.committee))
         if len(shown) <= COMMITTEES_SHOWN:
             continue
         recent = [each for each in removals if record.sent_at - DEADLINE_S <= each.at <= attempt.at]
+        forgers = {tuple(stop.committee) for stop in stops if stop.at <= attempt.at}
         intact = [it for it in shown if it in forgers or not any(r.breaks(it) for r in recent)]
         if len(intact) > COMMITTEES_SHOWN:
             yield Kind.TOO_MANY_COMMITTEES, f"was shown to {len(intact)} that the roster allowed"
