@@ -17,7 +17,7 @@ from blindpair.ledger.store import ABSENT, Change, Store
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, patched
 from tests.support.ledger_faults import Rig, rigged
-from tests.support.ledger_storm import COPIED, MORTAL, UNSEATED, die_joining
+from tests.support.ledger_storm import COPYING, MORTAL, UNSEATED, die_joining
 from tests.support.one_write import (
     MAY_BE_FULL,
     OFTEN_SNAPSHOTS,
@@ -441,7 +441,7 @@ async def test_one_rotten_database_is_survived_while_the_third_joins(tmp_path: P
     """A joiner keeps its own data until it has copied the others'."""
     async with rigged(tmp_path, MORTAL, seats=3) as rig:
         await save(rig)
-        assert await die_joining(rig, C, COPIED, PATIENCE_S)
+        assert await die_joining(rig, C, COPYING, PATIENCE_S)
         rig.ledger.kill(A, B)
         rig.misspell(A, VALUE)
         await assert_recovers_alone(rig)

@@ -23,17 +23,19 @@ from tests.support.ledger_faults import EVERYONE, Rig, progress
 # A file named after one of a join's steps makes the replica die as it gets there.
 MORTAL = patched("""
 import os, pathlib
-def mortal(name):
-    step = getattr(seating.Seating, name)
+def mortal(owner, name):
+    step = getattr(owner, name)
     async def die_or_go_on(*arguments):
         if (mark := pathlib.Path(settings.folder, name)).exists():
             mark.unlink()
             os.killpg(0, signal.SIGKILL)
         return await step(*arguments)
-    setattr(seating.Seating, name, die_or_go_on)
-mortal("take_seat"), mortal("_promote")
+    setattr(owner, name, die_or_go_on)
+mortal(supervisor.Supervisor, "_take_seat")
+mortal(seating.Seating, "take_seat"), mortal(seating.Seating, "_promote")
 """)
-COPIED, UNSEATED = "take_seat", "_promote"
+# It still has its own data; it has given that up; it has given up its vote too.
+COPYING, COPIED, UNSEATED = "_take_seat", "take_seat", "_promote"
 DAMAGES = ("wiped", "rewound", "log bit", "database bit", "full")
 
 _FAULTS = ("kill", "kill", "kill two", "kill all", "pause", "cut", "cut two", "heal", "join dies")
@@ -166,7 +168,7 @@ class Storm:
             step = self._chance.choice((COPIED, UNSEATED))
             self._down.update(victims)
             if await die_joining(rig, victims[0], step, patience_s=15):
-                self._note("died copying" if step == COPIED else "died unseated", *victims)
+                self._note("died with its copy" if step == COPIED else "died unseated", *victims)
         else:
             await rig.cut(*victims)
         if fault == "heal":
