@@ -46,9 +46,55 @@ An alarm left by 0.4.0 is disarmed, and followers defragment. Only 3.4.23 was ru
 
 - *"If fewer than three databases are left, the missing ones were the bad disks, so a copy need only match the rest."* A rotten leader and its copy can go on committing probes until the only sound replica is far behind too. An old test of three replicas showed that on paper. One original now suffices only if the bad disks are known.
 - *"A copy always needs three matches."* The first random run stopped on that, in its second round: two databases rotted, beside a join that had died unseated. One rotten replica was outvoted, and then the two sound ones could never vouch for its copy. Each disk that is known to be bad now lowers the number by one, down to two.
+- *"A replica with no log has a bad disk."* One that stood in, and restarted before it had a log, then counted as wiped. Every joiner's folder is now marked as a copy from the start.
+- *"The bytes in use fall when records are deleted."* They fall only at a later write, and a full ledger refused those, so it stayed full. Its gates now write a key of their own meanwhile.
 - The first simulated schedules for five did not catch supervisors that take the others' agreement for granted. They crashed one at a time, and so seldom reached a recovery.
 
-RESULTS
+## Trials
+
+`python -m tests.support.ledger_trials` runs them on real processes, with four ledgers on seven cores of an AMD EPYC, and each disk in memory. Two gateways race for every token, and offer spent ones again.
+
+**Every pair of disk faults.** One of the two is the leader's. Before a total stop, the last writes are on just three disks, and two of those go bad. Both flipped bits in databases are in the same key.
+None of 19,027 confirmed charges was lost or doubled, and no operator acted. Three bad disks stopped the ledger, which named them. An earlier run, before the fixes above, also passed all 31.
+The figures are the seconds until it had served more charges, and until all five were equal again. For the second, the trial brings the hourly comparison forward.
+
+| Faults | While the others run | After a total stop |
+|---|---|---|
+| wiped + wiped | 1.9, 17.3 | 6.7, 21.6 |
+| wiped + rewound | 2.0, 19.1 | 6.2, 13.9 |
+| wiped + log bit | 1.9, 12.5 | 5.9, 20.0 |
+| wiped + database bit | 1.0, 12.8 | 10.6, 24.4 |
+| wiped + full | 2.6, 7.2 | 6.3, 14.6 |
+| rewound + rewound | 2.3, 13.3 | 5.5, 7.1 |
+| rewound + log bit | 2.3, 5.7 | 6.0, 13.0 |
+| rewound + database bit | 2.0, 18.8 | 5.9, 13.8 |
+| rewound + full | 2.0, 19.3 | 6.1, 16.2 |
+| log bit + log bit | 1.9, 12.6 | 9.6, 21.6 |
+| log bit + database bit | 1.8, 12.0 | 7.3, 15.0 |
+| log bit + full | 3.1, 5.8 | 7.3, 22.8 |
+| database bit + database bit | 1.9, 11.8 | 7.7, 18.3 |
+| database bit + full | 2.0, 7.5 | 4.3, 8.1 |
+| full + full | 2.3, 12.7 | 5.5, 10.3 |
+
+**Random faults.** A round has one or two bad disks, and four kills, pauses, cuts or dying joins, in any order.
+
+| Run | Rounds | Outcome |
+|---|---|---|
+| First | 12 | The second round of one ledger never served again, as told above. Stopped for the fix |
+| Second | 40 | All passed, but on cores so crowded that few joins got as far as their death. Stopped for the fix of stand-ins |
+| Third | 200 | All passed, with no operator. None of 115,718 charges was lost or doubled, and none of 16,110 reads was stale |
+
+The third had 337 bad disks and 80 total stops. Of 85 joins that were meant to die half way, 35 got that far, and 16 of those had given up their vote. The rest were killed while they waited.
+It wrote a batch every 0.3 s, where the first two wrote every 0.1 s.
+
+| | Before | Now |
+|---|---|---|
+| Idle cores, three seats | 0.24 to 0.26 | |
+| Idle cores, five seats | 0.46 to 0.48 | 0.24 to 0.27, and 0.23 to 0.30 in another run |
+| The longest batch after the leader's death | 1.1 to 2.3 s | a median of 1.18 s in 15, and at most 1.33 s |
+| Lines in `ledger/replica/` | 2,328 | about 2,100 |
+
+The idle cost fell through rarer probes and heartbeats, and no notes of commits. We did not measure those apart.
 
 ## What it costs
 
@@ -59,6 +105,6 @@ RESULTS
 
 ## Still open
 
-- **N-ledger-6,** with two replicas far behind beside a rotten database. The two that agree could be the two bad disks. To trust them would end the wait, but would serve damage if two disks ever rotted alike.
+- **N-ledger-6,** with two replicas far behind beside a rotten database. The two that agree could be the two bad disks. A joiner that dies in the moment between giving up its data and having its copy checked counts as one of those. To trust the two would end the wait, but would serve damage if two disks ever rotted alike.
 - **L12.** A replica that is behind votes in a recovery, though only for the furthest log. To avoid that takes a forced new cluster, in which every database is a copy of one.
 - **L9.** Nothing here changed who can pass for a replica.
