@@ -320,6 +320,7 @@ def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(
     assert spent.digest in before.unspent
     assert (now.charged, len(now.old_tokens)) == (earlier.charged + 1, 1)
     apart.supervise("birch", "cedar")
+    wait_until(lambda: not apart.status().problems)
 
 
 def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: Before) -> None:
