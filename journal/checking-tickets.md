@@ -40,7 +40,7 @@ The others were mistakes of the new checker, or limits that it had to learn to n
 | 581, 900230, 900289 | The warning of parts came in the first try, and the part in the second | Either try's warning counts |
 | 900912, 902484 | Two committees forged, and a machine that drops its work sat in the third. One token lost eight tickets to it | Counted with N-pace-4, which forgers make likelier: one bad machine need now sit in only one committee |
 | 900630, 900795, 902226, 902562 | A host signed a lie while both its dealers forged. The judges gave no verdict, and after 20 s the committee was suspended, its honest host too | The checker takes that for the outcome, only where both dealers forged that attempt. The system is unchanged |
-| 903217 | A committee was removed, a fourth took its place, and the first came back and forged | A forger counts for good only from its forgery |
+| 903217 | A committee was removed, a fourth took its place, and the first came back and forged | The count is taken when a new committee is shown the question, and a forger counts for good from its forgery on. Removals let one question there meet six |
 | 901367, 901588, 902020 | A gateway refused ticket 0 and wrote it. The one further try was refused too | The asker goes on for two minutes while it is only refused. For one who gives up, it is the known bug N-tickets-1 |
 
 ## Measured

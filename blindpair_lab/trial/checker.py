@@ -115,8 +115,9 @@ def _check_committees(record: Record, removals: list[Removal]) -> Findings:
     stops = [stop for each in record.tries for stop in each.stops]
     shown: set[tuple[str, ...]] = set()  # by seat, since who can read it depends on the seats
     for attempt in (attempt for each in record.tries for attempt in each.attempts):
+        is_new = tuple(attempt.committee) not in shown
         shown.add(tuple(attempt.committee))
-        if len(shown) <= COMMITTEES_SHOWN:
+        if not is_new or len(shown) <= COMMITTEES_SHOWN:
             continue
         recent = [each for each in removals if record.sent_at - DEADLINE_S <= each.at <= attempt.at]
         forgers = {tuple(stop.committee) for stop in stops if stop.at <= attempt.at}
