@@ -78,7 +78,7 @@ The figures are the seconds until it had served more charges, and until all five
 
 **Random faults.** A round has one or two bad disks, and four kills, pauses, cuts or dying joins, in any order.
 
-| Run | Rounds | Outcome |
+| Run | Rounds that ended | Outcome |
 |---|---|---|
 | First | 12 | The second round of one ledger never served again, as told above. Stopped for the fix |
 | Second | 40 | All passed, but on cores so crowded that few joins got as far as their death. Stopped for the fix of stand-ins |
@@ -92,7 +92,7 @@ It wrote a batch every 0.3 s, where the first two wrote every 0.1 s.
 | Idle cores, three seats | 0.24 to 0.26 | |
 | Idle cores, five seats | 0.46 to 0.48 | 0.24 to 0.27, and 0.23 to 0.30 in another run |
 | The longest batch after the leader's death | 1.1 to 2.3 s | a median of 1.18 s in 15, and at most 1.33 s |
-| Lines in `ledger/replica/` | 2,328 | about 2,100 |
+| Lines in `ledger/replica/` | 2,328 | 2,119 |
 
 The idle cost fell through rarer probes and heartbeats, and no notes of commits. We did not measure those apart.
 
