@@ -82,13 +82,18 @@ def test_verdict_on_a_database_that_holds_a(
         ("occll", 1),
         ("occ", 2),
         ("ocl", 1),
+        ("oooc-", 3),  # The last is absent.
+        ("oocc-", 2),
+        ("ooc--", 2),
+        ("ocll-", 2),
     ],
 )
 def test_a_copy_rests_on_one_original_only_if_the_bad_disks_are_known(
     kinds: str, needed: int
 ) -> None:
     by_letter = {each.value[0]: each for each in Database}
-    assert matches_for_copy(len(kinds), [by_letter[each] for each in kinds]) == needed
+    present = [by_letter[each] for each in kinds.rstrip("-")]
+    assert matches_for_copy(len(kinds), present) == needed
 
 
 def assert_only_these_gave_way(rig: Rig, *indexes: int) -> None:

@@ -30,6 +30,7 @@ STEPS = {
 }
 WIPED, FULL, COPY = (Report(bytes(32), it) for it in (Flaw.EMPTY, Flaw.FULL, Flaw.UNCHECKED_COPY))
 NEW = replace(WIPED, is_founding=True)
+AHEAD = replace(COPY, copy_reach=(2, 10))
 GONE, ABSENT = "written off", "absent"
 
 
@@ -67,6 +68,9 @@ PLANS: dict[str, tuple[list[Report | str], str]] = {
     "a former member's disk": ([*sound(4), disk(8, 3, [8])], "rrrr-"),
     "that is a bad one": ([*sound(2), WIPED, WIPED, disk(8, 3, [8])], "!!!!!"),
     "a copy is not": ([*sound(2), WIPED, FULL, COPY], "rrs-s"),
+    "nor is one that is ahead": ([*sound(1), WIPED, WIPED, COPY, AHEAD], "rssss"),
+    "but a second one is": ([*sound(1), WIPED, WIPED, AHEAD, AHEAD], "!!!!!"),
+    "which one bad disk leaves room for": ([*sound(2), WIPED, AHEAD, AHEAD], "rrsss"),
     "four voters": ([*sound(3, range(4)), WIPED, COPY], "rrr--"),
     "three seats, one bad": ([*sound(2, range(3)), WIPED], "rr-"),
     "three seats, two bad": ([*sound(1, range(3)), WIPED, GONE], "!!"),

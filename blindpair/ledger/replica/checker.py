@@ -105,10 +105,9 @@ class Checker:
         return judge(ours, found.values(), seats, for_copy)
 
     async def _kinds(self) -> list[Database]:
-        """One that is only absent may have a database of its own. We have none."""
+        """Of those that answer or are written off. We have no database of our own."""
         reports, me = await self._reports(), self._peers.me
-        kinds = dict.fromkeys(range(len(self._peers.seats)), Database.OWN)
-        kinds |= dict.fromkeys(reports[me].written_off, Database.LOST)
+        kinds = dict.fromkeys(reports[me].written_off, Database.LOST)
         kinds |= {seat: each.database for seat, each in reports.items()}
         return list((kinds | {me: kinds[me].replaced}).values())
 

@@ -60,13 +60,15 @@ class Verdict(enum.Enum):
 
 
 def matches_for_copy(seats: int, databases: Collection[Database]) -> int:
-    """How many that count must match a copy. `databases` has one for each seat.
+    """How many that count must match a copy. `databases` lacks the seats that are absent.
 
     A majority is sure to include a sound one, and so are fewer once some bad disks are known to
-    be elsewhere. If even fewer are left, two will do, since two disks hardly ever rot alike.
+    be elsewhere. If even fewer are there, two will do, since two disks hardly ever rot alike. To
+    wait for one that is absent would stop the ledger, while copies took the place of more disks.
     """
     own, lost = (sum(each is kind for each in databases) for kind in (Database.OWN, Database.LOST))
-    if own <= 1 and lost >= bad_disks_survived(seats):
+    absent = seats - len(databases)
+    if own + absent <= 1 and lost >= bad_disks_survived(seats):
         return 1
     return max(2, min(majority(seats) - lost, own))
 

@@ -35,7 +35,8 @@ class Flaw(enum.Enum):
     DAMAGED_DATABASE = "damaged database"  # It was outvoted, or etcd crashed on it.
     REWOUND = "rewound"  # to before its last join
     WRITTEN_OFF = "written off"
-    # Alone of these, it is no bad disk. The others had committed all that it holds without it.
+    # Alone of these, it is no bad disk: the others had committed all that it held without it.
+    # But one of them may have been such a copy too, so see `bad_disks`.
     UNCHECKED_COPY = "unchecked copy"
 
 
@@ -69,6 +70,7 @@ class Report(Message):
     disk: Log | Flaw
     is_founding: bool = False  # It belongs to a new ledger, and has never had a leader.
     written_off: Annotated[frozenset[int], Meta(max_length=64)] = frozenset()  # by its operator
+    copy_reach: tuple[int, int] = (0, 0)  # of the log beside an unchecked copy
     agreed: Mapping[int, Bytes32] | None = None
     started: Step | None = None
     database: Database = Database.OWN
@@ -121,7 +123,10 @@ def bad_disks(seats: int, reports: Reports) -> dict[int, Flaw]:
             flaws[seat] = disk
         elif best and disk.member not in best[1].voters | best[1].learners:
             flaws[seat] = Flaw.REWOUND
-    return {seat: flaw for seat, flaw in flaws.items() if flaw is not Flaw.UNCHECKED_COPY}
+    # What the first copy held is on a majority of other disks. Each further one may be among them.
+    copies = {seat for seat, flaw in flaws.items() if flaw is Flaw.UNCHECKED_COPY}
+    ahead = sorted(seat for seat in copies if best and reports[seat].copy_reach > best[1].reach)
+    return {seat: flaw for seat, flaw in flaws.items() if seat not in copies or seat in ahead[1:]}
 
 
 def _plan(seats: int, reports: Reports) -> Mapping[int, Step]:

@@ -111,7 +111,10 @@ class Supervisor:
             found = Flaw.FULL
         if isinstance(found, Flaw) and not is_founding:
             log(BadDisk(self._me, found))
-        self.report = Report(os.urandom(32), found, is_founding, disk.written_off, database=kind)
+        copy = await asyncio.to_thread(disk.read_log) if found is Flaw.UNCHECKED_COPY else None
+        reach = copy.reach if isinstance(copy, Log) else (0, 0)
+        ticket = os.urandom(32)
+        self.report = Report(ticket, found, is_founding, disk.written_off, reach, database=kind)
 
     async def _use_ticket(self) -> None:
         deadline = time.monotonic() + self._patience_s

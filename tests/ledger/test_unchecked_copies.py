@@ -1,0 +1,80 @@
+"""Replicas are sent a database in turn, while the fifth, which could check it, is away."""
+
+import asyncio
+from pathlib import Path
+
+from tests.support.ledger import PATIENCE_S, patched
+from tests.support.ledger_faults import EVERYONE, Rig, rigged
+from tests.support.one_write import (
+    OFTEN_SNAPSHOTS,
+    A,
+    B,
+    C,
+    D,
+    E,
+    assert_nobody_answers,
+    assert_sound,
+    logged,
+    save,
+)
+from tests.support.waiting import eventually
+
+# While a file named `slow` is in a replica's folder, it is as if a large ledger were being hashed.
+MAY_BE_SLOW = """
+import os
+compare = checker.Checker._compare
+async def compare_unless_slow(self):
+    is_slow = os.path.exists(settings.folder + "/slow")
+    return checker.Verdict.UNKNOWN if is_slow else await compare(self)
+checker.Checker._compare = compare_unless_slow
+supervisor._START_PATIENCE_S = 600
+"""
+KEEPS_ENTRIES_S = 30  # after it has sent a database, etcd drops none for so long
+
+
+async def save_without_c_and_e(rig: Rig) -> None:
+    rig.ledger.kill(E)
+    await rig.cut(C)
+    await rig.ledger.serving(A, B, D)
+    await save(rig)
+
+
+async def let_back(rig: Rig, lagging: int, *cut_instead: int) -> None:
+    """Once it has missed so much that the leader sends it a database."""
+    before = rig.disk(lagging).database_file()
+    await rig.commit_many(5300, A)
+    await rig.cut(*cut_instead)
+    await eventually(lambda: rig.disk(lagging).database_file() != before, PATIENCE_S)
+
+
+async def test_three_sound_replicas_serve_though_one_was_sent_a_database(tmp_path: Path) -> None:
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+        await save_without_c_and_e(rig)
+        await let_back(rig, C, D)
+        await assert_sound(rig, A, B, C)
+
+
+async def test_two_wiped_disks_beside_two_unchecked_copies_lose_no_write(tmp_path: Path) -> None:
+    """Only the copies still hold it, and E's log looks sound."""
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS, MAY_BE_SLOW)) as rig:
+        await save_without_c_and_e(rig)
+        (slow := rig.disk(C).root.with_name("slow")).touch()
+        (also_slow := rig.disk(D).root.with_name("slow")).touch()
+        await let_back(rig, C, D)
+        await asyncio.sleep(KEEPS_ENTRIES_S + 1)
+        await let_back(rig, D)
+        rig.ledger.kill(A, B, C, D)
+        slow.unlink()
+        also_slow.unlink()
+        rig.wipe(A)
+        rig.wipe(B)
+        rig.ledger.start(*EVERYONE)
+        await logged(rig, E, "wait_for_operator")
+        await assert_nobody_answers(rig)
+
+        rig.ledger.kill(C, D)  # as the runbook says
+        for index in (C, D):
+            for note in rig.disk(index).root.glob("etcd-*/own-since"):
+                note.unlink()
+        rig.ledger.start(C, D)
+        await assert_sound(rig)
