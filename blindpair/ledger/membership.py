@@ -20,7 +20,7 @@ from blindpair.protocol.amendments import Chain, open_chain
 from blindpair.protocol.config import Config
 from blindpair.protocol.config import Replica as Seat
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Certificate, check_certificate
+from blindpair.protocol.roster import Certificate, Roster, check_certificate
 
 CONFIG_FILE = "config"  # the one in force
 _SIGNED_FILE = "signed-configs"  # later ones
@@ -109,20 +109,23 @@ class Membership:
         self._holders = {OFFICE}.union(*map(holders, [self._in_force, *self._signed]))
 
 
-async def keep_informed(replica: Replica, directory: Directory) -> None:
-    """For a registry. It needs no majority of replicas, and no place in the configuration yet."""
+async def keep_informed(replica: Replica, directory: Directory, saved: Roster | None) -> None:
+    """For a registry. It needs no majority of replicas, and no place in the configuration yet.
+
+    `saved` is the last roster on its disk. After a total stop there is no other until the ledger
+    runs, and that cannot start while one replica goes by an older list of seats.
+    """
     while True:
         if directory.latest.previous:
             with contextlib.suppress(BlindpairError):
-                await _inform(replica, directory)
+                await _inform(replica, directory, directory.newest if directory.rosters else saved)
         await asyncio.sleep(_INFORM_EVERY_S)
 
 
-async def _inform(replica: Replica, directory: Directory) -> None:
+async def _inform(replica: Replica, directory: Directory, roster: Roster | None) -> None:
     known = _decode_versions(await call_once(replica.amend, encode(None)))
     if directory.chain and directory.latest.version > known.latest:
         await call_once(replica.amend, encode(Proof(directory.chain, None)))
-    if directory.rosters and directory.newest.config.version > known.in_force:
-        signed = directory.newest.signed
-        if signed.chain:
-            await call_once(replica.amend, encode(Proof(signed.chain, signed.certificate)))
+    if roster and roster.signed.chain and roster.config.version > known.in_force:
+        proof = Proof(roster.signed.chain, roster.signed.certificate)
+        await call_once(replica.amend, encode(proof))

@@ -122,7 +122,8 @@ class Node:
         amendments = spread(
             self._folder.path, self._store, self._directory, self._handover, self._news.announce
         )
-        informing = [keep_informed(each, self._directory) for each in self._store.replicas]
+        saved = max(self._archive.saved_rosters(), key=lambda roster: roster.epoch, default=None)
+        informing = [keep_informed(each, self._directory, saved) for each in self._store.replicas]
         self._write_status()
         collect_seldom()
         async with (
