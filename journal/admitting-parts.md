@@ -17,8 +17,9 @@ The rehearsal has 18 volunteers and 100 to 290 asks in a run. The real trials ha
 | A whole answer needs the greater of the margins for a retry and for queueing, not both | rehearsal | 0.255 s, 0.26 s | 0 of 113, 0 of 125 |
 | | real | 0.245 s, rising to about 0.27 s | **7 of 187** |
 | Parts fill only 85% of the deadline. A whole answer whose time is mostly round trips needs no margin for queueing | rehearsal, three seeds | 0.243 s, rising to 0.265 s | 0 of 603 |
+| | real, the same workload | | 0 of 187 |
 
-The real trial at 50 ms had 1.7 asks a second for 110 s. To keep it short, its long askers hung up during their first part, which their committees finished.
+Each real trial ran once. Those at 50 ms had 1.7 asks a second for 110 s. To keep them short, their long askers hung up during their first part, which their committees finished.
 At 20 ms the rehearsal refused none of 510 with parts alone. A real trial of the final rule, at 1.2 asks a second for 90 s, finished all 108, of which 51 came in parts.
 
 - **The first wrong guess was that parts would be enough.** What was left were the answers of 251 to 300 tokens, which cannot be split. They finish in under 80 s, and two margins on top of each other refused them.
