@@ -19,7 +19,18 @@ from msgspec.structs import asdict
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client import agent_socket, events, notes
 from blindpair.client.client import Client
-from blindpair.client.messages import BEAT_S, Ready, Result, Said, Text, Wish, as_line, decode_wish
+from blindpair.client.messages import (
+    BEAT_S,
+    Note,
+    Ready,
+    Result,
+    Said,
+    Text,
+    Wish,
+    as_line,
+    decode_wish,
+    receipt,
+)
 from blindpair.client.unanswered import PAID_KEPT_S
 from blindpair.net.logs import log_bug
 
@@ -53,15 +64,19 @@ class _Answer:
     def result(self) -> Result | None:
         return last if self.said and isinstance(last := self.said[-1], Result) else None
 
+    @property
+    def has_failed(self) -> bool:
+        """Whatever can go on is then among the client's unanswered questions."""
+        return bool(self.result and self.result.complaint)
+
     def serves(self, wish: Wish) -> bool:
         """One who has read some of an answer, and asks again with no seed, wants another."""
-        ours, result = self.wish, self.result
         is_same = all(
-            getattr(wish, name) == getattr(ours, name)
+            getattr(wish, name) == getattr(self.wish, name)
             for name in ("prompt", "max_tokens", "temperature", "second_opinion")
         )
         has_its_seed = not self.was_shown if wish.seed is None else wish.seed == self.seed
-        return is_same and has_its_seed and not (result and result.complaint)
+        return is_same and has_its_seed
 
     async def _fetch(self, client: Client) -> None:
         options = asdict(self.wish)
@@ -101,7 +116,8 @@ class _Answer:
         self._say(notes.of_seed(seed))
 
     def _say(self, said: Said) -> None:
-        if not self.result:
+        is_repeated = isinstance(said, Note) and [said] == self.said[-1:]
+        if not (self.result or is_repeated):
             self.said.append(said)
             self.on_change()
 
@@ -149,7 +165,9 @@ class Agent:
 
     def _forget_old(self) -> None:
         self._unread = {
-            it: until_s for it, until_s in self._unread.items() if until_s > time.time()
+            it: until_s
+            for it, until_s in self._unread.items()
+            if until_s > time.time() and not it.has_failed
         }
 
     def welcome(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -196,7 +214,8 @@ class Agent:
             try:
                 line = await reader.readline()
             finally:
-                if telling.cancel() or not telling.result():
+                telling.cancel()
+                if line != receipt(number):
                     self._leave_unread(answer)
             # Or the time of the next question would tell how much of this answer had been read.
             while line and not answer.task.done():
@@ -228,8 +247,8 @@ class Agent:
             del self._unread[next(iter(self._unread))]
 
 
-async def _tell(answer: _Answer, number: int, writer: asyncio.StreamWriter) -> bool:
-    """Returns whether it told all. It never waits for the caller: an answer is a few kilobytes."""
+async def _tell(answer: _Answer, number: int, writer: asyncio.StreamWriter) -> None:
+    """It never waits for the caller: an answer is a few kilobytes."""
     changed, told = asyncio.Event(), 0
     answer.on_change = changed.set
     while not writer.is_closing():
@@ -237,9 +256,8 @@ async def _tell(answer: _Answer, number: int, writer: asyncio.StreamWriter) -> b
         writer.write(b"".join(as_line((number, said)) for said in news) or b"\n")
         answer.was_shown |= answer.wish.is_streamed and any(isinstance(it, Text) for it in news)
         if answer.result:
-            return True
+            return
         changed.clear()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(BEAT_S):
                 await changed.wait()
-    return False

@@ -7,8 +7,10 @@ kernel frees, says that an agent is alive. A socket that a killed one has left i
 import contextlib
 import os
 import selectors
+import shlex
 import signal
 import socket
+import stat
 import struct
 import subprocess
 import sys
@@ -43,13 +45,21 @@ def is_ours(line: socket.socket) -> bool:
     return _peer(line).uid == os.geteuid()
 
 
+def require_private(home: Path) -> None:
+    """Whoever can change the folder can name a federation of their own, and read the questions."""
+    if (found := home.stat()).st_uid != os.geteuid():
+        raise BadInput(f"{home} belongs to another user; run this as that user")
+    if found.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+        remedy = f"chmod 700 {shlex.quote(str(home))}"
+        raise BadInput(f"other users can change {home}; choose a new folder, or run: {remedy}")
+
+
 def open_line(folder: Path) -> tuple[socket.socket, Ready]:
     """To the agent of the client whose settings are in `folder`. It starts one if there is none."""
     home = Path(settings.load(folder / settings.SETTINGS_FILE).dir)
     try:
         home.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if home.stat().st_uid != os.geteuid():
-            raise BadInput(f"{home} belongs to another user; run this as that user")
+        require_private(home)
         # A round fails if another agent won the race to start, or if the one there was just ending.
         for round_number in range(_STARTS_MAX):
             with contextlib.ExitStack() as undo:
@@ -76,7 +86,8 @@ def look_in(home: Path) -> Ready | None:
 def stop(folder: str | os.PathLike[str]) -> bool:
     """End the folder's agent, which forgets every question. Returns whether there was one."""
     path = Path(folder, settings.SETTINGS_FILE)
-    return stop_in(Path(settings.load(path).dir) if path.exists() else path.parent)
+    # The folder itself comes first, so that damaged settings keep nobody online.
+    return stop_in(path.parent) or (path.exists() and stop_in(Path(settings.load(path).dir)))
 
 
 def stop_in(home: Path) -> bool:

@@ -23,7 +23,17 @@ from blindpair.client import agent_socket, loopback
 from blindpair.client.agent import ASKS_AT_ONCE
 from blindpair.client.completions import BadParameter, Completion, Json, TooMuchText, UnknownModel
 from blindpair.client.events import Paused, TooLong
-from blindpair.client.messages import GONE, STUCK, Note, Ready, Result, Said, as_line, decode_said
+from blindpair.client.messages import (
+    GONE,
+    STUCK,
+    Note,
+    Ready,
+    Result,
+    Said,
+    as_line,
+    decode_said,
+    receipt,
+)
 from blindpair.client.wallet import OutOfCredit
 from blindpair.net.links import listen_on
 from blindpair.net.logs import log_bug
@@ -65,7 +75,8 @@ class Endpoint:
         await runner.setup()
         try:
             await web.SockSite(runner, listen_on(_LOOPBACK, port)).start()
-            yield f"http://{_LOOPBACK}:{runner.addresses[0][1]}/v1"
+            with loopback.held_for_ipv6(port := runner.addresses[0][1]):
+                yield f"http://{_LOOPBACK}:{port}/v1"
         finally:
             await runner.cleanup()
             if self._standing:
@@ -127,6 +138,7 @@ class Endpoint:
                 else:
                     it.has_ended = said.has_ended
                     yield it.take(said.text)
+            writer.write(receipt(1))
             said.check()
 
 

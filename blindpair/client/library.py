@@ -16,7 +16,17 @@ import msgspec
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client.agent_socket import open_line, stop
 from blindpair.client.events import Paused, TooLong
-from blindpair.client.messages import GONE, STUCK, Note, Result, Said, Wish, as_line, decode_said
+from blindpair.client.messages import (
+    GONE,
+    STUCK,
+    Note,
+    Result,
+    Said,
+    Wish,
+    as_line,
+    decode_said,
+    receipt,
+)
 from blindpair.client.notes import PILOT
 
 __all__ = [
@@ -113,6 +123,8 @@ class Connection:
         while number == self._sent and not self._is_closed:
             said = self._read()
             if isinstance(said, Result):
+                with contextlib.suppress(OSError):
+                    self._line.sendall(receipt(number))
                 said.check()
                 return
             if isinstance(said, Note):

@@ -2,6 +2,7 @@
 
 A caller names its release, and hears `Ready` or a `Result`. Then it sends numbered wishes, one at a
 time. For each it hears any number of `Text` and `Note`, and one `Result`, under that number.
+It sends a `receipt` once it has read those, since what was only sent may never reach a person.
 The first line each way must keep its form, since it is how two releases tell that they differ.
 """
 
@@ -112,3 +113,8 @@ decode_wish = msgspec.json.Decoder(tuple[int, Wish | None]).decode
 
 def as_line(message: object) -> bytes:
     return msgspec.json.encode(message) + b"\n"
+
+
+def receipt(number: int) -> bytes:
+    """The agent may forget that wish's answer."""
+    return as_line((number, None))

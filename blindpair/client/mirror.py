@@ -37,6 +37,8 @@ _MACHINES_PER_S = 100
 _LEAST_GAP_S = 1.0
 _FETCH_TIMEOUT_S = 5.0
 _MODEL_TIMEOUT_S = 60.0  # the largest, at half a megabit a second
+_MODEL_PATIENCE_S = 10.0  # of a question, which must still be refused or sent in time
+_THE_MODEL = "the model that answers are checked by"
 _RELAYS_HEARD = 2
 _RELAYS_TRIED_MAX = 5
 
@@ -74,8 +76,10 @@ class Mirror:
     @property
     def roster(self) -> Roster:
         if self._roster is None:
-            reason = "no relay has a signed, current roster; check this machine's clock"
-            raise self._outdated or Unavailable(reason)
+            raise self._outdated or Unavailable(
+                "no relay has a signed, current roster; "
+                "check that this machine is online, and that its clock is right"
+            )
         return self._roster
 
     @property
@@ -91,20 +95,23 @@ class Mirror:
         ]
         return sum(agree) >= _RELAYS_HEARD
 
-    async def refresh(self) -> Roster:
+    async def refresh(self, *, with_model: bool = True) -> Roster:
         """The newest roster that is to be had. Those who call at once share their downloads."""
-        await self._hear_relays()
+        await self._hear_relays(with_model)
         for url in self._spare_urls if self._roster is None else ():
             if await self._fetch_from(url) is not None:
                 break
         return self.roster
 
     async def model_file(self, digest: bytes) -> bytes:
-        """It waits for any download under way, but starts none: that would date a question."""
-        async with self._fetching_model:
-            if digest != self._model_digest:
-                raise Unavailable("no relay has yet given us the model that answers are checked by")
-            return self._model_file
+        """It waits a while for a download, but starts none: that would date a question."""
+        try:
+            async with asyncio.timeout(_MODEL_PATIENCE_S), self._fetching_model:
+                if digest == self._model_digest:
+                    return self._model_file
+        except TimeoutError:
+            raise Unavailable(f"this device is still downloading {_THE_MODEL}") from None
+        raise Unavailable(f"no relay has yet given us {_THE_MODEL}")
 
     async def require_fresh(self) -> None:
         """A device that has slept may wake with a roster that has expired."""
@@ -112,7 +119,7 @@ class Mirror:
         if self._outdated:
             raise self._outdated
         if time.time() >= min(self.roster.listing.expires_at_s, self.config.expires_at_s):
-            (await self.refresh()).check_fresh(time.time())
+            (await self.refresh(with_model=False)).check_fresh(time.time())
 
     async def keep_fresh(self) -> None:
         """By the clock alone: a download at the time of a question would give that time away.
@@ -129,7 +136,7 @@ class Mirror:
         period_s = len(self.roster.listing.machines) / _MACHINES_PER_S
         return min(max(period_s, _LEAST_PERIOD_S), _MOST_PERIOD_S)
 
-    async def _fetch_model(self) -> None:
+    async def fetch_model(self) -> None:
         """Every client does so, whether or not it will ask."""
         digest = self.config.rules.model_digest
         is_lacking = self.config.rules.is_replayed and digest != self._model_digest
@@ -159,7 +166,7 @@ class Mirror:
                     return file
         return None
 
-    async def _hear_relays(self) -> None:
+    async def _hear_relays(self, with_model: bool = True) -> None:
         """Those of two groups. A reply may bring an amendment, which names other relays."""
         wanted, tried = _RELAYS_HEARD, set[str]()
         while wanted and len(tried) < _RELAYS_TRIED_MAX:
@@ -168,17 +175,17 @@ class Mirror:
                 return
             groups = random.sample(untried, min(wanted, len(untried)))
             tried |= {group.name for group in groups}
-            wanted -= sum(await asyncio.gather(*map(self._hear, groups)))
+            wanted -= sum(await asyncio.gather(*(self._hear(it, with_model) for it in groups)))
 
-    async def _hear(self, group: Group) -> bool:
+    async def _hear(self, group: Group, with_model: bool) -> bool:
         relay = self._relays[group.name]
         async with relay.lock:
             if time.monotonic() - relay.ended_at_s >= _LEAST_GAP_S:
                 began_at_s = time.time()
                 relay.epoch = await self._fetch_from(group.relay_url)
                 relay.began_at_s, relay.ended_at_s = began_at_s, time.monotonic()
-        if is_heard := relay.epoch is not None:
-            await self._fetch_model()
+        if (is_heard := relay.epoch is not None) and with_model:
+            await self.fetch_model()
         return is_heard
 
     async def _fetch_from(self, url: str) -> int | None:
@@ -220,8 +227,12 @@ class Mirror:
 
 @contextlib.asynccontextmanager
 async def follow(config: Config, caller: Caller, config_file: str = "") -> AsyncIterator[Mirror]:
-    """A mirror that has a roster, and keeps it fresh for as long as the block runs."""
+    """A mirror that has a roster, and keeps it fresh for as long as the block runs.
+
+    The model comes meanwhile, since a slow line or one stalling relay can make that take minutes.
+    """
     mirror = Mirror(config, caller, config_file)
-    await mirror.refresh()
-    async with background(mirror.keep_fresh()):
+    await mirror.refresh(with_model=False)
+    async with background(mirror.fetch_model(), mirror.keep_fresh()):
+        await asyncio.sleep(0)  # The fetch begins, so that a first question waits for it.
         yield mirror

@@ -87,8 +87,10 @@ class Purse:
         async with self._locks[purpose], contextlib.AsyncExitStack() as stack:
             if self._path:
                 self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                file = stack.enter_context(self._path.with_suffix(f".{purpose}.lock").open("w"))
-                await _acquire(file.fileno())
+                path = self._path.with_suffix(f".{purpose}.lock")
+                # Any user who can open it can hold it.
+                stack.callback(os.close, lock := os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
+                await _acquire(lock)
             yield
 
 

@@ -35,9 +35,10 @@ def read_card(path: Path) -> Card:
 async def sign_in(card_file: Path, code: str, folder: Path) -> str:
     """Draws tokens, which tries the code, and spares the first question a draw that names it."""
     card, home = read_card(card_file), Folder(folder).path.absolute()
+    agent_socket.require_private(home)
     latest = _later_config(card.config, config := home / CONFIG_FILE)
     async with Caller() as caller:
-        roster = await Mirror(latest, caller).refresh()
+        roster = await Mirror(latest, caller).refresh(with_model=False)
         await _try_code(code, caller, home / WALLET_FILE, roster)
     if not _is_signed_in(home, code, roster.config):
         await asyncio.to_thread(agent_socket.stop_in, home)  # It would go on by the old ones.

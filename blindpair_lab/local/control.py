@@ -109,6 +109,7 @@ def detach(layout: Layout, arguments: Sequence[str]) -> None:
         _stop([process], signal.SIGTERM)
         raise
     complaint = launcher.communicate()[1].decode().strip().rpartition("blindpair: ")[2]
+    complaint = complaint or "the network was stopped before it was ready"
     raise (BadInput if launcher.returncode == _EXIT_BAD_INPUT else BlindpairError)(complaint)
 
 

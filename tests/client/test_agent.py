@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import os
+import shlex
 import shutil
 import socket
 import stat
 import time
 from pathlib import Path
+from subprocess import PIPE
 from unittest import mock
 
 import psutil
@@ -18,12 +20,13 @@ from blindpair.base.codec import encode
 from blindpair.client import agent, agent_socket
 from blindpair.client.agent_socket import LOG_FILE, SOCKET_FILE, open_line
 from blindpair.client.messages import Wish, as_line
-from blindpair.client.settings import WALLET_FILE
+from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE
 from blindpair.ops.sign_in import Card
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import Poll, Reply
 from tests.support.agents import agent_for, process_of, processes_of
 from tests.support.front import ANSWER, Front, expected, run, signed_in, stock, withhold
+from tests.support.network import COMMAND
 from tests.support.waiting import eventually
 
 
@@ -322,3 +325,54 @@ async def test_it_stays_for_an_hour_and_leaves_only_by_the_clock(
         assert holds == "a paid question" or time.monotonic() - used_at_s >= 2.0
         assert (time.monotonic() - began_at_s) % 1.5 < 0.5
     client.hang_up()
+
+
+@pytest.mark.parametrize(("reads_to_the_end", "charges"), [(False, 1), (True, 2)])
+async def test_an_answer_that_was_sent_whole_is_kept_until_it_has_been_read(
+    front: Front, home: Path, reads_to_the_end: bool, charges: int
+) -> None:
+    """A slow reader may leave long after the agent has sent it the last piece."""
+    with await asyncio.to_thread(blindpair.connect, home) as network:
+        pieces = network.stream("why", seed=1, max_tokens=100)
+        await asyncio.to_thread(next, pieces)
+        front.honest.pace = 100
+        await ask(home, "why not")  # by when the first has long been fetched
+        if reads_to_the_end:
+            await asyncio.to_thread(list, pieces)
+    assert (await ask(home), front.honest.charges - 1) == (ANSWER, charges)
+
+
+async def test_stop_needs_no_settings(home: Path) -> None:
+    running = await start(home)
+    (home / SETTINGS_FILE).write_text("damaged")
+    assert (await run("stop", "--dir", home)).returncode == 0
+    assert has_ended(running)
+
+
+@pytest.mark.parametrize("mode", [0o770, 0o707], ids=oct)
+async def test_a_folder_that_others_can_change_is_not_used(
+    front: Front, home: Path, tmp_path: Path, mode: int
+) -> None:
+    """They could put in the configuration of a federation of their own, and read every question."""
+    front.federation.add(Role.ISSUER, "front")
+    (card := tmp_path / "card").write_bytes(encode(Card(front.federation.config)))
+    home.chmod(mode)  # noqa: ASYNC240
+    for command in (("ask", "why"), ("sign-in", card, "--code", "code")):
+        result = await run(*command, "--dir", home)
+        assert (result.returncode, "chmod 700" in result.stderr) == (2, True)
+    assert (front.draws, front.honest.charges) == (set(), 0)
+
+
+async def test_no_other_user_can_open_a_file_of_the_folder(home: Path) -> None:
+    """Whoever can open a lock can hold it."""
+    assert await ask(home) == ANSWER
+    made = set(home.iterdir()) - {home / "config", home / SETTINGS_FILE}  # noqa: ASYNC240
+    assert {stat.S_IMODE(path.stat().st_mode) for path in made} == {0o600}
+
+
+@pytest.mark.parametrize("closing", ["<&-", ">&-", "2>&-"])
+async def test_ask_can_be_run_with_a_standard_stream_closed(home: Path, closing: str) -> None:
+    output = "" if closing == ">&-" else ANSWER
+    command = shlex.join([*COMMAND, "ask", f"--dir={home}", "--seed=1", "--max-tokens=100", "why"])
+    asker = await asyncio.create_subprocess_shell(f"{command} {closing}", stdout=PIPE)
+    assert ((await asker.communicate())[0].decode(), asker.returncode) == (output, 0)

@@ -18,7 +18,8 @@ from blindpair.client.wallet import Purse, Wallet
 from blindpair.ops.sign_in import Card, sign_in
 from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.config import Role
-from blindpair.protocol.polls import Poll, Reason, Refusal, Reply
+from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, Submit
+from blindpair.protocol.privacy_pass import Token
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.support.agents import served
 from tests.support.amending import amended
@@ -223,3 +224,26 @@ async def test_another_federations_card_is_refused_and_costs_nothing(
     with pytest.raises(BadInput, match="another federation"):
         await sign_in(card, "other", home)
     assert {path: path.read_bytes() for path in home.iterdir()} == before
+
+
+@known_bug("N-wallet-2", r"the gateway was shown \d+ spent tokens")
+async def test_a_wallet_from_a_backup_ties_no_earlier_questions_together(
+    front: Front, tmp_path: Path
+) -> None:
+    """One spent token must be shown, to learn that the wallet is a copy."""
+    front.honest.pace = 100
+    signed_in(front, tmp_path)
+    await stock(front, tmp_path, 4)
+    backup = (tmp_path / settings.WALLET_FILE).read_bytes()
+    for length in (16, 50, 100):
+        await run("ask", "--dir", tmp_path, f"--max-tokens={length}", "why")
+    spent, shown = {record.token for record in front.honest.records.values()}, set[Token]()
+
+    def say(poll: Poll) -> Reply:
+        shown.update([poll.step.token] if isinstance(poll.step, Submit) else [])
+        return front.honest.say(poll)
+
+    front.say = say
+    (tmp_path / settings.WALLET_FILE).write_bytes(backup)
+    assert (await run("ask", "--dir", tmp_path, "why not")).returncode == 0
+    assert (count := len(shown & spent)) <= 1, f"the gateway was shown {count} spent tokens"

@@ -438,6 +438,18 @@ def test_the_caller_is_known_only_while_a_process_holds_its_end(host: str) -> No
             assert loopback.user_at(*ends) is None
 
 
+async def test_no_other_program_can_pose_as_localhost(script: Script, tmp_path: Path) -> None:
+    """On most machines that name leads first to ::1, where it would be sent the questions."""
+    try:
+        squatter = socket.create_server(("::1", 0), family=socket.AF_INET6)
+    except OSError:
+        pytest.skip("this machine has no IPv6")
+    with squatter, pytest.raises(BadInput, match="in use"):
+        await Endpoint(tmp_path).listen(squatter.getsockname()[1]).__aenter__()
+    with pytest.raises(OSError, match="in use"):
+        socket.create_server(("::1", urlsplit(script.url).port), family=socket.AF_INET6)
+
+
 async def test_a_port_in_use_is_explained(script: Script, tmp_path: Path) -> None:
     port = urlsplit(script.url).port
     assert port

@@ -9,6 +9,8 @@ import pytest
 
 from blindpair.base.errors import Refused
 from blindpair.client import replays
+from blindpair.client.agent_socket import PATIENCE_S
+from blindpair.client.client import Client
 from blindpair.client.events import Paused
 from blindpair.client.mirror import Mirror, follow
 from blindpair.client.query import Query
@@ -17,6 +19,7 @@ from blindpair.model.model import Model, parse, save
 from blindpair.protocol.config import Rules, model_card, with_model
 from tests.support.amending import amended, roster_under
 from tests.support.front import ANSWER, Front, answer, withhold
+from tests.support.tokens import mint
 from tests.support.waiting import eventually
 
 UNSHIPPED = parse(save(dataclasses.replace(catalogue.load("tiny"), name="ours")))
@@ -65,6 +68,28 @@ async def test_a_wrong_file_is_never_used_and_no_question_causes_a_download(
     await client.mirror.refresh()
     assert await answer(client, []) == ANSWER
     client.hang_up()
+
+
+async def test_a_relay_that_stalls_the_model_holds_up_neither_the_start_nor_a_refusal(
+    front: Front, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or the asker would be told that the agent is stuck, and to stop it and its download."""
+
+    async def stall(_: Mirror, __: bytes) -> bytes:
+        await goes_on.wait()
+        return UNSHIPPED.file
+
+    goes_on = asyncio.Event()
+    amend_to(front, UNSHIPPED, monkeypatch)
+    monkeypatch.setattr(Mirror, "_download_model", stall)
+    await front.wallet.give_back(mint(front.world.issuer_key))
+    async with asyncio.timeout(PATIENCE_S), follow(front.federation.config, front.caller) as mirror:
+        client = Client(mirror, front.wallet, front.caller)
+        with pytest.raises(Refused, match="still downloading"):
+            await answer(client, [])
+        goes_on.set()
+        assert await answer(client, []) == ANSWER
+        client.hang_up()
 
 
 async def test_a_paid_question_is_answered_by_a_new_model_on_its_credit(

@@ -3,6 +3,7 @@
 import asyncio
 import os
 from pathlib import Path
+from subprocess import PIPE, STDOUT
 
 import pytest
 
@@ -13,7 +14,7 @@ from blindpair.model import catalogue
 from blindpair.protocol.config import Rules, with_model
 from blindpair.protocol.polls import Poll, Reply
 from tests.support.agents import agent_for
-from tests.support.front import ANSWER, Front, expected, run, signed_in, stock
+from tests.support.front import ANSWER, Front, expected, run, signed_in, stock, withhold
 from tests.support.network import COMMAND
 from tests.support.waiting import eventually
 
@@ -99,6 +100,30 @@ async def test_at_a_terminal_the_asker_chooses(
         os.close(terminal)
     [record] = front.honest.records.values()
     assert record.entries[0].ticket.length == length
+
+
+async def test_on_one_screen_no_other_words_run_on_from_the_answer(
+    front: Front, tmp_path: Path
+) -> None:
+    """Neither an error, nor the notes of a second try, nor the shell's prompt."""
+
+    async def screen() -> str:
+        command = (*COMMAND, "ask", f"--dir={tmp_path}", "--seed=1", "--max-tokens=100", "why")
+        asker = await asyncio.create_subprocess_exec(*command, stdout=PIPE, stderr=STDOUT)
+        return (await asker.communicate())[0].decode()
+
+    front.set_rules(deadline_s=3.0)
+    signed_in(front, tmp_path)
+    await stock(front, tmp_path, 1)
+    put_off = withhold(front, from_index=20)
+    cut = await screen()
+    assert put_off[0].fetch
+    start = ANSWER[: put_off[0].fetch.index]
+    assert f"{start}\nblindpair: " in cut
+    front.say, front.honest.pace = front.honest.say, 100
+    again = await screen()
+    assert again.startswith(f"{start}\n")
+    assert again.endswith(f"{ANSWER[len(start) :]}\n")
 
 
 async def test_a_program_that_listens_to_no_notes_is_still_warned(

@@ -63,7 +63,8 @@ def ask(
     if not is_typed:
         prompt = read_prompt(prompt)
         tokenizer.encode(prompt, max_tokens)  # Bad input needs no network.
-    with connect(folder, on_note=partial(typer.echo, err=True)) as network:
+    screen = _Screen()
+    with connect(folder, on_note=screen.note) as network:
         stream = partial(
             network.stream,
             read_prompt(prompt) if is_typed else prompt,
@@ -75,7 +76,8 @@ def ask(
             now=now,
         )
         try:
-            _show(stream(max_tokens=max_tokens, in_parts=parts is not False and not can_choose))
+            in_parts = parts is not False and not can_choose
+            screen.show(stream(max_tokens=max_tokens, in_parts=in_parts))
         except TooLong as offer:
             if not (can_choose and offer.parts):
                 raise
@@ -84,13 +86,32 @@ def ask(
                 f"Go on? If not, you get a shorter one of {offer.fits} tokens."
             )
             is_wanted_whole = typer.confirm(choice, default=True, err=True)
-            _show(stream(max_tokens=max_tokens if is_wanted_whole else offer.fits))
+            screen.show(stream(max_tokens=max_tokens if is_wanted_whole else offer.fits))
 
 
-def _show(pieces: Iterator[str]) -> None:
-    for text in pieces:
-        sys.stdout.write(text)
-        sys.stdout.flush()
+class _Screen:
+    """The answer and the notes may share one. No other words may read as part of the answer."""
+
+    def __init__(self) -> None:
+        self._is_in_a_line = False
+
+    def note(self, words: str) -> None:
+        self._end_line()
+        typer.echo(words.strip(), err=True)
+
+    def show(self, pieces: Iterator[str]) -> None:
+        try:
+            for text in pieces:
+                sys.stdout.write(text)
+                sys.stdout.flush()
+                self._is_in_a_line = not text.endswith("\n")
+        finally:
+            self._end_line()  # before an error, or the shell's prompt
+
+    def _end_line(self) -> None:
+        if self._is_in_a_line:
+            typer.echo(err=True)
+        self._is_in_a_line = False
 
 
 def serve(

@@ -4,6 +4,7 @@ import errno
 import os
 import sys
 from importlib.metadata import entry_points, version
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -60,6 +61,9 @@ def _about(
 def main() -> None:
     # Nothing here uses BLAS, and its idle threads spin for seconds on a large machine.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+        if getattr(sys, name) is None:  # A timer or a service may start us with it closed.
+            setattr(sys, name, Path(os.devnull).open(mode))  # noqa: SIM115
     try:
         app(prog_name="blindpair")
     except BlindpairError as error:
