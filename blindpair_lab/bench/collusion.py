@@ -13,10 +13,13 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.errors import BlindpairError
+from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.client import Client
 from blindpair.client.events import Attempting, Event
 from blindpair.client.mirror import Mirror, follow
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
@@ -98,7 +101,7 @@ class Scene:
         text = ""
         self.outcome.asked += 1
         try:
-            async with self._client() as client:
+            async with self._client(_no_replay if second_opinion else replays.here) as client:
                 async for piece in client.ask(
                     prompt,
                     seed=seed,
@@ -114,10 +117,10 @@ class Scene:
             self.outcome.spoilt += not due.startswith(text)
 
     @contextlib.asynccontextmanager
-    async def _client(self) -> AsyncIterator[Client]:
+    async def _client(self, replay_by: replays.ReplayBy) -> AsyncIterator[Client]:
         async with Caller() as caller:
             wallet = Wallet(self._code, caller, batch=1)
-            async with Client(self._mirror, wallet, caller) as client:
+            async with Client(self._mirror, wallet, caller, replay_by=replay_by) as client:
                 try:
                     yield client
                 finally:
@@ -151,6 +154,16 @@ class Scene:
     def _forged_canaries(self) -> list[float]:
         covers = CoverManifests(self._network.layout)
         return [at for name, at in self._forgeries().items() if bytes.fromhex(name) in covers]
+
+
+class _Trusting(Replay):
+    def accepts(self, index: int, token: str) -> bool:
+        return True
+
+
+async def _no_replay(_model_file: bytes, _query: Query) -> Replay:
+    """A second opinion is for models that are too large to replay, so it must stand alone."""
+    return _Trusting("")
 
 
 async def _until(holds: Callable[[], object]) -> None:
