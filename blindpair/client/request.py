@@ -199,9 +199,10 @@ class Request:
         if not self.is_over and _is_retired(self.book, roster):
             self.book.is_void = True
             self._drop_token("the credit token has expired")
-        # A canary stays, to deliver its objection.
-        if (wait_s := self._shortlist.wait_for_honest_s(now_s)) and not self._query.is_canary:
-            self.stop("all three of this question's committees gave forged output", wait_s)
+        taken = set[str]().union(*(it._operators for it in self._opinions if it is not self))
+        wait_s = self._shortlist.wait_for_honest_s(taken, now_s)
+        if wait_s and not self._query.is_canary:  # A canary stays, to deliver its objection.
+            self.stop("too many of this question's committees gave forged output", wait_s)
         if self.is_over:
             return None
         if gateway != self._gateway:

@@ -80,10 +80,14 @@ class Shortlist:
         """It is never used again. It goes on counting, or colluders could leave to make room."""
         self._forgers.add(choice.committee.members)
 
-    def wait_for_honest_s(self, now_s: float) -> float:
-        """If all three have forged output, the time until another can be drawn. Otherwise 0."""
-        forgers = [choice for choice in self._counted(now_s) if self._has_forged(choice)]
-        return forgers[0].named_at_s + MEMORY_S - now_s if len(forgers) == MAX_COMMITTEES else 0
+    def wait_for_honest_s(self, avoided: Set[str], now_s: float) -> float:
+        """If forgers have left none without `avoided` operators, the time until a draw. Or 0."""
+        counted = self._counted(now_s)
+        honest = [choice for choice in counted if not self._has_forged(choice)]
+        is_one_left = any(avoided.isdisjoint(choice.operators) for choice in honest)
+        if is_one_left or len(counted) < MAX_COMMITTEES or honest == counted:
+            return 0
+        return counted[0].named_at_s + MEMORY_S - now_s
 
     def _counted(self, now_s: float) -> list[Choice]:
         return [

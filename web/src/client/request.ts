@@ -179,8 +179,9 @@ export class Request {
       this.book.isVoid = true;
       this.#dropToken("the credit token has expired");
     }
-    const waitS = this.#occasion.shortlist.waitForHonestS(nowS);
-    if (waitS) this.stop("all three of this question's committees gave forged output", waitS);
+    const taken = this.#opinions.flatMap((each) => (each === this ? [] : [...each.#operators]));
+    const waitS = this.#occasion.shortlist.waitForHonestS(new Set(taken), nowS);
+    if (waitS) this.stop("too many of this question's committees gave forged output", waitS);
     if (this.isOver) return null;
     if (gateway !== this.#gateway) this.#moveTo(gateway);
     const submission = this.#submission;

@@ -73,10 +73,13 @@ export class Shortlist {
     this.#forgers.add(nameOf(choice));
   }
 
-  /** If all three have forged output, the time until another can be drawn. Otherwise 0. */
-  waitForHonestS(nowS: number): number {
-    const forgers = this.#counted(nowS).filter((choice) => this.#hasForged(choice));
-    return forgers.length === MAX_COMMITTEES ? item(forgers, 0).namedAtS + MEMORY_S - nowS : 0;
+  /** If forgers have left none without `avoided` operators, the time until a draw. Or 0. */
+  waitForHonestS(avoided: ReadonlySet<string>, nowS: number): number {
+    const counted = this.#counted(nowS);
+    const honest = counted.filter((choice) => !this.#hasForged(choice));
+    const isOneLeft = honest.some((choice) => !operatorsOf(choice).some((it) => avoided.has(it)));
+    if (isOneLeft || counted.length < MAX_COMMITTEES || honest.length === counted.length) return 0;
+    return item(counted, 0).namedAtS + MEMORY_S - nowS;
   }
 
   #counted(nowS: number): Choice[] {
