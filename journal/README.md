@@ -118,7 +118,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Nodes that look](curious-nodes.md): a relay with a ledger certificate linked 108 of 112 askers.
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
 - The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), [liars in every role](liars-in-every-role.md), and [every run and verdict up to 0.4.0](the-outside-check-up-to-0-4-0.md).
-- Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md) and [the third](a-third-review-of-the-tests.md).
+- Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md), [the third](a-third-review-of-the-tests.md), and [the fourth](a-fourth-review-of-the-tests.md), which also tried the page.
 
 ## The bugs of 0.2.0
 
@@ -135,8 +135,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 84 | 2 | 3 | 7 |
-| New | 106 | 77 | 4 | 3 | 22 |
+| Old | 96 | 83 | 2 | 3 | 8 |
+| New | 106 | 75 | 4 | 3 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -213,7 +213,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. Fixed.
 - [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. Fixed.
-- [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. Fixed.
+- [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. **Partly fixed.** *Not reached.*
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
@@ -277,7 +277,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
-- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. Fixed.
+- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** *Unfixable:* a write of 2 s or more. *Not reached:* shorter ones.
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
@@ -336,7 +336,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. **Partly fixed.** *Not reached.*
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
-- [N-check-19](bug-n-check-19-a-lasting-cut.md): a lasting cut between a few volunteers fails answers, and used up their tokens. Fixed.
+- [N-check-19](bug-n-check-19-a-lasting-cut.md): a lasting cut between a few volunteers fails answers, and used up their tokens. **Partly fixed.** *Not reached.*
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.** *Unfixable:* among five volunteers. *Tried and failed:* among more.
 - [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. **Open.** *Not reached.*
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.

@@ -28,4 +28,4 @@ No work may start before its debit is saved, and whoever reads the ledger sees w
 | Take a question only late in a batch | Its client would wait instead, and only the gauge would gain |
 | Refuse newcomers while writes take over 0.5 s | Nobody would be answered sooner |
 
-**Closed in 0.5.0** by [tickets](tickets.md).
+**In 0.5.0,** the two waits are reported apart. Their sum can still pass 2 s, and its test is still expected to fail.

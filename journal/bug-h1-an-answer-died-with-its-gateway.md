@@ -6,7 +6,7 @@
 
 **Cause.** A debit follows the committee, and only its own gateway could give back what was never fetched. The spare of 128 did not cover that, nor a whole answer under a new model.
 
-**First fix.** A recall that goes unanswered for 9 s, or an attempt under another model, [writes the earlier debits off](../docs/protocol/federation.md#the-meter). They then count only towards a second limit, of twice the allowance. The pay stays.
+**First fix.** A recall that goes unanswered for 9 s, or an attempt under another model, writes the earlier debits off. They then count only towards a second limit, of twice the allowance. The pay stays.
 A client cannot bring the first about: a living gateway settles within three batches, and withdraws any later attempt that a standing recall names before that has output.
 
 The first design limited waste alone, to one allowance. We limit waste and sent output together, to two. The bound for a cheat is the same, but an honest client that has fetched a little survives two gateways that each die with the rest.

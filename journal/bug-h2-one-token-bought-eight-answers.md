@@ -6,7 +6,7 @@
 
 **Cause.** The spare was 128 at any length, and whatever a client had not fetched was given back, pay and all.
 
-**Fix.** The spare is no longer than the answer. Debits follow the further host, so an accomplice hides nothing by withholding its reports. A committee keeps its pay for all that both hosts signed. What was made and not sent is waste, and [all that is made](../docs/protocol/federation.md#the-meter) stays within twice the allowance.
+**Fix.** The spare is no longer than the answer. Debits follow the further host, so an accomplice hides nothing by withholding its reports. A committee keeps its pay for all that both hosts signed. What was made and not sent is waste, and all that is made stays within twice the allowance.
 Since one host can now waste a whole answer by signing junk, a pair whose hosts end over 64 output tokens apart is rested for 160 s.
 
 The two cases above now give two answers each, and the second is paid for: 600 made, 600 paid.

@@ -17,4 +17,4 @@ The real case was run again, on overloaded cores. After the gateway's restart th
 
 **What remains,** as an expected failure. A second try may come ten minutes later, and finds its key gone. That can happen once in 30 days. The gateways and the ledger could keep the key for longer, or a wallet could pass over a key that is about to go. Neither was built.
 
-**Closed in 0.5.0** by [tickets](tickets.md).
+**In 0.5.0,** a wallet passes over a key in its last day. A key that is retired early still costs a paused answer a second credit, and that test is still expected to fail.

@@ -15,6 +15,7 @@ class Book:
         self.credit, self.holder = credit, credit.holder
         self.is_charged = False  # A gateway has said so.
         self.is_void = False  # It can buy nothing for this question.
+        self.is_called_expired = False  # by a gateway, which alone proves nothing
         self._next = 0  # by the last word of any gateway
         self._first_signed_at_s: float | None = None
         self._charges = set[Ticket]()  # each ticket 0 that we have signed

@@ -196,7 +196,9 @@ class Request:
         """What to say now, if anything."""
         self.check_time(now_s)
         self._shortlist.follow(roster)
-        if not self.is_over and _is_retired(self.book, roster):
+        # For a while after a key is retired, gateways still finish what it has paid for.
+        is_honoured = not (self.book.is_free or self.book.is_called_expired)
+        if not self.is_over and not is_honoured and _is_retired(self.book, roster):
             self.book.is_void = True
             self._drop_token("the credit token has expired")
         taken = set[str]().union(*(it._operators for it in self._opinions if it is not self))
@@ -348,6 +350,7 @@ class Request:
 
     def _take_refusal(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         self._change(_Change.DECIDED)
+        self.book.is_called_expired |= refusal.reason is Reason.TOKEN_EXPIRED
         has_newer_epoch = choice.roster.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch
         if refusal.reason is Reason.UNAVAILABLE or is_outdated:

@@ -149,14 +149,20 @@ def test_no_false_proof_makes_a_client_drop_its_token(world: World) -> None:
     assert person.drawn == 1
 
 
+@pytest.mark.parametrize("is_refused", [True, False])
 @pytest.mark.parametrize("has_keys", [True, False])
-def test_only_a_roster_that_has_retired_its_key_drops_a_token(world: World, has_keys: bool) -> None:
+def test_only_a_roster_that_has_retired_its_key_drops_a_token(
+    world: World, has_keys: bool, is_refused: bool
+) -> None:
+    """And one that has paid is kept for as long as its gateway goes on with the answer."""
     person = Person(world)
     keys = (IssuerKey.generate().public.encoded,) if has_keys else ()
     listing = replace(world.listing, epoch=4, publication=Publication(keys))
     later = Roster(world.config, world.federation.sign(listing))
     person.roster_at = lambda now_s: later if now_s > 5 else world.roster
-    assert isinstance(person.ask(), BadToken) == has_keys
+    error = person.ask(person.midway(TRICKS["says TOKEN_EXPIRED"])) if is_refused else person.ask()
+    assert isinstance(error, BadToken) == (has_keys and is_refused)
+    assert is_refused or error is None
     assert not person.returned
 
 

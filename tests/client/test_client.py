@@ -360,10 +360,16 @@ async def test_a_reader_gets_each_token_once_though_its_credit_expires_in_mid_an
     monkeypatch.setattr(
         "blindpair.client.request._is_retired", lambda book, _: book.credit.token.id in retired
     )
+
+    def refuse_once(poll: Poll) -> Reply:
+        front.say = front.honest.say
+        return TRICKS["says TOKEN_EXPIRED"](poll)
+
     async for piece in client.ask("why", seed=1, max_tokens=100):
         assert piece.index == len(text)
         text += piece.text
-        retired = retired or set(front.honest.records)
+        if not retired:
+            retired, front.say = set(front.honest.records), refuse_once
     assert (text, front.honest.charges) == (ANSWER, 2)
     client.hang_up()
 

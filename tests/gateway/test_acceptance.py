@@ -12,6 +12,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.polls import Poll, Reason, Refusal, Submit
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication, Roster
+from tests.support.known_bugs import known_bug
 from tests.support.mishaps import (
     begin,
     close_to_newcomers,
@@ -384,29 +385,38 @@ def retire_the_token_key(world: Rehearsal) -> None:
     world.directory.add_roster(world.federation.roster(2).signed)
 
 
-@pytest.mark.parametrize("lost", ["host", "gateway"])
-def test_a_paid_answer_outlives_the_retirement_of_its_tokens_key(lost: str) -> None:
+@pytest.mark.parametrize("client_hears", [False, True])
+@pytest.mark.parametrize("lost", ["nothing", "host", "gateway"])
+def test_a_paid_answer_outlives_the_retirement_of_its_tokens_key(
+    lost: str, client_hears: bool
+) -> None:
     world = Rehearsal()
     person = midway(world)
     retire_the_token_key(world)
+    if client_hears:
+        world.roster = world.directory.newest
     if lost == "host":
         world.kill(world.committee_of(person)[0])
-    else:
+    elif lost == "gateway":
         world.down.add(world.core)
         restart(world)
     world.finish()
     assert person.is_answered, person.request.error
 
 
-def test_so_does_a_second_try_once_the_earlier_rosters_are_forgotten() -> None:
-    """Its key is still listed, since a wallet starts no question under one in its last day."""
+@pytest.mark.parametrize(
+    "is_retired", [False, pytest.param(True, marks=known_bug("N-credit-7", "has expired"))]
+)
+def test_so_does_a_second_try_once_the_earlier_rosters_are_forgotten(is_retired: bool) -> None:
+    """A wallet starts no question under a key in its last day, but a key can be retired early."""
     world = Rehearsal()
     person = midway(world)
     person.request.stop("it was interrupted")
     world.run(5)
-    keys = (*world.federation.publication.token_keys, IssuerKey.generate().public.encoded)
-    world.federation.publication = Publication(keys)
-    world.directory.add_roster(world.federation.roster(2).signed)
+    if is_retired:
+        retire_the_token_key(world)
+    else:
+        world.directory.add_roster(world.federation.roster(2).signed)
     del world.directory.rosters[world.roster.epoch]
     restart(world)
     world.roster = world.directory.newest

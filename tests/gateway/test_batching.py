@@ -9,6 +9,7 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Send
 from blindpair.protocol.dispatch import Cancel, Dispute, Run
 from blindpair.protocol.envelopes import Seat
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Rehearsal, midway
 
 
@@ -189,6 +190,11 @@ def with_a_slow_ledger(write_s: float) -> Rehearsal:
     return world
 
 
+def longest_wait_for_a_start_s(world: Rehearsal) -> float:
+    runs = [(at_s, it.message) for at_s, it in world.sent if isinstance(it.message, Run)]
+    return max(at_s - world.core.attempts[run.part.manifest.id()].queued_at_s for at_s, run in runs)
+
+
 @pytest.mark.parametrize("write_s", [0.5, 0.75, 1.75, 2.75])
 def test_however_slow_the_ledger_a_start_waits_for_one_boundary_and_its_own_write(
     write_s: float,
@@ -196,10 +202,13 @@ def test_however_slow_the_ledger_a_start_waits_for_one_boundary_and_its_own_writ
     """The two waits are reported apart, and add up to the whole."""
     world = with_a_slow_ledger(write_s)
     core = world.core
-    runs = [(at_s, it.message) for at_s, it in world.sent if isinstance(it.message, Run)]
-    waits_s = [at_s - core.attempts[run.part.manifest.id()].queued_at_s for at_s, run in runs]
-    assert max(waits_s) == 1.5 + write_s
+    assert longest_wait_for_a_start_s(world) == 1.5 + write_s
     assert (core.queue.longest_wait_s, core.totals.longest_ledger_wait_s) == (1.5, write_s)
+
+
+@known_bug("G9", r"assert 2\.25 <= 2")
+def test_a_committee_starts_within_2_s_though_a_write_takes_longer_than_half_a_second() -> None:
+    assert longest_wait_for_a_start_s(with_a_slow_ledger(0.75)) <= 2
 
 
 @pytest.mark.parametrize("steps", range(6))

@@ -164,7 +164,10 @@ def test_a_client_loses_nothing_however_long_it_is_away(away_s: float, dies: boo
     if dies:
         restart(world)
     person.is_present = True
-    persist(world, person)
+    world.finish()
+    if person.is_paused:
+        world.ask_again(person)
+        world.finish()
     assert is_answered_on_one_charge(world, person)
 
 
@@ -183,7 +186,7 @@ def test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched(
         world.run(away_s)
         restart(world)
         person.is_cut_off = False
-    persist(world, person)
+    world.finish()
     assert world.ledger.writes == deaths + 1
     assert is_answered_on_one_charge(world, person)
 

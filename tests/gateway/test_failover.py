@@ -157,7 +157,7 @@ def test_without_the_rosters_word_a_question_goes_round_three_committees() -> No
         world.run(6)
     world.finish()
     assert person.is_answered
-    assert world.ledger.writes > MAX_COMMITTEES
+    assert world.ledger.writes == 7
     assert len({attempt.committee for attempt in person.attempts}) == MAX_COMMITTEES
 
 

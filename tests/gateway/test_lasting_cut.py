@@ -8,7 +8,7 @@ from blindpair.client.events import Paused
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
-from tests.support.mishaps import persist
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 
 SILENT_AFTER_S = 6
@@ -46,12 +46,19 @@ def test_a_token_outlasts_a_lasting_cut() -> None:
 def test_a_try_after_the_cut_has_healed_is_answered(tries: int) -> None:
     world = Rehearsal(volunteers=40)
     person = ask_across_a_cut(world, tries)
-    persist(world, person)
+    world.ask_again(person)
+    world.finish()
     assert person.is_answered, person.request.error
     assert world.ledger.charges == 1
 
 
+@known_bug("N-check-19", "did not finish")
 def test_so_does_its_answer() -> None:
+    person = ask_across_a_cut(Rehearsal(volunteers=40))
+    assert person.is_answered, person.request.error
+
+
+def test_an_asker_who_follows_each_hint_is_answered_on_one_charge() -> None:
     """The cut never heals. Once the question may have other committees, one of those answers."""
     world = Rehearsal(volunteers=40)
     person = ask_across_a_cut(world, tries=12)

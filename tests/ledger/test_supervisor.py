@@ -161,6 +161,7 @@ async def test_two_healthy_replicas_go_on_when_the_third_has_long_been_gone(tmp_
     async with rigged(tmp_path) as rig:
         rig.ledger.kill(E)
         await rig.ledger.serving(A, B, C, D)
+        await asyncio.sleep(40)
         await save(rig)
         for index in (A, B, C, D):
             rig.restart(index)

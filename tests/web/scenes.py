@@ -419,7 +419,10 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     for by in ("ours", "a copy's", "a forged"):
         charged: Play = functools.partial(Scene.find_charged, by=by)
         yield f"the ledger has {by} charge", [offer, charged, finish, again, finish]
-    yield "the token's key is retired", [begin, Scene.next_key, Scene.turn, again]
+    expired = _refuses(Reason.TOKEN_EXPIRED)
+    yield "a free token's key is retired", [Scene.next_key, Scene.turn, again]
+    yield "a key is retired in mid-answer", [begin, Scene.next_key, finish]
+    yield "a retired key is refused", [begin, Scene.next_key, expired, Scene.turn, again]
     yield "a roster has no token keys", [begin, Scene.retire_key, finish]
     yield "every committee is full, twice", [full, again, full, lambda s: s.ask(seed=1), finish]
     yield "a question that was refused long ago", [full, _forget, again, finish]

@@ -9,7 +9,7 @@ from playwright.async_api import Page, expect
 from blindpair.model import catalogue, reference, sight
 from blindpair.protocol.polls import Poll, Reply, Submit
 from blindpair.protocol.tickets import NotNow
-from blindpair_lab.cheating.fisher import OFFER
+from blindpair_lab.cheating.fisher import OFFER, TRICKS
 from tests.support.browser import PROMPT, SEED, expected, look_at
 from tests.support.waiting import eventually
 from tests.web.stage import Stage, enter, outcome, prepare_to_ask, press
@@ -140,3 +140,28 @@ async def test_text_that_the_model_cannot_see_or_spell_is_said(stage: Stage, tab
     await expect(out_of_sight).to_contain_text(f"last {len(prompt) - unseen.first_bytes} letters")
     await expect(unspelt).to_contain_text("blanks: 2.")
     await look_at(tab, "unseen")
+
+
+async def test_it_is_said_of_a_model_that_comes_after_the_last_key(stage: Stage, tab: Page) -> None:
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab, "房东")
+    await expect(tab.locator("#unspelt")).to_be_hidden()
+    stage.amend(DICTIONARY)
+    await expect(tab.locator("#unspelt")).to_be_visible()
+    await expect(tab.locator("#plain")).to_be_visible()
+
+
+async def test_it_is_said_of_a_model_that_comes_while_the_question_waits(
+    stage: Stage, tab: Page
+) -> None:
+    stage.say = TRICKS["says BUSY"]
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab, "房东")
+    assert await press(tab, "#ask") == "stillBusy"
+    await expect(tab.locator("#asked-unspelt")).to_be_hidden()
+    stage.amend(DICTIONARY)
+    await eventually(lambda: len(stage.models_fetched) > 1)
+    stage.say = stage.honest.say
+    assert await press(tab, "#retry") == "done"
+    await expect(tab.locator("#asked-unspelt").filter(visible=True)).to_contain_text("blanks: 2.")
+    await look_at(tab, "unseen-in-the-answer")

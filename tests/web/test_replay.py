@@ -113,7 +113,7 @@ async def test_a_relays_wrong_model_is_not_used_and_no_question_leaves_unchecked
     stage.alter_model = lambda file: file[:-1] + bytes([file[-1] ^ 1])
     await enter(tab, stage.launcher())
     await prepare_to_ask(tab)
-    assert await press(tab, "#ask") == "unreachable"
+    assert await press(tab, "#ask") == "noModel"
     assert not stage.honest.accepted
     stage.alter_model = lambda file: file
     assert await press(tab, "#retry") == "done"

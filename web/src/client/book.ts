@@ -25,6 +25,7 @@ export class Book {
   readonly holder: Signer;
   isCharged = false; // A gateway has said so.
   isVoid = false; // It can buy nothing for this question.
+  isCalledExpired = false; // by a gateway, which alone proves nothing
   #next = 0; // by the last word of any gateway
   #firstSignedAtS: number | null = null;
   readonly #charges = new Set<string>(); // each ticket 0 that we have signed

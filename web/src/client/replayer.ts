@@ -21,6 +21,8 @@ const LIMITS = { timeoutS: 90, maxBytes: MOST_REPLAYED_BYTES }; // over a slow p
 const LOOK_EVERY_S = 0.2;
 const RETRY_S = 5;
 
+export class NoModel extends Unavailable {}
+
 export class Replayer {
   readonly #mirror: Mirror;
   readonly #worker: Worker;
@@ -52,7 +54,7 @@ export class Replayer {
   async ready(): Promise<void> {
     const sinceS = steadyNowS();
     while (!this.#isCurrent) {
-      if (this.#failedAtS > sinceS) throw new Unavailable("no relay has the model");
+      if (this.#failedAtS > sinceS) throw new NoModel("no relay has the model");
       await sleep(LOOK_EVERY_S);
     }
   }

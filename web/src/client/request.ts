@@ -175,7 +175,9 @@ export class Request {
   async poll(gateway: Id, roster: Roster, nowS: number): Promise<Sent | null> {
     this.checkTime(nowS);
     this.#occasion.shortlist.follow(roster);
-    if (!this.isOver && isRetired(this.book, roster)) {
+    // For a while after a key is retired, gateways still finish what it has paid for.
+    const isHonoured = !(this.book.isFree || this.book.isCalledExpired);
+    if (!this.isOver && !isHonoured && isRetired(this.book, roster)) {
       this.book.isVoid = true;
       this.#dropToken("the credit token has expired");
     }
@@ -336,6 +338,7 @@ export class Request {
 
   #takeRefusal(choice: Choice, refusal: Refusal, nowS: number): void {
     this.#change("decided");
+    this.book.isCalledExpired ||= refusal.reason === Reason.TOKEN_EXPIRED;
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
     if (refusal.reason === Reason.UNAVAILABLE || isOutdated) this.#stepDown(choice, refusal, nowS);

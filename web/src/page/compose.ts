@@ -1,16 +1,17 @@
 /** The second screen, where the question is written. */
 
 import { type Bytes, randomBytes, toHex, utf8 } from "../base/bytes.ts";
-import { unseen } from "../model/sight.ts";
+import { sleep } from "../client/clock.ts";
 import { CONTEXT_TOKENS } from "../model/tokenizer.ts";
-import type { Rules } from "../protocol/config.ts";
 import { converse } from "./conversation.ts";
 import { compose, erased, show } from "./elements.ts";
+import { tellOfUnseen } from "./unseen.ts";
 import { type Order, type Visit, WANTED_CROWD } from "./visit.ts";
-import { lastPart, letters, lettersLeft, turn } from "./wording.ts";
+import { lastPart, lettersLeft, turn } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
 
 const PLAIN_TEMPERATURE = 2 / 3;
+const LOOK_EVERY_S = 0.5;
 
 let earlier = ""; // the chat that the question in the form follows up
 // By prompt, so that asking the same again continues the same answer, until the form is cleared.
@@ -19,7 +20,7 @@ const drawnSeeds = new Map<string, Bytes>();
 
 export function invite(visit: Visit): void {
   say(compose.crowdHint, "crowdHint", WANTED_CROWD);
-  compose.plainChoice.hidden = !visit.rules.hasTemperature;
+  void reviewUnderEachModel(visit);
   compose.form.addEventListener("input", () => {
     visit.noticeTyping();
     review(visit);
@@ -36,8 +37,15 @@ export function invite(visit: Visit): void {
     review(visit);
     compose.question.focus();
   });
-  review(visit);
   show(compose, compose.question);
+}
+
+/** An amendment can change the model while a question is being written. */
+async function reviewUnderEachModel(visit: Visit): Promise<never> {
+  for (let model = ""; ; await sleep(LOOK_EVERY_S)) {
+    if (model !== visit.rules.modelDigest) review(visit);
+    model = visit.rules.modelDigest;
+  }
 }
 
 function onward(visit: Visit, answer: string | null): void {
@@ -54,17 +62,8 @@ function review(visit: Visit): void {
   say(compose.followsText, isShortened ? "followsPart" : "follows");
   compose.follows.hidden = !earlier;
   complain(left < 0 ? "longQuestion" : null);
-  tellOfUnseen(visit.rules, left < 0 || !compose.question.value ? "" : promptInForm());
-}
-
-/** Whatever the model cannot take in has no bearing on its answer, which the asker cannot guess. */
-function tellOfUnseen({ alphabet, reachTokens }: Rules, prompt: string): void {
-  const { firstBytes, characters } = unseen(alphabet, reachTokens, prompt);
-  const seen = lastPart(prompt, utf8(prompt).length - firstBytes);
-  say(compose.outOfSight, "outOfSight", letters(seen).length);
-  say(compose.unspelt, "unspelt", characters);
-  compose.outOfSight.hidden = !firstBytes;
-  compose.unspelt.hidden = !characters;
+  compose.plainChoice.hidden = !visit.rules.hasTemperature;
+  tellOfUnseen(compose, visit.rules, left < 0 || !compose.question.value ? "" : promptInForm());
 }
 
 function roomBytes(): number {

@@ -9,6 +9,7 @@ import { Disagreed, Paused, TooLong } from "../client/events.ts";
 import { compose, conversation, page, show } from "./elements.ts";
 import { troubleOf } from "./troubles.ts";
 import { Typewriter } from "./typewriter.ts";
+import { tellOfUnseen } from "./unseen.ts";
 import type { Order, Visit, Watcher } from "./visit.ts";
 import { type Phrase, say } from "./words.ts";
 
@@ -43,7 +44,12 @@ export async function converse(
     leave();
   };
   conversation.asked.textContent = compose.question.value;
-  conversation.answer.classList.toggle("words", visit.writesWords);
+  // The model may change between the form and the question's leaving, or between two tries.
+  const showModel = () => {
+    conversation.answer.classList.toggle("words", visit.writesWords);
+    tellOfUnseen(conversation, visit.rules, order.prompt);
+  };
+  showModel();
   conversation.progress.max = order.maxTokens;
   conversation.progress.removeAttribute("value");
   conversation.partial.hidden = true;
@@ -56,7 +62,7 @@ export async function converse(
   show(conversation, conversation.title);
   tell("working", "preparing");
   try {
-    const { isReplayed } = await visit.ask(order, watcher(stop.signal));
+    const { isReplayed } = await visit.ask(order, watcher(stop.signal, showModel));
     stop.signal.throwIfAborted();
     await typewriter.finish();
     stop.signal.throwIfAborted();
@@ -88,7 +94,7 @@ function tellOfPause({ retryAfterS }: Paused): void {
   else tell("failed", "pausedLong", Math.ceil(retryAfterS / 60));
 }
 
-function watcher(cancelled: AbortSignal): Watcher {
+function watcher(cancelled: AbortSignal, showModel: () => void): Watcher {
   const report: typeof tell = (...news) => {
     if (!cancelled.aborted) tell(...news);
   };
@@ -98,7 +104,11 @@ function watcher(cancelled: AbortSignal): Watcher {
   return {
     cancelled,
     onPreparing: () => report("working", "preparing"),
-    onSending: () => report("working", "sending"),
+    onSending() {
+      if (cancelled.aborted) return;
+      showModel();
+      tell("working", "sending");
+    },
     onWaitingAfterDraw: () => report("waiting", "waitingAfterDraw"),
     onWaitingForCrowd: () => report("waiting", "waitingForCrowd"),
     onBusy: (leftS) => report("waiting", "busy", leftS),
@@ -144,7 +154,8 @@ function watcher(cancelled: AbortSignal): Watcher {
 function goBack(): void {
   typewriter.clear();
   conversation.asked.textContent = "";
-  conversation.forgery.hidden = true;
+  for (const name of ["forgery", "outOfSight", "unspelt"] as const)
+    conversation[name].hidden = true;
   for (const name of BUTTONS) conversation[name].onclick = null;
   say(page.announcement, null);
   show(compose, compose.question);

@@ -77,6 +77,8 @@ export const conversation = {
   answer: part("answer"),
   partial: part("partial"),
   forgery: part("forgery"),
+  outOfSight: part("asked-out-of-sight"),
+  unspelt: part("asked-unspelt"),
   inParts: part("in-parts"),
   shorter: part("shorter"),
   retry: part("retry"),

@@ -1,5 +1,6 @@
 import { BlindpairError, ModelFault, Outdated, Refused, Unavailable } from "../base/errors.ts";
 import { Disagreed } from "../client/events.ts";
+import { NoModel } from "../client/replayer.ts";
 import { OutOfCredit, UnknownCode } from "../client/wallet.ts";
 import { NoCrowd } from "./visit.ts";
 import type { Phrase } from "./words.ts";
@@ -9,6 +10,7 @@ const TROUBLES = [
   [OutOfCredit, "noCredit"],
   [NoCrowd, "noCrowd"],
   [Refused, "stillBusy"],
+  [NoModel, "noModel"],
   [Unavailable, "unreachable"],
   [Outdated, "outdated"],
   [Disagreed, "disagreed"],

@@ -95,6 +95,8 @@ export const en = {
   noCrowd: "Too few people are asking just now, so your question was not sent.",
   unreachable:
     "We can’t reach the network. Check your connection and your device’s clock, then try again.",
+  noModel:
+    "This device couldn’t download what it needs to check the answer, so your question was not sent. Try again, and tell your group if this goes on.",
   failed: "Sorry, the answer could not be finished. Try again to carry on from where it stopped.",
   paused:
     "The answer is paused. Keep this page open, and try again in {n}\u00a0s. It will carry on at no extra cost.",

@@ -96,6 +96,8 @@ export const es: Phrases = {
   noCrowd: "Ahora pregunta muy poca gente, así que tu pregunta no se envió.",
   unreachable:
     "No podemos conectar con la red. Revisa tu conexión y la hora de tu dispositivo, e inténtalo de nuevo.",
+  noModel:
+    "Este dispositivo no pudo descargar lo que necesita para comprobar la respuesta, así que tu pregunta no se envió. Inténtalo de nuevo y avisa a tu grupo si sigue pasando.",
   failed:
     "Lo sentimos, no se pudo terminar la respuesta. Inténtalo de nuevo para seguir donde se quedó.",
   paused:
