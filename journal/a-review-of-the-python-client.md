@@ -8,6 +8,9 @@
 |---|---|
 | Five of twelve volunteers colluding, for 200 s of questions from five programs. Meanwhile the model changed from `tiny` to an unshipped file, and the replayer was killed nine times. Seeds from -2^80 to 2^64, four temperatures, prompts that fill the context, some second opinions | 44 forgeries stopped, and no wrong text shown. 39 answers finished. The ledger charged 55, which is one for each opinion of each question that left |
 | 1,000 tokens in four parts at 50 ms, with the gateway killed on the way | exact, on one charge |
+| `down` and `up` in the middle of an answer | exact, on one charge |
+| Ctrl-C while waiting, and in mid-answer; then the same again | one charge in all |
+| A folder that is read-only, before and after the agent starts | a clear error, and no charge |
 | `serve` through the `openai` library, with 15 odd requests at once | each exact, or refused with a reason |
 | Another user, at `serve` over IPv4 and mapped IPv6, and at the agent's socket | 403, and no permission |
 | A search of the network's and the client's text files for the questions' words | nothing |
@@ -37,4 +40,6 @@ Two smaller things were only read, and not shown. A ticket's signature is determ
 
 ## Not tried
 
-Read-only folders, a model of over 4 MiB on a real network, and a paused answer's going on after `down` and `up`: another program had taken one of the stopped network's ports, which `up` reported.
+A model of over 4 MiB on a real network. Races between first runs, garbage on the socket, moved folders and altered model files were left to the tests that exist.
+
+One stopped network could not be started again, since other programs had been given its ports meanwhile. `up` said so, after about 70 s.
