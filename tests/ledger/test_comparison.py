@@ -5,6 +5,7 @@ Most of these have three seats, where a single copy would make a majority.
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
@@ -205,6 +206,29 @@ async def test_two_lost_disks_are_survived_while_two_more_are_far_behind(tmp_pat
         rig.wipe(A)
         rig.wipe(B)
         await assert_recovers_alone(rig)
+
+
+async def test_one_that_is_far_behind_follows_whoever_leads_by_then(tmp_path: Path) -> None:
+    """The plan has it admit only the furthest replica, which dies before it sends a database."""
+    late = """
+supervisor._START_PATIENCE_S = 600
+follow = supervisor.Supervisor._follow_plan
+async def follow_unless_held(self, *arguments):
+    while self._disk.root.with_name("held").exists():
+        await asyncio.sleep(0.1)
+    await follow(self, *arguments)
+supervisor.Supervisor._follow_plan = follow_unless_held
+"""
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS, late)) as rig:
+        await save(rig)
+        await stop_with_some_far_behind(rig, E)
+        (held := rig.disk(E).root.with_name("held")).touch()
+        rig.ledger.start(A, B, C, D, E)
+        await rig.ledger.serving(A, B, C, D)
+        (furthest,) = re.findall(r'"Furthest", "replica": (\d)', rig.ledger.said(A))
+        rig.ledger.kill(int(furthest))
+        held.unlink()
+        await assert_sound(rig, E)
 
 
 async def leave_one_behind(rig: Rig) -> tuple[int, int, int]:

@@ -48,8 +48,11 @@ async def let_back(rig: Rig, lagging: int, *cut_instead: int) -> None:
 
 
 async def test_three_sound_replicas_serve_though_one_was_sent_a_database(tmp_path: Path) -> None:
-    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+    """C was cut off for longer than its patience, and must not restart now that it is needed."""
+    hurried = "supervisor._START_PATIENCE_S, checker._ABSENCE_S = 25, 3"
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS, hurried)) as rig:
         await save_without_c_and_e(rig)
+        await asyncio.sleep(25)
         await let_back(rig, C, D)
         await assert_sound(rig, A, B, C)
 

@@ -25,6 +25,7 @@ from blindpair.net.logs import Event, log
 
 _CHECK_EVERY_S = 3600.0  # at most. Replicas that started together should not check together.
 _RETRY_S = 5.0  # after a comparison that too few have answered
+_ABSENCE_S = 20.0  # A copy waits so long for those that are absent, and then does without them.
 _REST_PER_CHECK = 3  # times as long as it took, since hashing holds up the others
 _MOST_UNUSED_BYTES = 256 << 20
 
@@ -52,7 +53,7 @@ class Checker:
         self._reports = reports
         self._file: int | None = None
         self._file_at = 0  # the last entry of the log, when we first saw that file
-        self._rest_until_s = self._due_at_s = 0.0
+        self._rest_until_s = self._due_at_s = self._awaits_absent_until_s = 0.0
         self._differing: tuple[int, ...] = ()
 
     async def finds_damage(self) -> bool:
@@ -86,6 +87,7 @@ class Checker:
         if not isinstance(found := await asyncio.to_thread(self._disk.read_log), Log):
             return False  # We may have read a record as it was being written.
         self._file, self._file_at = file, found.index
+        self._awaits_absent_until_s = time.monotonic() + _ABSENCE_S
         if self._disk.is_copy(found):
             self._disk.note_check(None)
         else:
@@ -105,9 +107,11 @@ class Checker:
         return judge(ours, found.values(), seats, for_copy)
 
     async def _kinds(self) -> list[Database]:
-        """Of those that answer or are written off. We have no database of our own."""
+        """One that is absent may be back soon, with a database of its own. We have none."""
         reports, me = await self._reports(), self._peers.me
-        kinds = dict.fromkeys(reports[me].written_off, Database.LOST)
+        is_patient = time.monotonic() < self._awaits_absent_until_s
+        kinds = dict.fromkeys(range(len(self._peers.seats) if is_patient else 0), Database.OWN)
+        kinds |= dict.fromkeys(reports[me].written_off, Database.LOST)
         kinds |= {seat: each.database for seat, each in reports.items()}
         return list((kinds | {me: kinds[me].replaced}).values())
 

@@ -34,7 +34,7 @@ class Standing:
         self.counted_file: int | None = None
         self.is_matched = False
         self.is_in_doubt = False  # Another replica has contradicted it, so it is time to compare.
-        # Until our first commit in a recovery, the client address of the only replica whose Raft
+        # Until the first commit in a recovery, the client address of the only replica whose Raft
         # may reach ours. So no other can collect the votes of those who are behind it.
         self.sole_peer: str | None = None
 
@@ -60,11 +60,11 @@ class Verdict(enum.Enum):
 
 
 def matches_for_copy(seats: int, databases: Collection[Database]) -> int:
-    """How many that count must match a copy. `databases` lacks the seats that are absent.
+    """How many that count must match a copy. `databases` lacks seats that are long absent.
 
     A majority is sure to include a sound one, and so are fewer once some bad disks are known to
     be elsewhere. If even fewer are there, two will do, since two disks hardly ever rot alike. To
-    wait for one that is absent would stop the ledger, while copies took the place of more disks.
+    wait for good would stop the ledger, while copies took the place of more disks.
     """
     own, lost = (sum(each is kind for each in databases) for kind in (Database.OWN, Database.LOST))
     absent = seats - len(databases)

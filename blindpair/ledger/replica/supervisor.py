@@ -241,7 +241,7 @@ class Supervisor:
     async def _watch(self) -> None:
         """Returns when etcd has exited or should be stopped."""
         checker = Checker(self._disk, self._peers, self._own, self.standing, self._reports)
-        committed_at_s = served_at_s = time.monotonic()
+        committed_at_s = served_at_s = excused_at_s = time.monotonic()
         has_committed, failures, self._is_damaged = False, 0, False
         while self._etcd.alive and not self._is_damaged:
             if await self._own.probe():
@@ -257,8 +257,14 @@ class Supervisor:
                 return
             elif has_committed:
                 await self._lead_only_if_able(failures := failures + 1)
+            elif self.standing.sole_peer and await self._peers.sponsor():
+                self.standing.sole_peer = None  # The plan has worked, and another may lead by now.
             # If nobody commits, we have only been cut off, or wait for a replica to come back.
-            is_late = _has_passed(served_at_s, self._patience_s)
+            # That time does not count: afterwards the others may be unable to commit without us.
+            is_stalled = has_committed and _has_passed(committed_at_s, _ELECTION_PATIENCE_S)
+            if is_stalled and not await self._peers.sponsor():
+                excused_at_s = time.monotonic()
+            is_late = _has_passed(max(served_at_s, excused_at_s), self._patience_s)
             if is_late and (not has_committed or await self._peers.sponsor()):
                 self._patience_s *= 1 if has_committed else 2
                 return
