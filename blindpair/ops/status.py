@@ -125,8 +125,12 @@ async def _of_group(ours: group.GroupFolder) -> Status:
     status = Status(f"The machine of {name}", notes=["The office's status covers the federation."])
     roster, config = await _roster(status, ours)
     missing = await _missing(config, roster, only=name)
-    if "ledger" in (duties := ours.duties()) and not await ledger_bytes(own_replica(ours)):
-        missing["ledger"] = [name]
+    duties = ours.duties()
+    try:
+        if "ledger" in duties and not await ledger_bytes(own_replica(ours)):
+            missing["ledger"] = [name]
+    except BadInput as lack:
+        status.problems["certificate"] = str(lack)
     for role in duties:
         if not roles.is_running(ours.path / role):
             status.problems[role] = f"The {role} is not running. The service's log says why."
@@ -298,9 +302,19 @@ def _questions(report: HourlyReport) -> int:
 
 
 def own_replica(ours: group.GroupFolder) -> Store:
-    address = founding.addresses_at(ours.record.listen, "ledger")["client"]
-    seat = holder_of(Credentials(ours.path / "ledger").certificate.read_bytes()).place.decode()
-    return Store(StoreSettings((address,), str(ours.path / "ledger")), [seat])
+    """An amendment can give a group a seat before it has accepted its certificate."""
+    address, folder = (
+        founding.addresses_at(ours.record.listen, "ledger")["client"],
+        ours.path / "ledger",
+    )
+    try:
+        seat = holder_of(Credentials(folder).certificate.read_bytes()).place.decode()
+        return Store(StoreSettings((address,), str(folder)), [seat])
+    except (OSError, ValueError):
+        raise BadInput(
+            "The ledger lacks its certificate. Have the office `admit` this group's application, "
+            "and run `blindpair group accept` with the bundle."
+        ) from None
 
 
 async def ledger_bytes(replica: Store) -> int:

@@ -94,7 +94,7 @@ class Supervisor:
                 group.follow_cover()
             _DISK_FREE.set(shutil.disk_usage(group.path).free)
             if "ledger" in self._duties:
-                _LEDGER.labels("ledger").set(await status.ledger_bytes(status.own_replica(group)))
+                _LEDGER.labels("ledger").set(await _own_ledger_bytes(group))
             else:
                 _LEDGER.clear()
             await asyncio.sleep(_ROSTER_EVERY_S)
@@ -177,6 +177,13 @@ class Supervisor:
         if tls and "http" in PORTS[role]:
             files.append(Path(tls))
         return [_settings_to_restart_for(role, folder / SETTINGS_FILE), *map(_content, files)]
+
+
+async def _own_ledger_bytes(group: GroupFolder) -> int:
+    """A replica that lacks its files must not take the group's other roles down with it."""
+    with contextlib.suppress(BadInput):
+        return await status.ledger_bytes(status.own_replica(group))
+    return 0
 
 
 def _duties_now(group: GroupFolder) -> list[str]:

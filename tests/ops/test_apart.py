@@ -9,6 +9,7 @@ import os
 import re
 import shutil
 import signal
+import time
 import urllib.request
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -233,6 +234,18 @@ def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -
     assert apart.status("cedar").problems.keys() == {"ledger", "registry", "judge"}
     apart.supervise("cedar")
     wait_until(lambda: not apart.status().problems)
+
+
+def test_a_replica_without_its_certificate_stops_no_other_role(apart: Apart) -> None:
+    """As when an amendment gives a group a seat, and the group has forgotten `group accept`."""
+    judge = apart.pid("hazel/judge")
+    (apart.root / "hazel/ledger/ledger-certificate.pem").unlink()
+    assert "group accept" in apart.status("hazel").problems["certificate"]
+    wait_until(lambda: "the ledger stopped" in apart.said("hazel"))
+    time.sleep(4)  # The supervisor looks at its replica every three seconds.
+    assert (apart.running["hazel"].poll(), apart.pid("hazel/judge")) == (None, judge)
+    apart.accept("hazel")
+    wait_until(lambda: not apart.status("hazel").problems)
 
 
 def test_a_role_that_dies_is_missed_at_once_and_started_again(apart: Apart) -> None:
