@@ -22,7 +22,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 ## The redesigns of 0.5.0
 
-- Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
+- Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), [admitting parts](admitting-parts.md), [checking tickets](checking-tickets.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
 - The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a full ledger](a-full-ledger.md), and [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md).
 - The clients: [one agent for each folder](one-agent-for-each-folder.md), [a wait and an hour online](a-wait-and-an-hour-online.md), [where the replay runs](where-the-replay-runs.md), and [an independent review](a-review-of-the-python-client.md).
 - The federation: [upgrading without founding again](upgrading-without-founding-again.md), and [ten groups or a pilot](ten-groups-or-a-pilot.md).
@@ -135,7 +135,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 83 | 2 | 3 | 8 |
+| Old | 96 | 82 | 2 | 3 | 9 |
 | New | 106 | 75 | 4 | 3 | 24 |
 
 ### Wrong answers, and who can read
@@ -270,7 +270,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. Fixed.
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
-- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. Fixed.
+- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. **Partly fixed.** *Not reached.*
 - [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. Fixed.
 - [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. Fixed.
 - [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never left a gateway that had lost its volunteers or registries. Fixed.

@@ -34,4 +34,4 @@ The tests are `test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_
 An earlier one found three more ways to charge one half alone, and each has a test that failed. The second half had named the first's manifest, which a member of its committee knew, and could use first.
 The place was also lost if the second half lost a member while it was queued, or if the first had had to retry. The place now belongs to the first half's token, and then to the one token that takes it.
 
-**Closed in 0.5.0** by [tickets](tickets.md).
+**In 0.5.0** the two halves are ordinary requests on [tickets](tickets.md), so no credit is lost. But the second half has no precedence any more, and the outside check saw three second opinions paused for want of room after their first half was charged.

@@ -16,7 +16,8 @@ from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication, Roster
 from blindpair.protocol.tickets import NotNow, Ticket
 from blindpair_lab.cheating.fisher import OFFER, TRICKS, Fisher
-from tests.support.person import Person
+from tests.support.known_bugs import known_bug
+from tests.support.person import Gateway, Person
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -187,17 +188,28 @@ def test_a_new_model_is_the_next_ticket_for_the_whole_length(world: World, opini
         assert [entry.ticket.length for entry in record.entries] == [300, 300]
 
 
+def room_for_one(person: Person, busy_s: int) -> Gateway:
+    def say(poll: Poll) -> Reply:
+        is_late = person.now_s % 2 == 0 and 2 < person.now_s < busy_s
+        return Reply(None, Refusal(Reason.BUSY, 5)) if is_late else person.honest.say(poll)
+
+    return say
+
+
+@known_bug("O8", "Paused")
+def test_a_second_opinion_is_answered_or_refused_whole(world: World) -> None:
+    person = Person(world, opinions=2)
+    error = person.ask(room_for_one(person, 60))
+    assert error is None or isinstance(error, Refused), repr(error)
+
+
 @pytest.mark.parametrize("busy_s", [20, 200])
 def test_a_second_opinion_that_finds_no_room_costs_no_third_credit(
     world: World, busy_s: int
 ) -> None:
     person = Person(world, opinions=2)
 
-    def one_seat(poll: Poll) -> Reply:
-        is_late = person.now_s % 2 == 0 and 2 < person.now_s < busy_s
-        return Reply(None, Refusal(Reason.BUSY, 5)) if is_late else person.honest.say(poll)
-
-    while error := person.ask(one_seat):
+    while error := person.ask(room_for_one(person, busy_s)):
         assert isinstance(error, Paused)
     assert person.drawn == person.honest.charges == 2
     assert {event.ticket for event in person.told(Attempting)} == {0}
