@@ -260,7 +260,7 @@ def parts(record: Record) -> Iterator[str]:
     for ask in (each for each in record.asks if each.is_in_parts and each.end):
         whole, spans = _padded(ask.sent["max_tokens"]), list(ask.parts())
         short = next(accepted for accepted, _ in spans if accepted["stop"] < whole)
-        tries = (each for each in (ask, *record.tries[ask.sent["prompt"]]))
+        tries = record.tries.get(ask.sent["prompt"], [ask])
         if not any(line["at"] <= short["at"] for it in tries for line in it.every("in_parts")):
             yield f"parts: {ask.name} was not told that its answer would come in parts"
         if whole <= 300 and record.models_read[ask.sent["ask"]] == {catalogue.SHIPPED["tiny"]}:
@@ -622,7 +622,7 @@ def rejections(record: Record) -> Iterator[str]:
             yield f"replay: a committee without two cheaters got past the MACs at {line['at']:.0f}"
     for line in record.of["rejected"]:
         ask = record.ask_of[line["ask"]]
-        tries = record.tries[ask.sent["prompt"]] or [ask]
+        tries = record.tries.get(ask.sent["prompt"], [ask])
         later = (it for each in tries for it in each.every("attempt") if it["at"] > line["at"])
         if any(it["committee"] == line["committee"] for it in later):
             yield f"replay: {ask.name} went back to a committee that had forged"
