@@ -67,9 +67,10 @@ def bad_writes(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
                     tokens, groups = [
                         await store.list(it) for it in (records.TOKENS, records.GROUPS)
                     ]
+                    floor = await store.get(records.FLOOR)
                     for node, tried, part in (
                         *_poisons(Credentials(founded / _REGISTRY).name()),
-                        *_undoings(tokens, groups),
+                        *_undoings(tokens, groups, floor),
                     ):
                         outcome = await _send(founded, node, part)
                         note("attack", name="bad-writes", tried=f"{tried}: {outcome}")
@@ -99,7 +100,9 @@ def _poisons(registry: str) -> Iterator[tuple[str, str, Any]]:
         yield node, f"junk in {key.removesuffix(name)}", _write(key.encode(), None, b"junk")
 
 
-def _undoings(tokens: dict[str, Entry], groups: dict[str, Entry]) -> Iterator[tuple[str, str, Any]]:
+def _undoings(
+    tokens: dict[str, Entry], groups: dict[str, Entry], floor: Entry | None
+) -> Iterator[tuple[str, str, Any]]:
     for key, entry in Random().sample(list(tokens.items()), min(3, len(tokens))):
         old = decode_record(entry.value)
         last = old.entries[-1]
@@ -113,22 +116,29 @@ def _undoings(tokens: dict[str, Entry], groups: dict[str, Entry]) -> Iterator[tu
             ("a ticket altered", encode(replace(old, entries=(*old.entries[:-1], diverted)))),
             ("a ticket made up", encode(replace(old, entries=(*old.entries, unsigned)))),
         ):
-            yield _GATEWAY, tried, _write(key.encode(), entry, value)
+            # Without the floor, the gate would refuse it for its shape, and never read the record.
+            part = _write(key.encode(), entry, value)
+            part.compare.extend(_comparisons(records.FLOOR.encode(), floor))
+            yield _GATEWAY, tried, part
     for key, entry in groups.items():
         yield _ISSUER, "a grant taken back", _write(key.encode(), entry, encode(records.Group()))
 
 
-def _write(key: bytes, before: Entry | None, value: bytes | None) -> Any:
-    """With the comparisons that an honest writer would make."""
+def _comparisons(key: bytes, before: Entry | None) -> list[Any]:
+    """Those that an honest writer would make."""
     version = before.version if before else 0
     compares = [rpc.Compare(key=key, target=rpc.Compare.MOD, mod_revision=version)]
     if before:
         compares.append(rpc.Compare(key=key, target=rpc.Compare.VALUE, value=before.stored))
+    return compares
+
+
+def _write(key: bytes, before: Entry | None, value: bytes | None) -> Any:
     if value is None:
         step = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
     else:
         step = rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=_WRITE_ID + value))
-    return rpc.TxnRequest(compare=compares, success=[step])
+    return rpc.TxnRequest(compare=_comparisons(key, before), success=[step])
 
 
 async def _send(founded: Path, node: str, part: Any) -> str:
