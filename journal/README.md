@@ -135,8 +135,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 82 | 2 | 3 | 9 |
-| New | 106 | 75 | 4 | 3 | 24 |
+| Old | 96 | 81 | 2 | 3 | 10 |
+| New | 106 | 74 | 4 | 3 | 25 |
 
 ### Wrong answers, and who can read
 
@@ -267,7 +267,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s started before acceptance. Fixed.
 - [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. Fixed.
 - [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed.
-- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. Fixed.
+- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. **Partly fixed.** *Unfixable:* with no gateway or ledger in reach. *Not reached:* with only no room.
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
 - [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. **Partly fixed.** *Not reached.*
@@ -346,7 +346,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. Fixed.
 - [N-check-9](bug-n-check-9-seats-that-were-not-there.md): after a change to a cheaper model, volunteers offered seats that they then refused. Fixed.
 - [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion was left without a committee. Fixed.
-- [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. Fixed.
+- [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. Fixed, but for a gap. *Not reached.*
 - [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. Fixed.
 - [N-check-14](bug-n-check-14-more-than-eight-attempts.md): since O6's fix, a token can have more than eight attempts. Fixed.
 - [N-check-18](bug-n-check-18-a-handover-passed-for-the-newest.md): after an amendment, restarted registries gave out its first roster as the newest. Fixed.

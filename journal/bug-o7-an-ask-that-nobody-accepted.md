@@ -40,4 +40,4 @@ A restore drops every bar, but no gateway that outlives it can charge past one, 
 The outside check never allows it, since it breaks promise B6. Its finding now says whether every way was lost within 6 s of a submission, and none came back for 11 s.
 In the four records of d5fd883 that covers all but three, which were asked just before a restore.
 
-**Closed in 0.5.0** by [tickets](tickets.md).
+**In 0.5.0** [tickets](tickets.md) keep such an ask to one charge. It is still neither accepted nor refused, and the outside check saw that under overload.

@@ -207,6 +207,17 @@ def test_an_ask_that_no_gateway_is_left_to_decide_is_charged_exactly_once(is_cha
     assert record_of(world).token == person.credit.token
 
 
+@known_bug("O7", "neither accepted nor refused")
+def test_an_ask_is_decided_though_no_gateway_is_left_to_ask() -> None:
+    """Its client sees the same whether it was charged or not, so no fix exists."""
+    for is_charged in (False, True):
+        world = Rehearsal(gateways=2)
+        person, other = lose_the_decision(world, is_charged)
+        world.down.add(other)
+        world.finish()
+        assert person.is_refused != is_charged, "neither accepted nor refused"
+
+
 def test_an_attempt_that_is_saved_after_its_client_has_left_costs_it_nothing() -> None:
     world = Rehearsal()
     person = world.ask()
