@@ -39,3 +39,16 @@ Reading the client found no path on which a token is shown without the replay, w
 
 - The warnings of unseen and unspelt text were worked out only at a key. After a change of model they were missing, and so was the choice of common words. Now the form follows the model, and the answer's screen repeats the warnings for the model that the question left under.
 - When no relay had the model, the page told its user to check the connection and the clock. Now it says what it lacks, and that the question was not sent.
+
+It was then used in Chromium at a phone's width, through the launcher, on two local networks of a crowded machine. Some of this was in Spanish, and most of it was run once.
+
+| Trial | Result |
+|---|---|
+| An answer of `tiny` | Equal to the reference |
+| A follow-up | Answered, on one charge |
+| Stop, and the same question again | Equal. The stopped answer was paid for too, as designed |
+| `dictionary` at 50 ms | Two parts were offered before any charge. Equal, on one charge, in 131 s |
+| Every volunteer colludes | Nothing was shown. The page said that it had caught a forgery, and paused for ten minutes |
+| The model changes in mid-answer, or during the first of two parts | Equal to the earlier model's reference, on one charge |
+| The gateway in use is killed | Output went on after 4 s. Equal, on one charge |
+| The model's download fails, and then works | Nothing left before it came. Trying again was answered |

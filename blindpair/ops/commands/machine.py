@@ -13,7 +13,7 @@ ROLES = {
     "issuer": "Sell blind tokens to members.",
     "relay": "Pass clients' polls to the gateways, without their addresses.",
     "mirror": "Serve the web page, with the proof that launchers check.",
-    "gateway": "Admit questions, batch them, and settle for them.",
+    "gateway": "Admit questions, batch them, and charge for them.",
     "registry": "Track who is alive, sign the roster, and watch the page's mirrors.",
     "judge": "Replay disputed requests, and convict who signed a lie.",
     "cover": "Ask cover questions, so that no real one travels alone.",
