@@ -87,7 +87,9 @@ class Book(NamedTuple):
     def of(cls, stored: Any) -> "Book":
         _token, _holder, charged_at, entries = stored
         signed = (ticket for ticket, _nonce in entries)
-        return cls(charged_at, [Ticket(number, length, (*of,)) for number, length, of, _ in signed])
+        return cls(
+            charged_at, [Ticket(number, length, (*of,)) for number, length, of, *_ in signed]
+        )
 
     @property
     def pay(self) -> Counter[str]:

@@ -172,6 +172,7 @@ class _ThiefsBook(Book):
 
     def note_not_now(self, not_now: NotNow) -> None:
         self._next, self.is_void = not_now.number, not_now.wait_s > 0
+        self._mark = not_now.first.mark if not_now.first else self._mark
 
 
 def _note_credits(asker: _Asker) -> None:
@@ -187,8 +188,8 @@ def _note_credits(asker: _Asker) -> None:
 
 
 def _steal_on_replays(asker: _Asker) -> None:
-    def open_book(credit: Credit) -> Book:
-        return _ThiefsBook(credit) if credit in asker.used else Book(credit)
+    def open_book(credit: Credit, mark: bytes) -> Book:
+        return (_ThiefsBook if credit in asker.used else Book)(credit, mark)
 
     mock.patch("blindpair.client.question.Book", open_book).start()
 

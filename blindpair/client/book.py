@@ -9,16 +9,16 @@ from blindpair.protocol.tickets import Members, NotNow, Ticket
 
 
 class Book:
-    """It serves one question. `now_s` is any steady clock."""
+    """It serves one question, and `mark` is drawn for that. `now_s` is any steady clock."""
 
-    def __init__(self, credit: Credit) -> None:
+    def __init__(self, credit: Credit, mark: bytes = bytes(tickets.MARK_BYTES)) -> None:
         self.credit, self.holder = credit, credit.holder
         self.is_charged = False  # A gateway has said so.
         self.is_void = False  # It can buy nothing for this question.
         self.is_called_expired = False  # by a gateway, which alone proves nothing
         self._next = 0  # by the last word of any gateway
         self._first_signed_at_s: float | None = None
-        self._charges = set[Ticket]()  # each ticket 0 that we have signed
+        self._mark = mark
         self._polls_in_doubt = 0
 
     @property
@@ -51,10 +51,7 @@ class Book:
     def sign(self, length: int, members: Members, now_s: float) -> Ticket:
         if self._first_signed_at_s is None:
             self._first_signed_at_s = now_s
-        ticket = Ticket.signed(self.holder, self.number(now_s), length, members)
-        if ticket.number == 0:
-            self._charges.add(ticket)
-        return ticket
+        return Ticket.signed(self.holder, self.number(now_s), length, members, self._mark)
 
     def note_sent(self) -> None:
         self._polls_in_doubt += 1
@@ -71,9 +68,9 @@ class Book:
         self.is_charged, self._next = True, ticket.number + 1
 
     def note_not_now(self, not_now: NotNow) -> None:
-        """A ticket 0 that our key signed for another question proves that the token was copied."""
+        """A ticket that our key signed for another question proves that the token is spent."""
         self._next, first = not_now.number, not_now.first
-        if first and first.number == 0 and first not in self._charges and not self.is_charged:
+        if first and first.mark != self._mark:
             self.is_void = first.is_signed_by(self.holder.public)
 
     def _age_s(self, now_s: float) -> float:

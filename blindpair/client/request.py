@@ -342,7 +342,7 @@ class Request:
         self.book.note_not_now(not_now)
         self._change(_Change.DECIDED)
         if self.book.is_void:
-            self._drop_token("a copy of this wallet has spent the credit token")
+            self._drop_token("the credit token was spent on another question")
 
     def _drop_token(self, reason: str) -> None:
         self._attempt = None

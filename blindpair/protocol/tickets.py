@@ -25,26 +25,39 @@ BEFORE_NEWCOMERS = range(1, 8)
 
 CLOCK_SLACK_S = 30  # by which a gateway's clock may be ahead of a replica's
 NONCE_BYTES = 8
+MARK_BYTES = 8
 
 Members = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # hosts A and B, then dealers A and B
 
 
 class Ticket(Message):
-    """`length` counts all the output tokens still to come, also those of later parts."""
+    """`length` counts all the output tokens still to come, also those of later parts.
+
+    The holder draws `mark` once for its question. A record takes no ticket with another, so a token
+    that was charged behind its holder's back cannot go on to serve a second question.
+    """
 
     number: Annotated[int, msgspec.Meta(ge=0, lt=TICKETS)]
     length: Annotated[int, msgspec.Meta(ge=1, le=ANSWER_LENGTHS[-1])]
     members: Members
+    mark: Annotated[bytes, msgspec.Meta(min_length=MARK_BYTES, max_length=MARK_BYTES)]
     signature: Bytes64
 
     @classmethod
-    def signed(cls, holder: Signer, number: int, length: int, members: Members) -> Self:
-        signature = holder.sign("ticket", encode((number, length, members)))
-        return cls(number, length, members, signature)
+    def signed(
+        cls,
+        holder: Signer,
+        number: int,
+        length: int,
+        members: Members,
+        mark: bytes = bytes(MARK_BYTES),
+    ) -> Self:
+        fields = (number, length, members, mark)
+        return cls(*fields, holder.sign("ticket", encode(fields)))
 
     def is_signed_by(self, holder: bytes) -> bool:
-        signed = encode((self.number, self.length, self.members))
-        return is_signed(holder, self.signature, "ticket", signed)
+        fields = (self.number, self.length, self.members, self.mark)
+        return is_signed(holder, self.signature, "ticket", encode(fields))
 
 
 class Entry(Message):
@@ -74,8 +87,8 @@ class Use(Message):
 class NotNow(Message, tag="not-now"):
     """The only refusal of a token whose key is good: ticket `number` is next, in `wait_s`.
 
-    `first` is the ticket that made the charge. A holder that did not sign it for this question
-    has the proof that its wallet was copied.
+    `first` is the ticket that made the charge. If its mark is not this question's, the holder
+    has the proof that the token is spent, as it is after a wallet has been copied.
     """
 
     number: Count
@@ -109,7 +122,7 @@ def enter(record: Record | None, use: Use, now_s: int) -> Record | NotNow:
         return NotNow(number, USED_UP.wait_s, first)
     # The first tickets are open by every clock, even one that is behind the charge's.
     wait_s = OPENS_AFTER_S[number] - max(0, now_s - record.charged_at_s)
-    if use.entry.ticket.number != number or wait_s > 0:
+    if (use.entry.ticket.number, use.entry.ticket.mark) != (number, first.mark) or wait_s > 0:
         return NotNow(number, max(0, wait_s), first)
     return Record(record.token, record.holder, record.charged_at_s, (*record.entries, use.entry))
 
@@ -124,7 +137,10 @@ def follows(old: Record | None, new: Record, now_s: float) -> bool:
         keeps_the_rest = not earlier and new.charged_at_s <= now_s + CLOCK_SLACK_S
     else:
         keeps_the_rest = old == Record(new.token, new.holder, new.charged_at_s, tuple(earlier))
-    is_next = latest.ticket.number == len(earlier)
+    is_next = (latest.ticket.number, latest.ticket.mark) == (
+        len(earlier),
+        new.entries[0].ticket.mark,
+    )
     return keeps_the_rest and is_next and latest.ticket.is_signed_by(new.holder)
 
 

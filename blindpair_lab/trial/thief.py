@@ -36,6 +36,7 @@ class _GreedyBook(Book):
 
     def note_not_now(self, not_now: NotNow) -> None:
         self._next = not_now.number
+        self._mark = not_now.first.mark if not_now.first else self._mark
 
 
 class Thief:

@@ -123,6 +123,30 @@ def test_a_token_that_was_refused_and_charged_all_the_same_still_buys_its_answer
     assert person.drawn == person.honest.charges == 1
 
 
+@pytest.mark.parametrize("trick", ["says a ticket is used", "forces retries", "stalls"])
+def test_a_token_that_was_charged_behind_its_holders_back_serves_no_second_question(
+    world: World, trick: str
+) -> None:
+    """The liar has the second question skip ticket 0, whose refusal would have given it away."""
+    first, second = Person(world), Person(world)
+    second.honest.records, second.returned = first.honest.records, first.returned
+
+    def charge_and_refuse(poll: Poll) -> Reply:
+        reply = first.honest.say(poll)
+        return Reply(None, Refusal(Reason.BUSY)) if isinstance(poll.step, Submit) else reply
+
+    def skip_ticket_0(poll: Poll) -> Reply:
+        if not isinstance(poll.step, Submit) or poll.step.ticket.number:
+            return second.honest.say(poll)
+        is_first = second.signed[poll.step.ticket] == second.now_s
+        return TRICKS[trick](poll) if is_first else Reply(None, Refusal(Reason.BUSY))
+
+    assert isinstance(first.ask(charge_and_refuse), Refused)
+    assert isinstance(second.ask(skip_ticket_0), BadToken)
+    assert second.ask() is None
+    assert [len(record.entries) for record in second.honest.records.values()] == [1, 1]
+
+
 def test_a_copied_token_is_dropped_on_proof_and_never_joins_two_questions(world: World) -> None:
     credit = mint(world.issuer_key)
     first, second = Person(world), Person(world)
@@ -142,7 +166,7 @@ def test_no_false_proof_makes_a_client_drop_its_token(world: World) -> None:
         if not isinstance(poll.step, Submit):
             return Reply(None, OFFER)
         own = poll.step.ticket
-        proofs = (Ticket.signed(stranger, 0, 300, own.members), replace(own, number=0, length=1))
+        proofs = (Ticket.signed(stranger, 0, 300, own.members), replace(own, mark=bytes(8)))
         return Reply(None, NotNow(1, 0, (*proofs, own)[len(person.committees) % 3]))
 
     assert isinstance(person.ask(lie), Unconfirmed)

@@ -222,7 +222,7 @@ class Model:
         manifest = Manifest(terms, asker.holder, (bytes(32),) * 2, self._random.randbytes(32))
         question = Question(manifest, bytes(64), (b"", b"", b"", b""), b"")
         members = choice.committee.members
-        ticket = tickets.Ticket(len(asker.committees), asker.missing, members, bytes(64))
+        ticket = tickets.Ticket(len(asker.committees), asker.missing, members, bytes(8), bytes(64))
         return Submit(self._token, ticket, question, left_s, offer.run)
 
     # Committees

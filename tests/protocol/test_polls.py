@@ -81,7 +81,9 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
     largest = Refusal(Reason.UNAVAILABLE, LARGEST, LARGEST, removals)
     room = RULES.poll_response_bytes - len(encode(removals))
     assert room >= polls._REST_OF_REPLY_BYTES
-    not_now = Reply(stream, NotNow(LARGEST, LARGEST, Ticket(15, 1023, (b"?" * 32,) * 4, b"?" * 64)))
+    not_now = Reply(
+        stream, NotNow(LARGEST, LARGEST, Ticket(15, 1023, (b"?" * 32,) * 4, b"?" * 8, b"?" * 64))
+    )
     for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest), not_now):
         packed = polls.pack_reply(
             RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True, epoch=2**32 - 1)

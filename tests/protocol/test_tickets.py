@@ -87,6 +87,15 @@ def test_the_gate_lets_through_only_the_next_ticket_as_its_holder_signed_it(cred
         assert not tickets.follows(old, wrong, NOW_S)
 
 
+def test_a_record_takes_no_ticket_of_another_question(credit: Credit) -> None:
+    first = use_of(credit, 0)
+    other = Ticket.signed(credit.holder, 1, 300, FIRST, b"another!")
+    second = replace(first, entry=Entry(other, bytes(8)))
+    assert tickets.enter(record_of(first), second, NOW_S) == NotNow(1, 0, first.entry.ticket)
+    assert not tickets.follows(record_of(first), record_of(first, second), NOW_S)
+    assert not replace(other, mark=first.entry.ticket.mark).is_signed_by(credit.holder.public)
+
+
 @pytest.mark.parametrize(("rest", "earned"), [(230, 70), (300, 0), (500, 0)])
 def test_each_output_token_is_paid_once_to_the_last_committee_asked_for_it(
     credit: Credit, rest: int, earned: int

@@ -400,7 +400,7 @@ def _replies(world: World) -> Iterator[Case]:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
 
     def not_now(number: int, length: int) -> object:
-        return [None, ["not-now", 1, 0, [number, length, [bytes(32)] * 4, bytes(64)]]]
+        return [None, ["not-now", 1, 0, [number, length, [bytes(32)] * 4, bytes(8), bytes(64)]]]
 
     rules, stream = world.config.rules, polls.Stream(bytes(32), 3, (b"a" * 6, b"b" * 6))
     for name, data in {

@@ -4,8 +4,7 @@
  * Gateways may lie about both, so nothing here depends on their word for longer than one poll.
  */
 
-import { toHex } from "../base/bytes.ts";
-import { encode } from "../base/codec.ts";
+import { type Bytes, equalBytes } from "../base/bytes.ts";
 import { Signer } from "../base/signing.ts";
 import {
   isSignedBy,
@@ -15,11 +14,11 @@ import {
   opensAfterS,
   signTicket,
   TICKETS,
-  Ticket,
+  type Ticket,
 } from "../protocol/tickets.ts";
 import type { Credit } from "../protocol/tokens.ts";
 
-/** It serves one question. `nowS` is any steady clock. */
+/** It serves one question, and `mark` is drawn for that. `nowS` is any steady clock. */
 export class Book {
   readonly credit: Credit;
   readonly holder: Signer;
@@ -28,10 +27,11 @@ export class Book {
   isCalledExpired = false; // by a gateway, which alone proves nothing
   #next = 0; // by the last word of any gateway
   #firstSignedAtS: number | null = null;
-  readonly #charges = new Set<string>(); // each ticket 0 that we have signed
+  readonly #mark: Bytes;
   #pollsInDoubt = 0;
 
-  constructor(credit: Credit) {
+  constructor(credit: Credit, mark: Bytes) {
+    this.#mark = mark;
     this.credit = credit;
     this.holder = new Signer(credit.holderSecret);
   }
@@ -67,9 +67,7 @@ export class Book {
 
   sign(length: number, members: Members, nowS: number): Ticket {
     this.#firstSignedAtS ??= nowS;
-    const ticket = signTicket(this.holder, this.number(nowS), length, members);
-    if (ticket.number === 0) this.#charges.add(nameOf(ticket));
-    return ticket;
+    return signTicket(this.holder, this.number(nowS), length, members, this.#mark);
   }
 
   noteSent(): void {
@@ -90,10 +88,10 @@ export class Book {
     this.#next = ticket.number + 1;
   }
 
-  /** A ticket 0 that our key signed for another question proves that the token was copied. */
+  /** A ticket that our key signed for another question proves that the token is spent. */
   noteNotNow({ number, first }: NotNow): void {
     this.#next = number;
-    if (first?.number === 0 && !this.#charges.has(nameOf(first)) && !this.isCharged) {
+    if (first && !equalBytes(first.mark, this.#mark)) {
       this.isVoid = isSignedBy(first, this.holder.public);
     }
   }
@@ -101,8 +99,4 @@ export class Book {
   #ageS(nowS: number): number {
     return nowS - (this.#firstSignedAtS ?? nowS);
   }
-}
-
-function nameOf(ticket: Ticket): string {
-  return toHex(encode(Ticket, ticket));
 }

@@ -6,6 +6,7 @@
 
 import { equalBytes, item } from "../base/bytes.ts";
 import { type BlindpairError, Refused } from "../base/errors.ts";
+import { MARK_BYTES } from "../protocol/tickets.ts";
 import type { Credit } from "../protocol/tokens.ts";
 import type { Occasion } from "./attempt.ts";
 import { Book } from "./book.ts";
@@ -90,7 +91,7 @@ export class Question {
   /** A token that comes back from the wallet has the book that it left with. */
   #bookOf(credit: Credit): Book {
     const isOurs = ({ book }: Request) => equalBytes(book.credit.holderSecret, credit.holderSecret);
-    return this.requests.find(isOurs)?.book ?? new Book(credit);
+    return this.requests.find(isOurs)?.book ?? new Book(credit, this.occasion.entropy(MARK_BYTES));
   }
 
   #addRequest(book: Book): void {

@@ -328,7 +328,7 @@ export class Request {
   #takeNotNow(notNow: NotNow): void {
     this.book.noteNotNow(notNow);
     this.#change("decided");
-    if (this.book.isVoid) this.#dropToken("a copy of this wallet has spent the credit token");
+    if (this.book.isVoid) this.#dropToken("the credit token was spent on another question");
   }
 
   #dropToken(reason: string): void {

@@ -3,9 +3,10 @@
  * This is the holder's half of the rule. blindpair/protocol/tickets.py has the ledger's.
  */
 
-import type { Id } from "../base/bytes.ts";
+import type { Bytes, Id } from "../base/bytes.ts";
 import type { Of } from "../base/codec.ts";
 import {
+  bytes,
   bytes64,
   count,
   encode,
@@ -29,15 +30,22 @@ export const TICKETS = OPENS_AFTER_S.length;
 const Members = tuple(id, id, id, id);
 export type Members = Of<typeof Members>;
 
-/** `length` counts all the output tokens still to come, also those of later parts. */
+export const MARK_BYTES = 8;
+const Mark = bytes(MARK_BYTES, MARK_BYTES);
+
+/**
+ * `length` counts all the output tokens still to come, also those of later parts.
+ * The holder draws `mark` once for its question, and a record takes no ticket with another.
+ */
 export const Ticket = message({
   number: within(0, TICKETS - 1),
   length: within(1, LONGEST_ANSWER),
   members: Members,
+  mark: Mark,
   signature: bytes64,
 });
 export type Ticket = Of<typeof Ticket>;
-const Signed = tuple(count, count, Members);
+const Signed = tuple(count, count, Members, Mark);
 
 /** The ledger's refusal: ticket `number` is next, in `waitS`. `first` is the one that made the charge. */
 export const NotNow = message({
@@ -48,13 +56,22 @@ export const NotNow = message({
 });
 export type NotNow = Of<typeof NotNow>;
 
-export function signTicket(holder: Signer, number: number, length: number, members: Members) {
-  const signature = holder.sign("ticket", encode(Signed, [number, length, members]));
-  return { number, length, members, signature };
+export function signTicket(
+  holder: Signer,
+  number: number,
+  length: number,
+  members: Members,
+  mark: Bytes,
+) {
+  const signature = holder.sign("ticket", encode(Signed, [number, length, members, mark]));
+  return { number, length, members, mark, signature };
 }
 
-export function isSignedBy({ number, length, members, signature }: Ticket, holder: Id): boolean {
-  return isSigned(holder, signature, "ticket", encode(Signed, [number, length, members]));
+export function isSignedBy(
+  { number, length, members, mark, signature }: Ticket,
+  holder: Id,
+): boolean {
+  return isSigned(holder, signature, "ticket", encode(Signed, [number, length, members, mark]));
 }
 
 export function opensAfterS(number: number): number {
