@@ -11,7 +11,7 @@ from blindpair.protocol.tickets import Members, NotNow, Ticket
 class Book:
     """It serves one question, and `mark` is drawn for that. `now_s` is any steady clock."""
 
-    def __init__(self, credit: Credit, mark: bytes = bytes(tickets.MARK_BYTES)) -> None:
+    def __init__(self, credit: Credit, mark: bytes) -> None:
         self.credit, self.holder = credit, credit.holder
         self.is_charged = False  # A gateway has said so.
         self.is_void = False  # It can buy nothing for this question.

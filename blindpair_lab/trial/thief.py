@@ -17,7 +17,7 @@ from blindpair.client.shortlist import Shortlist
 from blindpair.net.calls import Caller
 from blindpair.protocol.config import Role, model_card
 from blindpair.protocol.privacy_pass import Credit
-from blindpair.protocol.tickets import TICKETS, NotNow
+from blindpair.protocol.tickets import MARK_BYTES, TICKETS, NotNow
 from blindpair_lab.trial.history import Attempt, Piece, Replay
 from blindpair_lab.workloads.workload import Ask
 
@@ -48,7 +48,7 @@ class Thief:
         self._mirror, self._caller, self._replays, self._now = mirror, caller, replays, now
 
     async def steal(self, credit: Credit, ask: Ask, until_at: float) -> None:
-        book, model = _GreedyBook(credit), model_card(self._mirror.config.rules)
+        book, model = _GreedyBook(credit, os.urandom(MARK_BYTES)), model_card(self._mirror.config.rules)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(until_at - self._now()):
                 while self._now() < until_at:

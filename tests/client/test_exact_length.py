@@ -30,7 +30,7 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
     roster, body = world.federation.roster(), msgspec.json.encode({"prompt": "x" * prompt_bytes})
     it = Completion(body, roster.config.rules, 0, is_chat=False)
     query = Query(model_card(roster.config.rules), it.prompt, 1, it.max_tokens)
-    book, replay = Book(mint(world.issuer_key)), Replay("y" * query.length)
+    book, replay = Book(mint(world.issuer_key), bytes(8)), Replay("y" * query.length)
     request = Request(query, book, Shortlist(roster, bytes(32)), os.urandom, replay)
     request.begin(0)
     gateway, key = (

@@ -98,10 +98,10 @@ def is_fished(
     """A gateway tries every trick on a client that never gives up, until it names friends."""
     fisher, gateway = Fisher(int.from_bytes(secret)), bytes(32)
     query = Query(MODEL, "why", 1, 8)
-    request = Request(query, Book(credit), Shortlist(roster, secret), os.urandom, None)
+    request = Request(query, Book(credit, os.urandom(8)), Shortlist(roster, secret), os.urandom, None)
     for now_s in range(150):
         if request.is_over:
-            request.book = Book(credit) if request.needs_credit else request.book
+            request.book = Book(credit, os.urandom(8)) if request.needs_credit else request.book
             request.begin(now_s)
         if sent := request.poll(gateway, roster, now_s):
             poll = sent.poll.open(gateway)

@@ -180,7 +180,8 @@ class Rehearsal:
         if committee:
             choice = Choice(0, committee, self.roster, self.now_s)
             shortlist.choose = lambda *_: choice  # type: ignore[method-assign]
-        book = Book(credit or mint(issuer_key()))
+        # A token that is passed in may be a copy. Tests sign further tickets with the plain mark.
+        book = Book(credit, os.urandom(8)) if credit else Book(mint(issuer_key()), bytes(8))
         request = Request(query, book, shortlist, os.urandom, Replay(padded))
         request.begin(self.now_s, in_parts)
         session = Session(self.roster, self.random, self.now_s)
