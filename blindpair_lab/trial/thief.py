@@ -48,7 +48,10 @@ class Thief:
         self._mirror, self._caller, self._replays, self._now = mirror, caller, replays, now
 
     async def steal(self, credit: Credit, ask: Ask, until_at: float) -> None:
-        book, model = _GreedyBook(credit, os.urandom(MARK_BYTES)), model_card(self._mirror.config.rules)
+        book, model = (
+            _GreedyBook(credit, os.urandom(MARK_BYTES)),
+            model_card(self._mirror.config.rules),
+        )
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(until_at - self._now()):
                 while self._now() < until_at:

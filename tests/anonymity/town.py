@@ -267,7 +267,9 @@ class Town:
         if is_cover:
             self._covers.add(credit.holder.public)
         shortlist = Shortlist(roster, self._random.randbytes(32))
-        caller.request = Request(caller.query, Book(credit, os.urandom(8)), shortlist, os.urandom, None)
+        caller.request = Request(
+            caller.query, Book(credit, os.urandom(8)), shortlist, os.urandom, None
+        )
         caller.request.begin(self._now_s)
         set_up_s = 0 if self.scenario.is_typed else self._random.uniform(*_SET_UP_S)
         self._schedule_poll(caller, set_up_s)

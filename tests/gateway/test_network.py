@@ -85,7 +85,9 @@ class Outsider:
             Query(model, PROMPT, 1, _TOKENS),
             Shortlist(self.mirror.roster, os.urandom(32)),
         )
-        request = Request(query, Book(credit, os.urandom(8)), shortlist, os.urandom, replay(model, query))
+        request = Request(
+            query, Book(credit, os.urandom(8)), shortlist, os.urandom, replay(model, query)
+        )
         request.begin(0)
         return request
 

@@ -98,7 +98,9 @@ def is_fished(
     """A gateway tries every trick on a client that never gives up, until it names friends."""
     fisher, gateway = Fisher(int.from_bytes(secret)), bytes(32)
     query = Query(MODEL, "why", 1, 8)
-    request = Request(query, Book(credit, os.urandom(8)), Shortlist(roster, secret), os.urandom, None)
+    request = Request(
+        query, Book(credit, os.urandom(8)), Shortlist(roster, secret), os.urandom, None
+    )
     for now_s in range(150):
         if request.is_over:
             request.book = Book(credit, os.urandom(8)) if request.needs_credit else request.book
