@@ -241,7 +241,7 @@ class Supervisor:
     async def _watch(self) -> None:
         """Returns when etcd has exited or should be stopped."""
         checker = Checker(self._disk, self._peers, self._own, self.standing, self._reports)
-        committed_at_s = served_at_s = excused_at_s = time.monotonic()
+        began_s = committed_at_s = served_at_s = excused_at_s = time.monotonic()
         has_committed, failures, self._is_damaged = False, 0, False
         while self._etcd.alive and not self._is_damaged:
             if await self._own.probe():
@@ -254,7 +254,7 @@ class Supervisor:
                 if self.standing.is_open:
                     served_at_s, self._patience_s = committed_at_s, _START_PATIENCE_S
             elif _has_passed(committed_at_s, _ELECTION_PATIENCE_S) and await self._is_needed():
-                return
+                break
             elif has_committed:
                 await self._lead_only_if_able(failures := failures + 1)
             elif self.standing.sole_peer and await self._peers.sponsor():
@@ -266,11 +266,12 @@ class Supervisor:
                 excused_at_s = time.monotonic()
             is_late = _has_passed(max(served_at_s, excused_at_s), self._patience_s)
             if is_late and (not has_committed or await self._peers.sponsor()):
-                self._patience_s *= 1 if has_committed else 2
-                return
+                break
             # One that has just started tries again soon. One that is stuck must not fill the log.
             is_well, ill_s = self.standing.is_open and not failures, time.monotonic() - served_at_s
             await self._rest(_PROBE_EVERY_S if is_well else min(_PROBE_EVERY_S, ill_s / 10))
+        if not has_committed:  # Also if another's patience ran out first, or ours would next time.
+            self._patience_s = max(self._patience_s, 2 * (time.monotonic() - began_s))
         self._is_damaged |= self._etcd.has_crashed and self._disk.has_room()
 
     async def _rest(self, at_most_s: float) -> None:
