@@ -32,7 +32,7 @@ Until its first commit, each replica's peer gate therefore admits only the furth
 The old vote is removed before the new one is added. The other order has six voters for a moment, and with two bad disks it cannot survive the joiner's death.
 
 **A copy is no second opinion,** so it counts only once others have matched it. etcd will not hash a learner's database, so that check comes after the promotion.
-A copy that is unmatched at a restart is given up. The others committed all that it holds without it, so it is not a bad disk.
+A copy that is unmatched at a restart is given up. The others committed all that it holds without it, so it is not a bad disk. That proved true [only of the first copy](breaking-five-replicas.md).
 
 **One way to find damage.** A witness that disagrees used to start a vote of its own. Now it only makes the replica compare hashes, as it does at every start.
 

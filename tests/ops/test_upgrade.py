@@ -188,6 +188,8 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     earlier.output(*backup, within=apart.root)
     apart.stop("alder")
     apart.stop(*SERVERS[1:])
+    no_sockets = shutil.ignore_patterns("sockets")
+    shutil.copytree(apart.root / "birch", before.saved / "birch", ignore=no_sockets)
 
     apart.program = COMMAND
     apart.supervise("holly")  # too early, and it will never publish
@@ -321,6 +323,23 @@ def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(
     assert (now.charged, len(now.old_tokens)) == (earlier.charged + 1, 1)
     apart.supervise("birch", "cedar")
     wait_until(lambda: not apart.status().problems)
+
+
+def test_a_total_stop_is_survived_by_a_folder_that_knows_only_three_seats(
+    apart: Apart, before: Before
+) -> None:
+    """It is the copy that was made for the upgrade, and no registry has a roster to give out."""
+    wait_until(lambda: not apart.status().problems)
+    tokens = asyncio.run(audit(apart)).tokens
+    apart.stop("alder")
+    apart.stop(*SERVERS[1:])
+    shutil.rmtree(apart.root / "birch")
+    shutil.copytree(before.saved / "birch", apart.root / "birch")
+    apart.accept("birch")
+    run_here(apart, ["amendment", "publish", "upgrade.amendment", "--dir", "birch"])
+    apart.supervise(*SERVERS)
+    wait_until(lambda: not apart.status().problems)
+    assert asyncio.run(audit(apart)).tokens == tokens
 
 
 def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: Before) -> None:

@@ -158,6 +158,15 @@ class Disk:
     def was_bad(self, was_bad: bool) -> None:
         _write(self.root / "was-bad", "yes" if was_bad else "")
 
+    @property
+    def has_stood_in(self) -> bool:
+        """Whether that copy began without the others having committed."""
+        return bool(_read(self.root / "stood-in"))
+
+    @has_stood_in.setter
+    def has_stood_in(self, has_stood_in: bool) -> None:
+        _write(self.root / "stood-in", "yes" if has_stood_in else "")
+
     def is_founding(self, found: Log | Flaw) -> bool:
         has_had_leader = isinstance(found, Log) and found.term > _FOUNDING_TERM
         return _read(self.root / "past") == "founding" and not has_had_leader

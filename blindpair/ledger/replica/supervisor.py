@@ -103,9 +103,10 @@ class Supervisor:
         is_founding = disk.is_founding(found)
         if isinstance(found, Log) and self._is_damaged:
             found = Flaw.DAMAGED_DATABASE
-        elif found is Flaw.UNCHECKED_COPY and disk.was_bad:
-            found = Flaw.EMPTY  # It stays a bad disk until its repair has been checked.
-        without = Database.COPY if found is Flaw.UNCHECKED_COPY else Database.LOST
+        elif found is Flaw.UNCHECKED_COPY and disk.was_bad and disk.has_stood_in:
+            found = Flaw.EMPTY  # Only a join shows that the others have all that it lost.
+        is_mere_copy = found is Flaw.UNCHECKED_COPY and not disk.was_bad
+        without = Database.COPY if is_mere_copy else Database.LOST
         kind = Database.OWN if isinstance(found, Log) else without
         if not disk.has_room():
             found = Flaw.FULL
@@ -232,6 +233,7 @@ class Supervisor:
 
     def _rely_on(self, port: int) -> None:
         """Before the data there can vote: from now on it is what we report."""
+        self._disk.has_stood_in = self._ours.started is Step.STAND_IN
         self._disk.was_bad = self._ours.database is Database.LOST
         self._disk.port = port
         self._amend(database=self._ours.database.replaced)
