@@ -1,7 +1,7 @@
 # The target, a third time
 
 The [two earlier runs](the-target-again.md) met the goals for time, but linked too many askers, and neither was both five minutes long and whole. This run had to show
-everything at once, so it held 300 a second for 370 s, and then went on through the deaths. [The figures](../docs/RESULTS.md#the-target) are in the documents.
+everything at once, so it held 300 a second for 370 s, and then went on through the deaths. [The figures](results-up-to-0-5-0.md#the-target) are with the other past runs.
 
 ## Four open gateways, and not five
 

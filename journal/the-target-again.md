@@ -1,7 +1,7 @@
 # The target again
 
 The first engine [carried 300 a second too slowly](the-target.md), and its uplinks were three quarters full. With the second engine and the new gateway we rehearsed on 250 volunteers, and then ran
-2,500 twice. [The figures](../docs/RESULTS.md) are in the documents. This entry has the decisions between the runs.
+2,500 twice. [The figures](results-up-to-0-5-0.md#the-target) are with the other past runs. This entry has the decisions between the runs.
 
 ## How many seats
 
