@@ -34,6 +34,15 @@ The first version did so at once. But the random runs flip the same bit in two d
 - **A bad disk went on counting as one after it had joined,** until its copy was checked. With three seats, the runbook's remedy for two databases that differ then stopped the ledger for good in 5 runs of 6. A join shows that the others have all that the disk lost, so now only a stand-in goes on counting.
 - **A group that forgot `group accept` lost its whole service** when its new seat came into force, with its registry and judge, since the supervisor read the missing certificate. `status` ended in a traceback. Now only the replica waits, and `status` names the step.
 
+## Still open: a rotten leader beside two joiners
+
+After these fixes, `python -m tests.support.ledger_trials storm 30 500` passed two of its three ledgers, with 11,194 confirmed charges. Seed 502 failed in its ninth round:
+a join died unseated, another disk was wiped, all stopped, and a third database rotted. That replica then led.
+
+The two sound databases cannot outvote it alone. Each joiner was sent the rotten one, gave it up, and joined again, so nobody served for the minute that the trial waits.
+By reading, the fixes above did not cause this, and the restarts after a minute should end it once another leads. Neither was tried.
+The likely cure is for a leader that differs from two others, and is not matched, to pass the lead on. A sound copy then needs two matches, since one bad disk is known.
+
 ## Writers with their own certificates
 
 We found no record that passes the gate without its holder's ticket, and no way to have a key shed from an uncrowded ledger. Two things remain:
