@@ -33,7 +33,9 @@ PATIENT = (  # These meet no real clock but their time limit.
     "tests/protocol/",
 )
 LONG = (
-    "tests/bugs/ledger/test_recovery_gaps.py",
+    "tests/ledger/test_bad_disks.py",
+    "tests/ledger/test_comparison.py",
+    "tests/ledger/test_unchecked_copies.py",
     "tests/bugs/disputes/test_escapes.py",
     "tests/bugs/ledger/test_whole_federation.py",
     "tests/ledger/test_federation.py",
@@ -60,6 +62,13 @@ LONG = (
     "tests/lab/test_cover.py",
     "tests/lab/test_port_fuzz.py",
     "tests/lab/test_trial_load.py",
+    "tests/bugs/federation/test_registry_port.py",
+    "tests/ledger/test_gate.py",
+    "tests/lab/test_upgrade.py",
+    "tests/bugs/disputes/test_memory.py",
+    "tests/web/test_replay.py",
+    "tests/ledger/test_shedding.py",
+    "tests/ops/test_all_dealers.py",
 )
 
 _FILLER = "gw0"
