@@ -137,7 +137,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 81 | 2 | 3 | 10 |
-| New | 106 | 74 | 4 | 3 | 25 |
+| New | 107 | 74 | 4 | 3 | 26 |
 
 ### Wrong answers, and who can read
 
@@ -278,6 +278,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
+- [N-parts-2](bug-n-parts-2-committees-outlive-their-epoch.md): a late part, or a second try, finds its committees' epoch forgotten. **Open.** *Not reached.*
 - [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** *Unfixable:* a write of 2 s or more. *Not reached:* shorter ones.
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.

@@ -113,6 +113,7 @@ class Request:
         self._submission: _Submission | None = None
         self._attempt: Attempt | None = None  # the last that was accepted, until its part ends
         self._last_failed: Attempt | None = None
+        self._longest = query.length  # of a part
         self._attempts = 0
         self._operators = set[str]()  # of every committee that it was sealed for
 
@@ -146,7 +147,9 @@ class Request:
         self._in_parts = in_parts
         self._began_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
-        self._longest = self._query.length  # of a part
+        # Parts keep their length, since admission takes a later ticket with no time to spare.
+        if not self.book.is_charged:
+            self._longest = self._query.length
         self._parts_done = 0
         self._accepted_stop: int | None = None  # of the part whose deadline is running
         self._unavailable = set[int]()  # places on the shortlist

@@ -110,7 +110,9 @@ def test_a_failure_between_parts_is_not_a_finished_answer_and_goes_on(world: Wor
     assert isinstance(error, Paused)
     assert len(person.text) == 250
     assert not person.question.is_answered
+    person.honest.fits = 1023  # A later ticket is admitted if it could only just finish.
     assert person.ask() is None
+    assert [event.stop for event in person.told(PartEnded)] == [250, 500, 750, 1000]
     assert person.drawn == person.honest.charges == 1
 
 

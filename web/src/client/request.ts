@@ -124,7 +124,8 @@ export class Request {
     this.#inParts = inParts;
     this.#beganAtS = nowS;
     this.#endsAtS = nowS + acceptanceS(this.#rules);
-    this.#longest = this.#length;
+    // Parts keep their length, since admission takes a later ticket with no time to spare.
+    if (!this.book.isCharged || !this.#longest) this.#longest = this.#length;
     this.#partsDone = 0;
     this.#acceptedStop = null;
     this.#unavailable.clear();
