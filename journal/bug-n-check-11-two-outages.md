@@ -26,4 +26,4 @@ We went through the test's 90 s again. Its output takes 53 s and its outages 28,
 So only admission could mend it, by refusing every answer that two outages of unknown length would make late.
 The second try was answered on the same credit token.
 
-**In 0.5.0** [tickets](tickets.md) made its test pass. The outside check still saw long answers run out of time after three or more outages.
+**In 0.5.0** [tickets](tickets.md) made its test pass. The outside check still saw long answers run out of time after two or more outages and lost members.

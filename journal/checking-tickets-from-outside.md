@@ -1,0 +1,49 @@
+# Checking tickets from outside
+
+Tickets, five replicas and the replay on the device had replaced much of what [the outside check](the-outside-check-up-to-0-4-0.md) judged. An independent review listed [the promises](../docs/PROMISES.md) again, ported the check from the documents, and ran it. [VERDICTS](../docs/VERDICTS.md) has the figures.
+
+## Keeping the schedule the same
+
+| Problem | Choice | Why not otherwise |
+|---|---|---|
+| Two more replicas | Two more machines | Beside a gateway or volunteers, the cut that parts the replicas would have parted those too |
+| The random faults draw from a list of nodes | The new replicas' faults are drawn afterwards | A longer list would have changed every later draw |
+| Colluders | Seven volunteers, during the last act | An act of their own would have changed the count of asks, and earlier convictions the capacity of later acts |
+| Two bad disks | Each wipe, rewind or full disk of a replica gains a second at the same moment | |
+| Eight lending groups | The federation is a pilot, with `min_groups` at 4 as before | Ten would have changed the committees |
+| Thieves used to outbid an attempt's number | They sign whichever ticket is next, open or not, and leave when told to wait | One that polled on for 45 s would have made the flood a test of the recorder |
+
+Second opinions now get a second try, as other asks did. Without one, the recorder itself made each failure a loss.
+The comparison with 0.4.0 is still not like for like: a thief used to be refused, and is now served.
+
+## What the checker does differently
+
+It used to guess whose record a token's was, from the order of asks. A ticket names its number, length and committee, so it now matches each to the attempt that signed it.
+It dates a charge by when the client signed ticket 0, and not by the record, because the schedule sets a gateway's clock back by an hour. The rules of closing, write-offs and waste went with the meter.
+
+It kept two rules that the new design might have been excused: that a committee is paid for what its client read, and that an ask ends 90 s after it was sent. Both found something.
+
+## What it found
+
+- **Second opinions were most of the failures,** 10 of 13, though they are a twentieth of the asks. The second half is a newcomer, so it waits behind retries, and has 45 s from the start. In `upgrade` two failed with no outage at all, while volunteers restarted under the dearer model. O8 had been listed as fixed, and was reopened.
+- **A lying gateway charged for two refusals.** The lab's liar refuses only with reasons after which a client asks on, so N-tickets-1 was not expected here. But the client's next poll was answered "busy", and the ask ended as free. One token then went to another question. The gateway lied about that one's ticket 0 as well, so the client never saw the proof, and the ledger had both questions in one record. Tickets have carried a mark of their question since.
+- **O7 was not fixed,** only made harmless to the credit. Under overload such an ask alternates between ticket 0, which is refused as busy, and ticket 1, which the ledger refuses. Its test of 0.4.0 was put back.
+- **Three long answers missed their deadline** by a few tokens. Two had used all seven tickets that open in 90 s.
+- **Output can arrive after the next ticket is signed.** The client takes it, and the ticket has already given its pay to the next committee. That was 4 tokens, once.
+- **The restore failed no accepted answer,** where it had voided 30.
+
+## Our own mistakes
+
+- The attack's false records did not compare the floor, so the gate refused them for their shape and never read them. That was seen only in the run. A test now shows that they get further, but they have not been played again.
+- The checker crashed on a thief whose device had rejected a token, and was mended before it had judged anything.
+- The record still lacks the last second before a restore, which gave four false findings. Each token was in the log of all five old disks.
+- Two trials of the tools ran on cores with a load of over 200, and are not counted. In `colluders`, with 28 volunteers, 9 of 146 asks were accepted and failed, as the starved gateway set them aside. The canaries had 8 of 9 colluders evicted. In the other, the ledger took 50 s to start, and it was stopped before any ask.
+
+## The lab's own checker
+
+The review also read the checker that trials, the fleet and the simulator share. Its table of tickets is its own and is exact, and no branch excuses a lost or doubled charge. It lets these pass:
+
+- A question that was charged and never answered, if its failure had a hint. An asker whose hint is over 120 s does not ask again. Only the simulator asks whether that failure was needless.
+- More than 7 parts, or a long gap between two.
+- The last accounts, if the ledger never comes back. No restore is played.
+- A cheater's offer of work from a new gateway, for a committee that the client had before, unless the work then began. That rule dates from when a client sealed again without an offer.
