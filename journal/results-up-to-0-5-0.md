@@ -23,6 +23,24 @@ They took turns, 0.4.0 first, with no warm-up. These are all the runs. In each, 
 So the redesigns gained no speed at this size, where the ledger is not strained. The first token is 0.07 to 0.09 s later in every turn.
 The median processor time is 5% higher for the nodes, and 7% for the whole machine. Both lie within 0.4.0's range, but each release's dearest run was one in which the host held the processors back, and the other two of 0.5.0 cost more than the other two of 0.4.0. So the cost may well be real.
 
+A second series added `--churn 0.05 --cheaters 0.03`, with seed 5082, and lasted only 40 s. The churn killed nobody, and the cheaters lie at random, so the runs met different faults. In each, all 320 finished, none was wrong, and every promise held.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Lies told | 1, 0, 2 | 0, 1, 2 |
+| Retries | 13, 0, 18 | 0, 24, 53 |
+| Honest machines suspended | 1, 0, 1 | 0, 0, 1 |
+| Finish, median, in seconds | 40.2, 39.2, 39.2 | 39.3, 38.3, 39.3 |
+| Finish, p99 | 43.2, 43.2, 43.2 | 41.3, 43.3, 45.3 |
+| First token, p99 | 4.21, 4.21, 4.21 | 4.32, 4.30, 4.35 |
+| The nodes' core-seconds for an answer | 3.13, 3.05, 3.05 | **3.24, 3.23, 3.40** |
+| The whole machine's, for the run | 1,281, 1,258, 1,258 | **1,373, 1,371, 1,438** |
+| MB for an answer | 26.1, 26.2, 26.0 | 26.4, 26.6, **27.8** |
+| Ledger writes for an answer | | 1.00, 1.08, 1.17 |
+| Longest wait for a batch; for the ledger | 1.61 together | 1.50; 0.11 |
+
+Here the processor time is beyond 0.4.0's range: 6% higher at the median for the nodes, and 9% for the whole machine. The two runs without a lie also differ by 6%. We did not look for where it goes, nor for why a lie cost more retries in these few runs.
+
 Two more comparisons ran in turns on 7 cores of a machine that was otherwise overloaded.
 
 | | 0.4.0, with three replicas | 0.5.0, with five |
