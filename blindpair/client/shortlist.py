@@ -45,6 +45,8 @@ class Shortlist:
         self.secret = secret
         self.named = list[Choice]()
         self._avoided_until_s = dict[int, float]()  # by place
+        # Places that another has taken. Such a committee stays off, though its members return.
+        self._replaced = set[int]()
         # By members, since a small network can draw the same four for another place.
         self._forgers = set[tuple[bytes, ...]]()
         # A copy, since removals that a gateway gave to this question would mark the client's next.
@@ -111,9 +113,11 @@ class Shortlist:
             committee = draw_committee(roster, seed, tried, avoided)
         except Unavailable:
             return None
+        self._replaced = set(range(place)) - {choice.place for choice in counted}
         self.named.append(Choice(place, committee, roster, now_s))
         return None if self._has_forged(self.named[-1]) else self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:
         members = choice.committee.members
-        return choice.roster.allows(members) and self.roster.allows(members)
+        is_allowed = choice.roster.allows(members) and self.roster.allows(members)
+        return is_allowed and choice.place not in self._replaced

@@ -328,6 +328,18 @@ def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_questio
     assert not world.roster.removals
 
 
+def test_a_committee_that_was_replaced_stays_off_though_its_member_returns(world: World) -> None:
+    shortlist = Shortlist(world.roster, bytes(32))
+    first, *_ = (shortlist.choose(place, set(), 0) for place in range(3))
+    assert first
+    gone = {first.committee.hosts[0]: Removal.GONE}
+    for epoch, removals in ((4, gone), (5, {})):
+        signed = world.federation.sign(replace(world.listing, epoch=epoch), removals)
+        shortlist.follow(Roster(world.config, signed))
+        chosen = [shortlist.choose(place, set(), 0) for place in range(6)]
+        assert {choice.place for choice in chosen if choice} == {1, 2, 3}
+
+
 def test_a_pair_may_be_drawn_again_but_never_with_the_dealer_it_is_separated_from() -> None:
     """The separation takes the first committee off the shortlist, so its hosts count as new."""
     world, returns = World(volunteers=14, operators=14), 0

@@ -3,11 +3,14 @@
 It runs on the present release's libraries. A copy of the source that has no history skips them.
 """
 
+import os
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+
+from blindpair.ledger.replica.etcd import find_etcd
 
 COMMIT = "81686506fc5f57698ead3a73f2c554987a5acbde"
 _ROOT = Path(__file__).parents[2]
@@ -25,7 +28,9 @@ class EarlierRelease:
         self.guides = source / "docs/guides"
         # Its child processes must find it too, and never the source in the working directory.
         paths = ("env", f"PYTHONPATH={installed}", "PYTHONSAFEPATH=1")
-        self._python = (*paths, sys.executable)
+        # Our etcd may be in this tree's own folder of tools, where it would not look.
+        programs = f"PATH={find_etcd().parent}{os.pathsep}{os.environ['PATH']}"
+        self._python = (*paths, programs, sys.executable)
         self.command = (*self._python, "-m", "blindpair")
         assert _run(*self.command, "--version").startswith(b"blindpair 0.4.0 (protocol 5,")
 

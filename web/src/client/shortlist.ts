@@ -33,6 +33,8 @@ export class Shortlist {
   readonly #secret: Bytes;
   readonly #named: Choice[] = [];
   readonly #avoidedUntilS = new Map<Choice, number>();
+  // Those whose place another has taken. Such a committee stays off, though its members return.
+  #replaced = new Set<Choice>();
   // By members, since a small network can draw the same four for another place.
   readonly #forgers = new Set<string>();
   roster: Roster;
@@ -105,12 +107,14 @@ export class Shortlist {
     const drawn = drawCommittee(roster, seed, tried, avoided);
     if (!drawn) return null;
     const choice = { ...drawn, place, roster, namedAtS: nowS };
+    this.#replaced = new Set(this.#named.filter((each) => !counted.includes(each)));
     this.#named.push(choice);
     return this.#hasForged(choice) ? null : choice;
   }
 
-  #isWhole({ roster, members }: Choice): boolean {
-    return roster.allows(members) && this.roster.allows(members);
+  #isWhole(choice: Choice): boolean {
+    const { roster, members } = choice;
+    return roster.allows(members) && this.roster.allows(members) && !this.#replaced.has(choice);
   }
 }
 
