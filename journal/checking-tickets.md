@@ -54,3 +54,14 @@ On 7 cores of a shared machine, with five replicas. Each run is listed.
 | 30 volunteers, a third colluding | 349 of 360, and 11 explicit failures | 1.57 | 1.50 s, 0.70 s |
 
 In a network of twenty, one machine has a part in a fifth of all running answers, so the five that were lost or put out cost 67 retries. In the last run the device stopped all 200 forgeries, and no question met a fourth committee. One attempt there waited 2.07 s in all, which the trial reported as a violation: a batch of 1.5 s leaves the ledger only half a second.
+
+## A run of 3,000 on one commit
+
+A first run, of 910001 on at 51f7c63d, was stopped after two failures, which are [N-parts-2 and a part that was too long](bug-n-parts-2-committees-outlive-their-epoch.md). Seeds 920001 to 923000 then ran at 15fbedba, and 13 failed. The checker was not changed for any of them.
+
+| Seeds | What failed | Cause |
+|---|---|---|
+| 920983, 921485, 921935 | A question was shown to four committees that the roster allowed | A committee lost a member and was replaced, and then counted again when the member returned. It now stays off, and all three pass |
+| 920485, 920513, 922252, 922273 | A late part was never accepted, or never retried | Each came over three minutes after its committees were named, as in N-parts-2 |
+| 921434, 922139 | An answer ran out of open tickets | One cut machine sat in all three committees, or a gateway aborted every attempt for a minute. The fault ended in time, but the next ticket opened too late |
+| 920906, 921528, 921926, 922094 | An ask got no attempt, in a network that had lost machines or had a lying or slow gateway | Not traced |
