@@ -65,3 +65,13 @@ A first run, of 910001 on at 51f7c63d, was stopped after two failures, which are
 | 920485, 920513, 922252, 922273 | A late part was never accepted, or never retried | Each came over three minutes after its committees were named, as in N-parts-2 |
 | 921434, 922139 | An answer ran out of open tickets | One cut machine sat in all three committees, or a gateway aborted every attempt for a minute. The fault ended in time, but the next ticket opened too late |
 | 920906, 921528, 921926, 922094 | An ask got no attempt, in a network that had lost machines or had a lying or slow gateway | Not traced |
+
+## An independent review of the checker's changes
+
+None excuses a wrong answer or a doubled charge. Two are true corrections (seeds 15 and 357). The rest are wider than their cause, and have not been narrowed:
+
+- A host that signs a lie beside two forging dealers escapes eviction, and the checker lets that pass.
+- The lab's asker overwrites a refused try with the next, so an honest gateway's charged refusal in a middle try would pass.
+- "No room" also covers refusals of a malformed, forged or expired token.
+- A later try's forgeries excuse an earlier failure, and a warning that comes after the parts counts.
+- A committee that is used again after it was replaced is not counted anew.

@@ -47,6 +47,7 @@ It delays the first submission by the time of one plaintext answer. The request 
 - In a second try, any stream for the last try's attempt counted as an acceptance. If that attempt was dead and the network had slowed, the rest was too long for one part and could no longer be split, so every try failed. A test of a slowing network found it. An old attempt now counts only when it gives output.
 - The outside check found two questions on one record. A lying gateway had refused the first and charged it anyway, and the second had gone straight to ticket 1, so it never saw the proof. The client can be led there in several ways, and in a small network two questions can even sign the very same ticket 0.
   So every ticket now carries a random mark of its question, and the gate takes no ticket with another mark. That costs 10 bytes a ticket, and replaces the client's list of the tickets 0 that it had signed.
+  With the mark we first believed such a ticket even after an acceptance. An independent review showed that a gateway could then keep a refused question's ticket, and have the next question pay twice. It counts only before one, as it did.
 - Marking a committee as failed at each poll that showed its dead attempt would have rested it for ever. It is marked once for each attempt.
 
 ## What it costs

@@ -68,9 +68,13 @@ class Book:
         self.is_charged, self._next = True, ticket.number + 1
 
     def note_not_now(self, not_now: NotNow) -> None:
-        """A ticket that our key signed for another question proves that the token is spent."""
+        """A ticket that our key signed for another question shows that the token is spent.
+
+        A gateway could have kept that ticket unsaved. So it counts only until an acceptance, after
+        which it would have us pay twice.
+        """
         self._next, first = not_now.number, not_now.first
-        if first and first.mark != self._mark:
+        if first and first.mark != self._mark and not self.is_charged:
             self.is_void = first.is_signed_by(self.holder.public)
 
     def _age_s(self, now_s: float) -> float:

@@ -1,6 +1,7 @@
 """Short trials through the real command."""
 
 import json
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,6 +9,8 @@ from typing import Any
 
 from blindpair_lab.trial.violations import Kind
 from tests.support.network import blindpair
+
+_MOST_WAITED_S = 10  # The longest seen was 5.3 s, on a machine with ten times its load.
 
 Line = dict[str, Any]
 
@@ -53,7 +56,12 @@ def but_for_long_waits(violations: Iterable[str]) -> list[str]:
 
     The simulator and `tests/gateway/test_batching.py` hold the waits, on a clock of their own.
     """
-    return [each for each in violations if not each.startswith(Kind.LONG_WAIT.value)]
+
+    def is_g9(violation: str) -> bool:
+        waits_s = map(float, re.findall(r"([\d.]+) s for the", violation))
+        return violation.startswith(Kind.LONG_WAIT.value) and sum(waits_s) < _MOST_WAITED_S
+
+    return [each for each in violations if not is_g9(each)]
 
 
 def assert_promises_held(trial: Trial) -> None:

@@ -88,10 +88,14 @@ export class Book {
     this.#next = ticket.number + 1;
   }
 
-  /** A ticket that our key signed for another question proves that the token is spent. */
+  /**
+   * A ticket that our key signed for another question shows that the token is spent. A gateway could
+   * have kept that ticket unsaved. So it counts only until an acceptance, after which it would have
+   * us pay twice.
+   */
   noteNotNow({ number, first }: NotNow): void {
     this.#next = number;
-    if (first && !equalBytes(first.mark, this.#mark)) {
+    if (first && !equalBytes(first.mark, this.#mark) && !this.isCharged) {
       this.isVoid = isSignedBy(first, this.holder.public);
     }
   }
