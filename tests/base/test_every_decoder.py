@@ -47,8 +47,8 @@ def shaped_like(kind: inspect.Type) -> st.SearchStrategy[Any]:
             return st.one_of(*map(shaped_like, kinds))
         case inspect.TupleType(item_types=kinds):
             return st.tuples(*map(shaped_like, kinds))
-        case inspect.CollectionType(item_type=item):
-            return st.lists(shaped_like(item), max_size=2)
+        case inspect.CollectionType(item_type=item, min_length=least):
+            return st.lists(shaped_like(item), min_size=least or 0, max_size=max(2, least or 0))
         case inspect.DictType(key_type=key, value_type=value):
             return st.dictionaries(shaped_like(key), shaped_like(value), max_size=2)
         case _:
@@ -61,8 +61,9 @@ def scalar_like(kind: inspect.Type) -> st.SearchStrategy[Any]:
             return st.binary(max_size=8).map(lambda start: start.ljust(least or 0, b"\0"))
         case inspect.EnumType(cls=members):
             return st.sampled_from([member.value for member in members])
-        case inspect.IntType():
-            return st.sampled_from([1, 0, 2**32 - 1])
+        case inspect.IntType(ge=least, le=most, lt=below):
+            largest = min(most or 2**32 - 1, (below or 2**32) - 1, 2**32 - 1)
+            return st.sampled_from([max(1, least or 0), least or 0, largest])
         case inspect.StrType():
             return st.sampled_from(["a", "a/b"])
     simple = {inspect.BoolType: st.booleans(), inspect.FloatType: st.floats()}
