@@ -23,7 +23,7 @@ It dates a charge by when the client signed ticket 0, and not by the record, bec
 
 It kept two rules that the new design might have been excused: that a committee is paid for what its client read, and that an ask ends 90 s after it was sent. Both found something.
 
-## What it found
+## What the first three runs found
 
 - **Second opinions were most of the failures,** 10 of 13, though they are a twentieth of the asks. The second half is a newcomer, so it waits behind retries, and has 45 s from the start. In `upgrade` two failed with no outage at all, while volunteers restarted under the dearer model. O8 had been listed as fixed, and was reopened.
 - **A lying gateway charged for two refusals.** The lab's liar refuses only with reasons after which a client asks on, so N-tickets-1 was not expected here. But the client's next poll was answered "busy", and the ask ended as free. One token then went to another question. The gateway lied about that one's ticket 0 as well, so the client never saw the proof, and the ledger had both questions in one record. Tickets have carried a mark of their question since.
@@ -31,6 +31,18 @@ It kept two rules that the new design might have been excused: that a committee 
 - **Three long answers missed their deadline** by a few tokens. Two had used all seven tickets that open in 90 s.
 - **Output can arrive after the next ticket is signed.** The client takes it, and the ticket has already given its pay to the next committee. That was 4 tokens, once.
 - **The restore failed no accepted answer,** where it had voided 30.
+
+## The run on the release's code
+
+The whole schedule was played again at 56a08b7e, while the test suite ran on the same cores. It failed 47 accepted asks, where the first had failed 8, and refused 1,327 against 908.
+The machine was plainly short of time: the first amendment took 23 s to sign and publish. But the code had changed too, and no quiet run has told the two apart.
+
+- **Sixteen long answers met both gateways' deaths and the power cut.** Those that were traced could retry 31 s after the cut, against 24 s in the first run, and ran out of time.
+- **Twenty-five were set aside** in `upgrade`, still under `tiny`, and their retries were refused as busy and then as too long.
+- **Their second tries met the dearer model, and full members used their tickets up.** The gateway let each retry go first, saved its ticket, and a member then declined it as full: 156 such reports in two minutes. One question used six tickets in 37 s and got no output, and then had to wait for the ninth. Under the meter a declined attempt did not count. This is a fault of the design whatever the load, and has no test yet.
+- **A paid question with a temperature of 0.8 or 0 met a model that has none.** Its second try was bad input, so that credit bought nothing.
+- **A second opinion was answered 124 s after its first acceptance.** Each half has its own deadline, and the asker was told of no parts.
+- The checker named an honest machine that was suspended and then served again. A late verdict frees such a machine, and the checker should learn that rule.
 
 ## Our own mistakes
 
