@@ -16,7 +16,7 @@ from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.recovery import Flaw
 from blindpair.ledger.store import Store
 from tests.support.ledger import PATIENCE_S, patched
-from tests.support.ledger_faults import EVERYONE, Rig, rigged
+from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
 from tests.support.ledger_storm import MORTAL, UNSEATED, die_joining
 from tests.support.one_write import (
     MAY_BE_FULL,
@@ -181,7 +181,7 @@ async def test_one_damaged_snapshot_is_not_taken_for_two_lost_disks(tmp_path: Pa
     """A's log begins at a snapshot. Without it, later changes are not the whole membership."""
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS), seats=3) as rig:
         await save(rig)
-        await rig.commit_many(6000, B)
+        await rig.commit_many(BEYOND_THE_LOG, B)
         rig.restart(A)
         await rig.ledger.serving(A, B, C)
         rig.ledger.kill(A, B, C)

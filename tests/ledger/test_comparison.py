@@ -17,7 +17,7 @@ from blindpair.ledger.replica.recovery import Database
 from blindpair.ledger.store import ABSENT, Change, Store
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, patched
-from tests.support.ledger_faults import Rig, rigged
+from tests.support.ledger_faults import BEYOND_THE_LOG, Rig, rigged
 from tests.support.ledger_storm import COPYING, MORTAL, UNSEATED, die_joining
 from tests.support.one_write import (
     MAY_BE_FULL,
@@ -235,7 +235,7 @@ async def leave_one_behind(rig: Rig) -> tuple[int, int, int]:
     """Returns the replica that is cut off, the leader, and the third."""
     leader = await rig.ledger.leader()
     await rig.cut(lagging := (leader + 1) % 3)
-    await rig.commit_many(6000, leader)
+    await rig.commit_many(BEYOND_THE_LOG, leader)
     leader = await rig.ledger.leader()
     (third,) = {A, B, C} - {leader, lagging}
     return lagging, leader, third
@@ -458,7 +458,7 @@ async def test_a_database_that_rots_during_a_join_is_outvoted(tmp_path: Path) ->
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS, JOINS_WHEN_TOLD)) as rig:
         await save(rig)
         rig.ledger.kill(C)
-        await rig.commit_many(6000, A)
+        await rig.commit_many(BEYOND_THE_LOG, A)
         leader = await rot_the_leaders_during_a_join(rig, C)
         await logged(rig, leader, DAMAGED)
         await logged(rig, C, "unchecked_copy")
@@ -506,7 +506,7 @@ supervisor.Supervisor._follow_plan = follow_when_told
 """
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS, stall), seats=3, serving=(A, B)) as rig:
         await save(rig)
-        await rig.commit_many(6000, A)
+        await rig.commit_many(BEYOND_THE_LOG, A)
         await spoil(rig, leader := await rig.ledger.leader())
         rig.disk(C).root.with_name("go").touch()
         await assert_damage_wins_no_vote(rig, A + B - leader)

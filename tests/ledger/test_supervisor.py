@@ -23,7 +23,7 @@ from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
 from tests.support.ledger import PATIENCE_S, PLAIN_ETCD, LocalLedger, patched
-from tests.support.ledger_faults import EVERYONE, Rig, rigged
+from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
 from tests.support.ledger_storm import COPIED, MORTAL, UNSEATED, die_joining
 from tests.support.one_write import (
     MAY_BE_FULL,
@@ -379,7 +379,7 @@ async def test_a_log_is_read_as_etcd_reads_it_up_to_a_torn_write(tmp_path: Path)
 async def test_a_replica_that_joined_by_snapshot_can_lead_a_recovery(tmp_path: Path) -> None:
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS), seats=3) as rig:
         await charge(rig)
-        await rig.commit_many(6000, A)
+        await rig.commit_many(BEYOND_THE_LOG, A)
         for index in (B, C):
             rig.restart(index)
             await rig.ledger.serving(A, B, C)

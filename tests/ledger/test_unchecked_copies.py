@@ -4,7 +4,7 @@ import asyncio
 from pathlib import Path
 
 from tests.support.ledger import PATIENCE_S, patched
-from tests.support.ledger_faults import EVERYONE, Rig, rigged
+from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
 from tests.support.one_write import (
     OFTEN_SNAPSHOTS,
     A,
@@ -42,7 +42,7 @@ async def save_without_c_and_e(rig: Rig) -> None:
 async def let_back(rig: Rig, lagging: int, *cut_instead: int) -> None:
     """Once it has missed so much that the leader sends it a database."""
     before = rig.disk(lagging).database_file()
-    await rig.commit_many(5300, A)
+    await rig.commit_many(BEYOND_THE_LOG, A)
     await rig.cut(*cut_instead)
     await eventually(lambda: rig.disk(lagging).database_file() != before, PATIENCE_S)
 

@@ -32,6 +32,9 @@ from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
 
 EVERYONE = tuple(range(FULL_SEATS))
 PERIOD_S = 0.05  # far below a real gateway's, so that a fault always finds a write under way
+# A replica that misses so many entries is sent the leader's database. The leader keeps 5,000 before
+# its last snapshot, and 512 more may still be on their way to it when a short cut heals.
+BEYOND_THE_LOG = 6000
 
 
 class Rig:
@@ -123,7 +126,6 @@ class Rig:
                 await gate.close()
 
     async def commit_many(self, count: int, index: int) -> None:
-        """A leader keeps its last 5,000 entries. One who lacks more is sent its database."""
         with self.disk(index).short_socket_path() as path:
             async with grpc.aio.insecure_channel(f"unix:{path}") as channel:
                 etcd = Services(channel)
