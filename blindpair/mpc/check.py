@@ -97,6 +97,46 @@ class Conflict(Message, tag="conflict"):
         )
 
 
+class Result(Message):
+    """One host's whole part in one check: half of a `Conflict`."""
+
+    signed: SignedStatement
+    opening: Opening
+
+
+class LastCheck:
+    """The last that a host has signed in one attempt. With it, a check can outlast its link.
+
+    The hosts move in lock step, so no earlier one can still be open at the partner.
+    """
+
+    def __init__(self) -> None:
+        self.passed_step = -1  # the last whose check passed here
+        self.is_awaited = False  # The partner has committed, and so gets our opening.
+        self._own: tuple[Sequence[Statement], int, bytes, Opening] | None = None
+        self._partners: tuple[Sequence[Statement], int, bytes] | None = None
+
+    def note_own(
+        self, batch: Sequence[Statement], index: int, signature: bytes, opening: Opening
+    ) -> None:
+        self._own = batch, index, signature, opening
+
+    def note_partners(self, batch: Sequence[Statement], index: int, signature: bytes) -> None:
+        self._partners, self.is_awaited = (batch, index, signature), True
+
+    def close(self, step: int, *, has_passed: bool) -> None:
+        self.is_awaited = False
+        if has_passed:
+            self.passed_step = step
+
+    def own(self) -> Result | None:
+        return self._own and Result(SignedStatement.of(*self._own[:3]), self._own[3])
+
+    def partners(self) -> SignedStatement | None:
+        """It may be of the step before ours."""
+        return self._partners and SignedStatement.of(*self._partners)
+
+
 def chain(earlier: bytes, latest: Buffer) -> bytes:
     return digest("transcript", earlier, latest)
 

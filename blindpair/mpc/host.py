@@ -320,8 +320,13 @@ class Host:
     def _sign(self) -> bytes:
         """No request here is over: one that failed has left by the end of the round before."""
         statements = [outcome.statement for outcome in self._checking]
-        self._signed[self._side] = statements, check.sign_batch(self._signer, statements)
-        return self._signed[self._side][1]
+        signature = check.sign_batch(self._signer, statements)
+        self._signed[self._side] = statements, signature
+        for index, outcome in enumerate(self._checking):
+            record = self._records[outcome.attempt.manifest]
+            record.note(outcome.check_sent)
+            record.last_check.note_own(statements, index, signature, outcome.opening)
+        return signature
 
     def _check(self, theirs: Frame) -> list[Event]:
         events: list[Event] = []
@@ -355,14 +360,17 @@ class Host:
         self._signed[self._side.other] = theirs, signature
         for index, outcome in enumerate(self._checking):
             record = self._records[outcome.attempt.manifest]
-            record.note(theirs, index, signature, outcome.check_sent)
+            record.last_check.note_partners(theirs, index, signature)
 
     def _conclude(self, index: int, their_opening: check.Opening) -> list[Event]:
         outcome = self._checking[index]
         manifest = outcome.attempt.manifest
-        if not their_opening.opens(self._signed[self._side.other][0][index]):
+        is_opened = their_opening.opens(self._signed[self._side.other][0][index])
+        has_passed = is_opened and hmac.compare_digest(their_opening.digest, outcome.opening.digest)
+        self._records[manifest].last_check.close(outcome.statement.step, has_passed=has_passed)
+        if not is_opened:
             return [self._fail(Aborted(manifest))]
-        if not hmac.compare_digest(their_opening.digest, outcome.opening.digest):
+        if not has_passed:
             return [self._fail(self._dispute(index, their_opening))]
         if not outcome.token:
             return []

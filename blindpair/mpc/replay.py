@@ -6,7 +6,7 @@ learn nothing of the question.
 Two who collude pass the check. Against them it takes a `rerun`, from all of an attempt's secrets.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from typing import Annotated, NamedTuple
 
@@ -18,7 +18,7 @@ from blindpair.base.errors import DealerFault, PeerFault
 from blindpair.model.model import Model
 from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.mpc.attempt import Assignment, Attempt, Cohort, Outcome
-from blindpair.mpc.check import SignedStatement, Statement
+from blindpair.mpc.check import LastCheck, SignedStatement
 from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import MAX_STEPS, Job, Side, masked_input_bytes
 from blindpair.mpc.kernel.script import Region
@@ -44,20 +44,16 @@ class Record:
 
     def __init__(self, sent: list[bytes]) -> None:
         self._sent = sent
-        self._check_sent: list[bytes] = []  # by step, for those that the partner has signed
-        self._latest: tuple[Sequence[Statement], int, bytes] | None = None
+        self._check_sent: list[bytes] = []  # by step, for those that we have signed
+        self.last_check = LastCheck()
 
-    def note(
-        self, batch: Sequence[Statement], index: int, signature: bytes, check_sent: bytes
-    ) -> None:
-        self._latest = batch, index, signature
+    def note(self, check_sent: bytes) -> None:
         self._check_sent.append(check_sent)
 
     def evidence(self) -> Evidence | None:
         """As of the last step that the partner signed, if there is one."""
-        if self._latest is None:
-            return None
-        return self.evidence_for(SignedStatement.of(*self._latest))
+        signed = self.last_check.partners()
+        return None if signed is None else self.evidence_for(signed)
 
     def evidence_for(self, signed: SignedStatement) -> Evidence:
         """As of a statement of the partner's, which may have come to us by way of others."""
