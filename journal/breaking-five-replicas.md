@@ -34,14 +34,14 @@ The first version did so at once. But the random runs flip the same bit in two d
 - **A bad disk went on counting as one after it had joined,** until its copy was checked. With three seats, the runbook's remedy for two databases that differ then stopped the ledger for good in 5 runs of 6. A join shows that the others have all that the disk lost, so now only a stand-in goes on counting.
 - **A group that forgot `group accept` lost its whole service** when its new seat came into force, with its registry and judge, since the supervisor read the missing certificate. `status` ended in a traceback. Now only the replica waits, and `status` names the step.
 
-## Still open: a rotten leader beside two joiners
+## A rotten leader beside two joiners
 
 After these fixes, `python -m tests.support.ledger_trials storm 30 500` passed two of its three ledgers, with 11,194 confirmed charges. Seed 502 failed in its ninth round:
 a join died unseated, another disk was wiped, all stopped, and a third database rotted. That replica then led.
 
 The two sound databases cannot outvote it alone. Each joiner was sent the rotten one, gave it up, and joined again, so nobody served for the minute that the trial waits.
-By reading, the fixes above did not cause this, and the restarts after a minute should end it once another leads. Neither was tried.
-The likely cure is for a leader that differs from two others, and is not matched, to pass the lead on. A sound copy then needs two matches, since one bad disk is known.
+We guessed that the restarts after a minute would end it. But it needs no total stop, and nothing restarts a leader that still commits: `test_a_rotten_leader_does_not_keep_two_joiners_out` showed a new join every two seconds, until its time ran out.
+Now a leader passes the lead on if more databases agree against its own than with it. A sound copy then needs two matches, since one bad disk is known, and the three outvote the rotten one. That test took 10 to 17 s in four runs.
 
 ## Writers with their own certificates
 

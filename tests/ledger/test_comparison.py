@@ -466,6 +466,21 @@ async def test_a_database_that_rots_during_a_join_is_outvoted(tmp_path: Path) ->
         assert_only_these_gave_way(rig, leader)
 
 
+async def test_a_rotten_leader_does_not_keep_two_joiners_out(tmp_path: Path) -> None:
+    """The two sound databases cannot outvote it, and each joiner is sent the leader's."""
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+        await save(rig)
+        rig.ledger.kill(D, E)
+        rig.wipe(D)
+        await rig.ledger.serving(A, B, C)
+        await rig.commit_many(BEYOND_THE_LOG, A)
+        await spoil(rig, leader := await rig.ledger.leader())
+        rig.ledger.start(D, E)
+        await logged(rig, leader, DAMAGED)
+        await assert_sound(rig)
+        assert_only_these_gave_way(rig, leader)
+
+
 async def test_one_rotten_database_is_survived_while_the_third_joins(tmp_path: Path) -> None:
     """A joiner keeps its own data until it has copied the others'."""
     async with rigged(tmp_path, MORTAL, seats=3) as rig:

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
+import statistics
 import time
 from collections.abc import Awaitable, Callable, Mapping
 
@@ -55,6 +57,7 @@ class Checker:
         self._file_at = 0  # the last entry of the log, when we first saw that file
         self._rest_until_s = self._due_at_s = self._awaits_absent_until_s = 0.0
         self._differing: tuple[int, ...] = ()
+        self._turns = itertools.count()
 
     async def finds_damage(self) -> bool:
         """Call it after each commit. It opens the gate to clients, or closes it."""
@@ -104,7 +107,15 @@ class Checker:
         if differing and differing != self._differing:
             log(DatabasesDiffer(differing))
         self._differing = differing
+        if statistics.mode([ours, *found.values()]) != ours:
+            await self._let_another_lead()
         return judge(ours, found.values(), seats, for_copy)
+
+    async def _let_another_lead(self) -> None:
+        """Joiners are sent the leader's database, and it may take them to outvote ours."""
+        with contextlib.suppress(Unavailable):
+            if await self._own.claims_lead():
+                await self._own.pass_lead(next(self._turns))
 
     async def _kinds(self) -> list[Database]:
         """One that is absent may be back soon, with a database of its own. We have none."""
