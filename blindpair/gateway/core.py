@@ -254,7 +254,8 @@ class Core:
             return members
         # Removals that leave no committee would strand the client, even if the machines came back.
         is_news = ask.roster_version < roster.version and has_committee(roster)
-        removals = polls.removals_for_reply(roster, roster.version) if is_news else None
+        versions = roster.version, ask.roster_version
+        removals = polls.removals_for_reply(roster, *versions) if is_news else None
         # A late heartbeat or an open circuit may pass in a moment, so it is no cause to give up.
         hint_s = self._random.randint(*_RETRY_HINT_S) if is_up else 0
         return Refusal(Reason.UNAVAILABLE, hint_s, 0, removals)

@@ -21,21 +21,20 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import bhttp, ohttp
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.bhttp import Fields
+from blindpair.protocol.changes import PackedChanges
 from blindpair.protocol.config import PROTOCOLS, Rules
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Nonce, Question
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
-from blindpair.protocol.roster import Certificate, Removal, Roster, RosterVersion
+from blindpair.protocol.roster import Certificate, Roster, RosterVersion
 from blindpair.protocol.tickets import NotNow, Ticket
 
 VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
 TOKENS_PER_REPLY = 96
 RUN_BYTES = 8
-
-_REST_OF_REPLY_BYTES = 1400  # a full stream, a refusal, and the wrapping of both
-_REMOVAL_CODES = (None, *Removal)
+MAX_NEWS_BYTES = 800  # of a roster's later version, in a reply
 
 _Run = Annotated[bytes, msgspec.Meta(min_length=RUN_BYTES, max_length=RUN_BYTES)]
 
@@ -120,46 +119,33 @@ class Offer(Message, tag="offer"):
 
 
 class PackedRemovals(Message):
-    """A roster's certificate, at half a byte for each machine, so that it fits in a reply.
+    """A roster's certificate, less all that the client has already, so that it fits in a reply.
 
-    A client that fetched it from an issuer instead would show that it had a question.
+    A client that fetched it from a relay instead would show that it had a question.
     """
 
     version: Count
-    codes: bytes
+    changes: PackedChanges
     signatures: tuple[tuple[Count, Bytes64], ...]
-    separated: tuple[tuple[Count, Count], ...] = ()
 
     @classmethod
-    def of(cls, roster: Roster) -> "PackedRemovals":
-        certificate = roster.signed.certificate
-        codes = bytearray(math.ceil(len(roster.listing.machines) / 2))
-        for position, removal in certificate.version.removals:
-            codes[position // 2] |= _REMOVAL_CODES.index(removal) << 4 * (position % 2)
-        separated = certificate.version.separated
-        return cls(roster.version, bytes(codes).rstrip(b"\0"), certificate.signatures, separated)
+    def of(cls, roster: Roster, known_version: int = 0) -> "PackedRemovals":
+        signatures = roster.signed.certificate.signatures
+        return cls(roster.version, roster.changes_since(known_version).packed(), signatures)
 
     def certificate(self, roster: Roster) -> Certificate:
         """For `roster.amend`, which checks the signatures."""
-        codes = [half for byte in self.codes for half in (byte & 15, byte >> 4)]
-        if max(codes, default=0) >= len(_REMOVAL_CODES):
-            raise PeerFault("the removals have an unknown code")
-        removals = tuple(
-            (position, removal)
-            for position, code in enumerate(codes)
-            if (removal := _REMOVAL_CODES[code])
-        )
+        changes = roster.changes.joined(self.changes.unpacked(len(roster.listing.machines)))
         listing = roster.signed.certificate.version.listing_digest
-        version = RosterVersion(roster.epoch, self.version, listing, removals, self.separated)
+        version = RosterVersion(roster.epoch, self.version, listing, *changes.in_order())
         return Certificate(version, self.signatures)
 
 
-@functools.lru_cache(maxsize=8)
-def removals_for_reply(roster: Roster, version: int) -> PackedRemovals | None:
+@functools.lru_cache(maxsize=64)
+def removals_for_reply(roster: Roster, version: int, known_version: int) -> PackedRemovals | None:
     """`None` if they would not fit. `version` is the roster's, which changes in place."""
-    removals = PackedRemovals.of(roster)
-    room = roster.config.rules.poll_response_bytes - _REST_OF_REPLY_BYTES
-    return removals if len(encode(removals)) <= room else None
+    removals = PackedRemovals.of(roster, known_version)
+    return removals if len(encode(removals)) <= MAX_NEWS_BYTES else None
 
 
 class Reason(enum.IntEnum):

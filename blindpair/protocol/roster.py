@@ -1,12 +1,11 @@
 """The roster: every machine and every key, as a majority of registries signed them.
 
-An epoch's `Listing` is large and never changes. Its `RosterVersion`s are small, and only remove.
+An epoch's `Listing` is large and never changes. Its `RosterVersion`s are small, and only grow.
 """
 
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from enum import Enum
 from itertools import accumulate, chain, combinations
 from statistics import median_low
 from typing import Annotated
@@ -18,6 +17,8 @@ from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.amendments import Chain, open_chain
+from blindpair.protocol.changes import Changes
+from blindpair.protocol.changes import Removal as Removal
 from blindpair.protocol.config import (
     CONTENT_SIDE,
     IDENTITY_SIDE,
@@ -31,7 +32,10 @@ from blindpair.protocol.config import (
 )
 
 MAX_ROSTER_BYTES = 4 * 2**20
+UNLIMITED = 2**32 - 1
+CROWDED = 1_000_000  # Versions from this number on put all pairs to work, up to `max_pairs`.
 _MOST_MEDIANS = 4
+_FEW_PAIRS, _AMPLE_PAIRS = 8, 250
 MIRROR_PATH = "/roster"  # on every relay
 MODEL_PREFIX = "/model/"  # likewise; the SHA-256 of a replayed model follows, in hex
 CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
@@ -74,21 +78,14 @@ class Listing(Message):
     machines: tuple[Machine, ...]
     pairs: tuple[tuple[Count, Count], ...]
     dealers: tuple[Count, ...]
-
-
-class Removal(Enum):
-    """In order of gravity."""
-
-    GONE = "gone"
-    DRAINING = "draining"
-    SUSPENDED = "suspended"
-    EVICTED = "evicted"
+    working: Count = UNLIMITED  # how many pairs take questions, until they are crowded
+    group_cap: Count = UNLIMITED  # the seats that any one group could have, if nobody rested
 
 
 class RosterVersion(Message):
-    """One version of an epoch's roster, with all its removals so far. Machines go by position.
+    """One version of an epoch's roster, with all its changes so far. Numbers rise, and may skip.
 
-    A `separated` couple may not serve together, because one of the two has accused the other.
+    Its fields never change, since an older release must decode it to learn that it is outdated.
     """
 
     epoch: Count
@@ -96,6 +93,14 @@ class RosterVersion(Message):
     listing_digest: Bytes32
     removals: tuple[tuple[Count, Removal], ...] = ()
     separated: tuple[tuple[Count, Count], ...] = ()
+
+    @property
+    def changes(self) -> Changes:
+        return Changes(dict(self.removals), set(self.separated))
+
+    @property
+    def is_crowded(self) -> bool:
+        return self.number >= CROWDED
 
 
 class Certificate(Message):
@@ -173,14 +178,13 @@ class Roster:
         keys = [machine.key for machine in self.listing.machines]
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
-        self.seats = self.seats_at(self.pairs[: config.rules.max_pairs])
         self.is_thin = _is_thin(config.rules, self.listing)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
-        self.removals: dict[bytes, Removal] = {}
-        self.separated: set[frozenset[bytes]] = set()
+        self.changes = Changes({}, set())
+        self._steps: tuple[tuple[int, Changes], ...] = ()  # what each version that we saw added
         self._adopt(signed)
 
     @property
@@ -192,6 +196,15 @@ class Roster:
         if certificate.version.number > self.version:
             check_certificate(self.config, certificate)
             self._adopt(SignedRoster(self.signed.listing, certificate, self.signed.chain))
+
+    def changes_since(self, version: int) -> Changes:
+        """All that a holder of that version lacks. It is more, if we never saw that version."""
+        since = Changes({}, set())
+        for number, step in self._steps:
+            if number > version:
+                since.removals.update(step.removals)
+                since.separated.update(step.separated)
+        return since
 
     def machine(self, key: bytes) -> Machine | None:
         """The machine with this key, removed or not."""
@@ -219,11 +232,11 @@ class Roster:
         return self._partners.get(key)
 
     def working_pairs(self) -> list[tuple[bytes, bytes]]:
-        return self._whole_pairs[: self.config.rules.max_pairs]
+        return self._whole_pairs[: self.working]
 
     def reserve_pairs(self) -> list[tuple[bytes, bytes]]:
-        """They wait to replace broken ones. No removal makes a new pair, so none can be steered."""
-        return self._whole_pairs[self.config.rules.max_pairs :]
+        """They wait for more load, or to replace broken ones. No removal makes a new pair."""
+        return self._whole_pairs[self.working :]
 
     def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:
         """Seats are a pair's own word, and one boastful pair must not count for many."""
@@ -239,15 +252,18 @@ class Roster:
         version, machines = signed.certificate.version, self.listing.machines
         if (version.epoch, version.listing_digest) != (self.epoch, self._listing_digest):
             raise PeerFault("the signatures are for another listing")
-        positions = [position for position, _ in version.removals]
-        positions += [position for couple in version.separated for position in couple]
-        if any(position >= len(machines) for position in positions):
+        changes = version.changes
+        if max(chain(changes.removals, *changes.separated), default=-1) >= len(machines):
             raise PeerFault("the roster removes a machine that it does not list")
-        removals = {machines[position].key: removal for position, removal in version.removals}
-        separated = {frozenset(machines[at].key for at in couple) for couple in version.separated}
-        if not (removals.keys() >= self.removals.keys() and separated >= self.separated):
+        if not changes.includes(self.changes):
             raise PeerFault("a later version may only remove machines")
-        self.signed, self.removals, self.separated = signed, removals, separated
+        self._steps += ((version.number, changes.beyond(self.changes)),)
+        self.signed, self.changes = signed, changes
+        self.removals = {machines[at].key: removal for at, removal in changes.removals.items()}
+        self.separated = {frozenset(machines[at].key for at in two) for two in changes.separated}
+        wanted = UNLIMITED if version.is_crowded else self.listing.working
+        self.working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
+        self.seats = self.seats_at(self.pairs[: self.working])
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
         self.dealers_by_group = self._group_dealers()
 
@@ -257,6 +273,15 @@ class Roster:
         for key in filter(self.is_serving, self.dealers):
             dealers[self[key].group].append(key)
         return dict(sorted(dealers.items(), key=lambda each: each[0] in self.judges_by_group))
+
+
+def fewest_pairs(drawn: int) -> int:
+    """How many work however low the load is: half, but at least 8 and at most 250.
+
+    They are a fair sample of all, so colluders have their usual share of them on average. But the
+    smaller the sample, the more that share swings from one epoch to the next.
+    """
+    return min(drawn, max(_FEW_PAIRS, (drawn + 1) // 2), _AMPLE_PAIRS)
 
 
 def open_roster(config: Config, data: bytes, now_s: float) -> Roster:

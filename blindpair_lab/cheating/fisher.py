@@ -4,6 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.changes import Changes, Removal
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import (
     Ask,
@@ -37,7 +38,11 @@ def _not_now(poll: Poll, ahead: int) -> Offer | NotNow:
     return NotNow(poll.step.ticket.number + ahead, 0, poll.step.ticket)
 
 
-_UNSIGNED_REMOVALS = PackedRemovals(99, b"\x11" * 8, ((0, bytes(64)), (1, bytes(64))))
+_UNSIGNED_REMOVALS = PackedRemovals(
+    99,
+    Changes(dict.fromkeys(range(16), Removal.GONE), set()).packed(),
+    ((0, bytes(64)), (1, bytes(64))),
+)
 TRICKS: dict[str, Callable[[Poll], Reply]] = {
     "stalls": lambda _: Reply(),
     "offers": lambda _: Reply(None, OFFER),

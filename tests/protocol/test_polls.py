@@ -4,6 +4,7 @@ import os
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -73,14 +74,12 @@ def removed_roster(volunteers: int) -> tuple[Roster, Roster]:
 
 def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None:
     _, roster = removed_roster(2600)
-    removals = polls.removals_for_reply(roster, roster.version)
+    removals = polls.removals_for_reply(roster, roster.version, 0)
     assert removals
     sealed = bytes(6 * polls.TOKENS_PER_REPLY)
     stream = Stream(bytes(32), 1023, (sealed, sealed))
     _, exchange = ohttp.seal_request(KEY.config, b"")
     largest = Refusal(Reason.UNAVAILABLE, LARGEST, LARGEST, removals)
-    room = RULES.poll_response_bytes - len(encode(removals))
-    assert room >= polls._REST_OF_REPLY_BYTES
     not_now = Reply(
         stream, NotNow(LARGEST, LARGEST, Ticket(15, 1023, (b"?" * 32,) * 4, b"?" * 8, b"?" * 64))
     )
@@ -88,9 +87,8 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
         packed = polls.pack_reply(
             RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True, epoch=2**32 - 1)
         )
-        assert len(packed.rstrip(b"\0")) + ohttp.RESPONSE_OVERHEAD_BYTES + 8 < (
-            len(encode(removals)) + polls._REST_OF_REPLY_BYTES
-        )
+        unused = polls.MAX_NEWS_BYTES - len(encode(removals))
+        assert len(packed.rstrip(b"\0")) + unused + 8 < len(packed)
         response = exchange.seal_response(packed)
         assert len(response) == RULES.poll_response_bytes
         assert polls.unpack_reply(exchange.open_response(response)) == reply
@@ -99,8 +97,9 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
 def test_removals_amend_a_roster_only_as_the_registries_signed_them() -> None:
     stale, fresh = removed_roster(20)
     removals = PackedRemovals.of(fresh)
-    for codes in (removals.codes + b"\x01", removals.codes[:-1], b"\xff"):
-        forged = PackedRemovals(removals.version, codes, removals.signatures)
+    gone, *others = removals.changes.removals
+    for codes in (gone + b"\x01", gone[:-1], b"\xff\x00"):
+        forged = replace(removals, changes=replace(removals.changes, removals=(codes, *others)))
         with pytest.raises(PeerFault):
             stale.amend(forged.certificate(stale))
     stale.amend(removals.certificate(stale))

@@ -102,7 +102,7 @@ class Federation:
         """The version is the number of removals."""
         keys = [machine.key for machine in listing.machines]
         removed = tuple(sorted((keys.index(key), kind) for key, kind in (removals or {}).items()))
-        couples = tuple((keys.index(one), keys.index(other)) for one, other in separated)
+        couples = tuple(sorted((keys.index(one), keys.index(other)) for one, other in separated))
         version = len(removed) + len(couples)
         signed = RosterVersion(
             listing.epoch, version, listing_digest(encode(listing)), removed, couples

@@ -32,6 +32,7 @@ from blindpair.protocol import (
     tickets,
 )
 from blindpair.protocol.amendments import Chain, lineage
+from blindpair.protocol.changes import Changes, PackedChanges
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.launching import Federation
 from blindpair.protocol.polls import GatewayStatus
@@ -65,7 +66,7 @@ _MESSAGES: tuple[type[Message], ...] = (
         privacy_pass.Token,
     ),
     *(polls.SignedPoll, polls.Poll, polls.Fetch, polls.Ask, polls.Submit, TagMismatch),
-    *(polls.Reply, polls.Stream, polls.Offer, polls.Refusal, polls.PackedRemovals),
+    *(polls.Reply, polls.Stream, polls.Offer, polls.Refusal, polls.PackedRemovals, PackedChanges),
     *(tickets.Ticket, tickets.NotNow),
 )
 
@@ -274,6 +275,29 @@ def _amendments(world: World) -> Iterator[Case]:
         }
 
 
+def _removals() -> Iterator[Case]:
+    def read(packed: PackedChanges) -> list[tuple[int, str]]:
+        return [(at, kind.value) for at, kind in packed.unpacked(10_000).in_order()[0]]
+
+    cases = {
+        name: Changes({at: [*Removal][at % 3] for at in positions}, set()).packed()
+        for name, positions in {
+            "none": (),
+            "dense": range(20),
+            "sparse": (0, 3, 700, 9998, 9999),
+            "off the list": (10_000,),
+        }.items()
+    }
+    cases["cut short"] = PackedChanges((b"\x09\x00", b"", b"", b""), ())
+    for name, packed in cases.items():
+        yield {"name": name, "data": encode(packed), **_outcome(read, packed)}
+
+
+def _working() -> Iterator[Case]:
+    for drawn in (0, 5, 9, 19, 60, 1250):
+        yield {"drawn": drawn, "result": roster.fewest_pairs(drawn)}
+
+
 def _draws(drawn_from: roster.Roster, seed: bytes) -> list[list[int] | None]:
     """Four in a row, by position. Each avoids those before it, and the last excludes the first."""
     keys = [machine.key for machine in drawn_from.listing.machines]
@@ -459,6 +483,8 @@ def _vectors(world: World) -> Case:
         "rosters": [*_rosters(world)],
         "chains": [*_chains(world)],
         "amendments": [*_amendments(world)],
+        "removals": [*_removals()],
+        "working": [*_working()],
         "committees": [*_committees(world)],
         "tokenKeys": [*_token_keys(world)],
         "draw": _draw(world),

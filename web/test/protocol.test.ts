@@ -15,6 +15,7 @@ import { Alphabet, Speller, tokenize } from "../src/model/tokenizer.ts";
 import { Asker } from "../src/mpc/asker.ts";
 import { Job } from "../src/mpc/job.ts";
 import { Federation } from "../src/page/federation.ts";
+import { PackedChanges, removalsIn } from "../src/protocol/changes.ts";
 import { Committee, drawCommittee } from "../src/protocol/committees.ts";
 import * as configs from "../src/protocol/config.ts";
 import { alwaysWhole, roundDown, roundUp } from "../src/protocol/lengths.ts";
@@ -47,6 +48,7 @@ test("every message has Python's fields, in its order", () => {
     Committee,
     Federation,
     Job,
+    PackedChanges,
     Token,
   };
   const snake = (field: string) => field.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
@@ -127,6 +129,12 @@ each("amendments", vectors.amendments, ({ certificates }) => {
   item(versions, 0).amend(item(versions, 1).certificate);
   return item(versions, 0).serving("volunteer").length;
 });
+
+each("removals", vectors.removals, ({ data }) =>
+  removalsIn(decode(PackedChanges, fromHex(data)), 10_000).sort(([a], [b]) => a - b),
+);
+
+each("the fewest pairs that work", vectors.working, ({ drawn }) => rosters.fewestPairs(drawn));
 
 each("committees", vectors.committees, ({ seed, roster: hex }) => {
   const roster = rosterOf(hex);

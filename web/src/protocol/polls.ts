@@ -7,11 +7,12 @@ import { bytes, count, id, message, oneOf, optional, tuple } from "../base/codec
 import { PeerFault } from "../base/errors.ts";
 import type { Signer } from "../base/signing.ts";
 import { decodeResponse, encodePost } from "./bhttp.ts";
+import { joined, PackedChanges } from "./changes.ts";
 import { Committee } from "./committees.ts";
 import { PROTOCOLS, type Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
 import { Nonces, Question } from "./question.ts";
-import { type Certificate, Couples, REMOVALS, type Roster, Signatures } from "./roster.ts";
+import { type Certificate, type Roster, Signatures } from "./roster.ts";
 import { NotNow, Ticket } from "./tickets.ts";
 import { Token } from "./tokens.ts";
 
@@ -73,12 +74,11 @@ export type Stream = Of<typeof Stream>;
 export const Offer = message({ tag: oneOf("offer"), nonces: Nonces, run: Run });
 export type Offer = Of<typeof Offer>;
 
-/** A roster's certificate, at half a byte for each machine, so that it fits in a reply. */
+/** A roster's certificate, less all that we have already, so that it fits in a reply. */
 export const PackedRemovals = message({
   version: count,
-  codes: bytes(),
+  changes: PackedChanges,
   signatures: Signatures,
-  separated: Couples,
 });
 
 /** Why admission refuses a step. The tens say what the client does next. */
@@ -159,16 +159,11 @@ export function signMismatch(
 
 /** For `roster.amend`, which checks the signatures. */
 export function certificateOf(packed: Of<typeof PackedRemovals>, roster: Roster): Certificate {
-  const { version, signatures, separated } = packed;
-  const codes = [...packed.codes].flatMap((byte) => [byte & 15, byte >> 4]);
-  const removals = codes.flatMap((code, position) => {
-    const removal = REMOVALS[code - 1];
-    if (code && !removal) throw new PeerFault("the removals have an unknown code");
-    return removal ? [[position, removal] as const] : [];
-  });
+  const known = roster.certificate.version;
+  const changes = joined(known, packed.changes, roster.listing.machines.length);
   return {
-    version: { ...roster.certificate.version, number: version, removals, separated },
-    signatures,
+    version: { ...known, number: packed.version, ...changes },
+    signatures: packed.signatures,
   };
 }
 

@@ -7,6 +7,7 @@ import { bytes, bytes32, bytes64, count, id, list, message, tuple } from "../bas
 import { PeerFault, Unavailable } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { isSigned } from "../base/signing.ts";
+import { Couples, Removals } from "./changes.ts";
 import {
   Address,
   Chain,
@@ -55,19 +56,18 @@ export const Listing = message({
   machines: list(Machine),
   pairs: list(tuple(count, count)),
   dealers: list(count),
+  working: count, // how many pairs take questions, until they are crowded
+  groupCap: count,
 });
 export type Listing = Of<typeof Listing>;
 
-export const REMOVALS = ["gone", "draining", "suspended", "evicted"] as const;
-export const Couples = list(tuple(count, count));
 export const Signatures = list(tuple(count, bytes64));
 
-/** A `separated` couple may not serve together, because one of the two has accused the other. */
 export const RosterVersion = message({
   epoch: count,
   number: count,
   listingDigest: id,
-  removals: list(tuple(count, wire.oneOf(...REMOVALS))),
+  removals: Removals,
   separated: Couples,
 });
 
@@ -81,6 +81,13 @@ export const SignedRoster = message({
 });
 
 const MOST_MEDIANS = 4;
+const CROWDED = 1_000_000; // Versions from this number on put all pairs to work, up to `maxPairs`.
+const [FEW_PAIRS, AMPLE_PAIRS] = [8, 250];
+
+/** How many work however low the load is. Among fewer, colluders would have luckier epochs. */
+export function fewestPairs(drawn: number): number {
+  return Math.min(drawn, Math.max(FEW_PAIRS, Math.ceil(drawn / 2)), AMPLE_PAIRS);
+}
 
 function lowerMedian(values: readonly number[]): number {
   return [...values].sort((a, b) => a - b)[(values.length - 1) >> 1] ?? 0;
@@ -122,7 +129,6 @@ export class Roster {
   readonly config: Config;
   readonly listing: Listing;
   readonly pairs: readonly Pair<Machine>[];
-  readonly seats: number;
   readonly isThin: boolean;
   readonly pairLottery: Lottery;
   readonly dealerLottery: Lottery;
@@ -154,8 +160,6 @@ export class Roster {
     this.pairLottery = new Lottery(this.pairs);
     this.dealerLottery = new Lottery(dealers.map((dealer) => [dealer]));
     this.judgesByGroup = new Map(this.listed("judge").map((judge) => [groupOf(judge), judge]));
-    const working = this.pairs.slice(0, config.rules.maxPairs);
-    this.seats = believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
     this.listingDigest = toHex(digest("listing", signed.listing));
     this.byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
     this.latest = signed.certificate;
@@ -164,6 +168,17 @@ export class Roster {
 
   get epoch(): number {
     return this.listing.epoch;
+  }
+
+  /** Of the pairs that work. */
+  get seats(): number {
+    const working = this.pairs.slice(0, this.working);
+    return believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
+  }
+
+  private get working(): number {
+    const wanted = this.latest.version.number >= CROWDED ? Infinity : this.listing.working;
+    return Math.min(Math.max(wanted, fewestPairs(this.pairs.length)), this.config.rules.maxPairs);
   }
 
   get certificate(): Certificate {
@@ -216,7 +231,7 @@ export class Roster {
   }
 
   workingPairs(): Pair<Machine>[] {
-    return this.pairs.filter((pair) => this.allows(pair)).slice(0, this.config.rules.maxPairs);
+    return this.pairs.filter((pair) => this.allows(pair)).slice(0, this.working);
   }
 
   checkFresh(nowS: number): void {
