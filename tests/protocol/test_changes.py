@@ -39,7 +39,7 @@ def test_changes_join_to_the_same_bytes_in_either_order(one: Changes, other: Cha
 @given(st.binary(max_size=50))
 def test_any_bytes_name_listed_machines_or_are_blamed_on_their_sender(data: bytes) -> None:
     with contextlib.suppress(PeerFault):
-        assert set(PackedChanges((data, b"", b"", b"")).unpacked(99).removals) <= set(range(99))
+        assert set(PackedChanges((data, b"", b"", b""), ()).unpacked(99).removals) <= set(range(99))
 
 
 def test_a_reply_holds_a_twentieth_of_10_000_that_die_at_the_end_of_an_epoch() -> None:
