@@ -15,6 +15,7 @@ class Book:
         self.credit, self.holder = credit, credit.holder
         self.is_charged = False  # A gateway has said so.
         self.is_void = False  # It can buy nothing for this question.
+        self.is_spent = False  # It is void because it has paid for another.
         self.is_called_expired = False  # by a gateway, which alone proves nothing
         self._next = 0  # by the last word of any gateway
         self._first_signed_at_s: float | None = None
@@ -75,7 +76,7 @@ class Book:
         """
         self._next, first = not_now.number, not_now.first
         if first and first.mark != self._mark and not self.is_charged:
-            self.is_void = first.is_signed_by(self.holder.public)
+            self.is_void = self.is_spent = first.is_signed_by(self.holder.public)
 
     def _age_s(self, now_s: float) -> float:
         return 0.0 if self._first_signed_at_s is None else now_s - self._first_signed_at_s

@@ -219,7 +219,7 @@ class Client:
                     question, began_at_s, hiding_in, on_progress
                 )
                 question.begin(taken, began_at_s, in_parts, given)
-                # Only proof makes a token bad, so a copied wallet is gone through just once.
+                # Only proof makes a token bad, so no gateway can empty the wallet.
                 with contextlib.suppress(BadToken):
                     pieces = self._follow(question, poller, on_progress)
                     async for piece in await stack.enter_async_context(contextlib.aclosing(pieces)):
@@ -320,9 +320,15 @@ class Client:
             if poller and not question.is_answered:
                 for request in question.requests:
                     poller.drop(request)
-            unspent = question.stop(is_resumable=is_resumable)
-            for credit in reversed(unspent):  # so that the wallet keeps its order
-                await self.wallet.give_back(credit)
+            await self._end_try(question, is_resumable)
+
+    async def _end_try(self, question: Question, is_resumable: bool) -> None:
+        unspent = question.stop(is_resumable=is_resumable)
+        for credit in reversed(unspent):  # so that the wallet keeps its order
+            await self.wallet.give_back(credit)
+        for request in question.requests:
+            if request.book.is_spent:
+                await self.wallet.note_spent(request.book.credit)
 
     def _send(
         self, question: Question, reserved: Poller | None, on_change: Callable[[], None]

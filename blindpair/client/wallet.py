@@ -3,6 +3,10 @@
 A draw is saved before it is sent, and deleted in the same write that saves its tokens. So after
 a crash the same draw is sent again, to any issuer, and the ledger charges for it only once.
 One whose key has been succeeded is *set aside*: it is still tried, but that key may be lost.
+
+A file that comes back from a backup holds spent tokens, and each that is shown to a gateway ties
+an old question to a new one. Tokens are spent oldest first. So once one proves to be spent, we go
+on from the newest, and once one of those does too, all between the two are spent.
 """
 
 import asyncio
@@ -12,7 +16,7 @@ import math
 import os
 import random
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from pathlib import Path
@@ -38,6 +42,7 @@ _ISSUER_TIMEOUT_S = 8.0
 _ISSUERS_TRIED_MAX = 5
 _DRAW_WITHIN_S = 20.0  # for a question that waits, and must still be refused or sent in time
 _CODE_MAX_LENGTH = 200
+_TAKEN_KEPT = 64
 _LOCK_WAIT_S = 60.0
 _LOCK_POLL_S = 0.01
 
@@ -51,6 +56,9 @@ class Contents(Message):
     pending: Draw | None = None  # it may have been paid for, and we lack its tokens
     key_epoch: Count = 0  # the latest that was drawn under
     set_aside: tuple[Draw, ...] = ()
+    # Ids among `credits`. A lying gateway may have charged one that was given back.
+    given_back: frozenset[bytes] = frozenset()
+    copied: frozenset[bytes] = frozenset()  # held when the file proved to be a copy
 
 
 _decode_contents: Decoder[Contents] = Decoder(Contents, BadInput)
@@ -122,6 +130,7 @@ class Wallet:
         self.held_back_until_s = -math.inf  # monotonic
         self._collected_at_s = -math.inf
         self._purse = Purse(path)
+        self._taken_from = deque[tuple[Credit, Contents]](maxlen=_TAKEN_KEPT)
 
     async def count(self) -> int:
         return len(self._purse.read().credits)
@@ -171,15 +180,44 @@ class Wallet:
         """Return a token that no gateway can have charged. It is the next to be taken."""
 
         def put(contents: Contents) -> Contents:
-            return replace(contents, credits=(credit, *_without(contents, [credit]).credits))
+            held = (credit, *_without(contents, [credit]).credits)
+            given_back = contents.given_back | {credit.token.id}
+            return replace(contents, credits=held, given_back=given_back)
 
+        self._source_of(credit)
         await self._purse.edit(put)
 
+    async def note_spent(self, credit: Credit) -> None:
+        """There is proof that a token which `take` gave had paid for another question."""
+        source = self._source_of(credit)
+        if source is None or credit.token.id in source.given_back:
+            return
+
+        def doubt(contents: Contents) -> Contents:
+            if credit.token.id in source.copied:
+                spent = source.copied - contents.given_back
+                return _without(contents, [it for it in contents.credits if it.token.id in spent])
+            held = set(contents.credits).intersection(source.credits)
+            return replace(contents, copied=frozenset(each.token.id for each in held))
+
+        await self._purse.edit(doubt)
+
+    def _source_of(self, credit: Credit) -> Contents | None:
+        """What the wallet held when this was taken from it, which it then forgets."""
+        for taken in self._taken_from:
+            if taken[0] == credit:
+                self._taken_from.remove(taken)
+                return taken[1]
+        return None
+
     async def _pop(self, roster: Roster) -> Credit | None:
-        def without_oldest(contents: Contents) -> Contents:
+        def without_first(contents: Contents) -> Contents:
             return _without(_unexpired(contents, _keyring(roster)), _usable(contents, roster)[:1])
 
-        return next(iter(_usable(await self._purse.edit(without_oldest), roster)), None)
+        before = await self._purse.edit(without_first)
+        if credit := next(iter(_usable(before, roster)), None):
+            self._taken_from.append((credit, before))
+        return credit
 
     async def _collect(self, roster: Roster) -> None:
         """Finish the draws that were set aside. They may be paid for, and their key is ageing."""
@@ -297,9 +335,11 @@ def _lasting_keys(roster: Roster) -> list[bytes]:
 
 
 def _usable(contents: Contents, roster: Roster) -> list[Credit]:
-    """In the order in which they expire."""
+    """In the order in which they expire, but that those of a copy go backwards."""
     held = _unexpired(contents, _keyring(roster)).credits
-    return [each for key in _lasting_keys(roster) for each in held if each.token.key_id == key]
+    usable = [each for key in _lasting_keys(roster) for each in held if each.token.key_id == key]
+    copied = [each for each in usable if each.token.id in contents.copied]
+    return [copied.pop() if each.token.id in contents.copied else each for each in usable]
 
 
 def _draws_to_finish(contents: Contents, roster: Roster) -> list[Draw]:
@@ -307,7 +347,11 @@ def _draws_to_finish(contents: Contents, roster: Roster) -> list[Draw]:
 
 
 def _without(contents: Contents, taken: list[Credit]) -> Contents:
-    return replace(contents, credits=tuple(it for it in contents.credits if it not in taken))
+    """The file keeps no trace of them, since a token names a question."""
+    kept = tuple(it for it in contents.credits if it not in taken)
+    ids = {each.token.id for each in kept}
+    given_back, copied = contents.given_back & ids, contents.copied & ids
+    return replace(contents, credits=kept, given_back=given_back, copied=copied)
 
 
 def _with_old_draw_aside(contents: Contents, ring: Keyring) -> Contents:

@@ -226,7 +226,6 @@ async def test_another_federations_card_is_refused_and_costs_nothing(
     assert {path: path.read_bytes() for path in home.iterdir()} == before
 
 
-@known_bug("N-wallet-2", r"the gateway was shown \d+ spent tokens")
 async def test_a_wallet_from_a_backup_ties_no_earlier_questions_together(
     front: Front, tmp_path: Path
 ) -> None:

@@ -276,3 +276,37 @@ def test_fuzz(tmp_path_factory: pytest.TempPathFactory, noise: bytes, at: int) -
     path.write_bytes(valid[:at] + noise + valid[at + len(noise) :])
     with contextlib.suppress(BadInput):
         Purse(path).read()
+
+
+@pytest.mark.parametrize("spent", [1, 2, 5, 7, 8])
+async def test_a_backup_shows_two_spent_tokens_at_most_and_loses_no_other(
+    issuers: Issuers, tmp_path: Path, spent: int
+) -> None:
+    await (wallet := wallet_of(issuers, tmp_path)).top_up(issuers.roster)
+    backup, held = (tmp_path / "wallet").read_bytes(), Purse(tmp_path / "wallet").read().credits
+    used = [await wallet.take(issuers.roster) for _ in range(spent)]
+    (tmp_path / "wallet").write_bytes(backup)
+    shown = []
+    while await (wallet := wallet_of(issuers, tmp_path)).count():  # a new agent each time
+        shown.append(credit := await wallet.take(issuers.roster))
+        assert credit.token.id not in (tmp_path / "wallet").read_bytes()
+        if credit in used:
+            await wallet.note_spent(credit)
+    assert len(set(shown) & set(used)) == min(spent, 2)
+    assert {*shown, *used} == set(held)
+
+
+@pytest.mark.parametrize("is_taken_back", [False, True])
+async def test_a_gateway_that_charges_what_it_refused_costs_no_other_token(
+    issuers: Issuers, tmp_path: Path, is_taken_back: bool
+) -> None:
+    for left in (7, 6, 5):
+        wallet = wallet_of(issuers, tmp_path)
+        await wallet.give_back(refused := await wallet.take(issuers.roster))
+        if is_taken_back:
+            assert await wallet.take_back(refused)
+        else:
+            wallet = wallet_of(issuers, tmp_path)
+            assert await wallet.take(issuers.roster) == refused
+        await wallet.note_spent(refused)
+        assert await wallet.count() == left

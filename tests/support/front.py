@@ -18,7 +18,7 @@ from blindpair.client.client import Client
 from blindpair.client.events import Event
 from blindpair.client.mirror import Mirror
 from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
-from blindpair.client.wallet import Wallet
+from blindpair.client.wallet import Purse, Wallet
 from blindpair.model import catalogue, reference
 from blindpair.mpc.seeds import unmask_input
 from blindpair.net import http
@@ -191,10 +191,9 @@ def signed_in(front: Front, folder: Path, *, is_local: bool = True) -> None:
 
 
 async def stock(front: Front, folder: Path, tokens: int) -> Wallet:
-    wallet = Wallet("code", front.caller, folder / WALLET_FILE)
-    for _ in range(tokens):
-        await wallet.give_back(mint(front.world.issuer_key))
-    return wallet
+    drawn = tuple(mint(front.world.issuer_key) for _ in range(tokens))
+    await Purse(folder / WALLET_FILE).edit(lambda held: replace(held, credits=held.credits + drawn))
+    return Wallet("code", front.caller, folder / WALLET_FILE)
 
 
 async def run(*arguments: object) -> subprocess.CompletedProcess[str]:
