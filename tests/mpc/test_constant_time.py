@@ -80,7 +80,7 @@ def test_valgrind_finds_no_secret_in_a_branch_or_an_address(
     for path in driver.paths():
         driver.run(_images(path, _every_operation(at_scale(10, 40)), _fills()[:1]))
     # Scripts are the same on every path, and the portable one is slow.
-    for path in driver.paths()[: at_scale(1, 2)]:
+    for path in driver.paths()[: at_scale(1, 3)]:
         driver.run(_images(path, _every_script, _fills()[:1]))
     for leak in (_planted_index, _planted_branch):
         with pytest.raises(subprocess.CalledProcessError, match="status 9"):

@@ -16,7 +16,6 @@
 #define PASTE(name, path) name##_##path
 #define NAMED(name, path) PASTE(name, path)
 #define ON_PATH(name) NAMED(name, PATH)
-#define ABREAST 8
 
 #define PATH portable
 #define WIDTH 1
@@ -36,6 +35,17 @@
 #define TARGET __attribute__((target("aes,sse4.1")))
 #define SUBSTITUTE AESNI_SUBSTITUTE
 #define TIMES_LOW_HALVES(x, y) _mm_mul_epu32((__m128i)(x), (__m128i)(y))
+#define ROUND(x, keys, n) _mm_aesenc_si128((__m128i)(x), (__m128i)keys[n])
+#define LAST_ROUND(x, keys) _mm_aesenclast_si128((__m128i)(x), (__m128i)keys[AES_ROUNDS])
+#include "path.h"
+
+/* Without VAES an AES instruction takes one block, but everything else can still take two. */
+#define PATH avx2
+#define WIDTH 2
+#define AES_WIDTH 1
+#define TARGET __attribute__((target("aes,avx2")))
+#define SUBSTITUTE AESNI_SUBSTITUTE
+#define TIMES_LOW_HALVES(x, y) _mm256_mul_epu32((__m256i)(x), (__m256i)(y))
 #define ROUND(x, keys, n) _mm_aesenc_si128((__m128i)(x), (__m128i)keys[n])
 #define LAST_ROUND(x, keys) _mm_aesenclast_si128((__m128i)(x), (__m128i)keys[AES_ROUNDS])
 #include "path.h"
@@ -82,8 +92,10 @@ const char *supported_paths(void) {
     int vaes = aes && __get_cpuid_count(7, 0, &a, &b, &c, &d) && (c & bit_VAES);
     int avx512 = __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
                  __builtin_cpu_supports("avx512vl");
-    if (vaes && avx512) return "vaes512 vaes256 aesni portable";
-    if (vaes && __builtin_cpu_supports("avx2")) return "vaes256 aesni portable";
+    int avx2 = __builtin_cpu_supports("avx2");
+    if (vaes && avx512) return "vaes512 vaes256 avx2 aesni portable";
+    if (vaes && avx2) return "vaes256 avx2 aesni portable";
+    if (aes && avx2) return "avx2 aesni portable";
     if (aes) return "aesni portable";
 #elif defined(__aarch64__) && defined(__linux__)
     if (getauxval(AT_HWCAP) & HWCAP_AES) return "armv8 portable";

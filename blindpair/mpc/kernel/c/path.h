@@ -2,6 +2,8 @@
 
 #define vector ON_PATH(vector)
 #define halves ON_PATH(halves)
+#define state ON_PATH(state)
+#define encrypt ON_PATH(encrypt)
 #define cipher ON_PATH(cipher)
 #define load ON_PATH(load)
 #define store ON_PATH(store)
@@ -11,6 +13,12 @@
 #define hash ON_PATH(hash)
 #define mix ON_PATH(mix)
 #define if_odd ON_PATH(if_odd)
+
+#ifndef AES_WIDTH /* the blocks that one AES instruction takes */
+#define AES_WIDTH WIDTH
+#endif
+#define STATES 8 /* under way at once; see EACH_FLIGHT */
+#define ABREAST (STATES * AES_WIDTH / WIDTH)
 
 #if WIDTH == 1
 #define EACH_BLOCK(part, a, b) part(0, a, b)
@@ -36,13 +44,14 @@
 #define EACH_FLIGHT(i, n, count)                        \
     UNROLLED for (size_t n = ABREAST, i = 0; n; n /= 2) \
         for (; i + (n - 1) * WIDTH < (count); i += n * WIDTH)
-#define EACH_VECTOR(j, n) UNROLLED for (size_t j = 0; j < ABREAST; j++) if (j < n)
+#define EACH_VECTOR(j, n) UNROLLED for (size_t j = 0; j < STATES; j++) if (j < n)
 
 typedef uint64_t vector __attribute__((vector_size(16 * WIDTH)));
 typedef uint32_t halves __attribute__((vector_size(16 * WIDTH)));
+typedef uint64_t state __attribute__((vector_size(16 * AES_WIDTH)));
 typedef struct {
 #ifdef ROUND
-    vector keys[AES_ROUNDS + 1];
+    state keys[AES_ROUNDS + 1];
 #else
     columns keys[AES_ROUNDS + 1][PLANES];
 #endif
@@ -65,7 +74,8 @@ ENTRY void set_key(cipher *c, const uint8_t *key) {
     memcpy(&words, key, sizeof words);
     UNROLLED for (int round = 0; round <= AES_ROUNDS; round++) {
 #ifdef ROUND
-        c->keys[round] = repeat((block){((pair)words)[0], ((pair)words)[1]});
+        vector repeated = repeat((block){((pair)words)[0], ((pair)words)[1]});
+        memcpy(c->keys + round, &repeated, sizeof(state));
 #else
         slice(words, c->keys[round]);
 #endif
@@ -79,26 +89,42 @@ ENTRY void set_key(cipher *c, const uint8_t *key) {
 
 /* Changes nothing. Without it the compiler finishes one hash of a flight before it starts the
  * next. */
-INLINE vector in_turn(vector x) {
+INLINE state in_turn(state x) {
 #if defined(__x86_64__)
     __asm__ volatile("" : "+v"(x));
 #endif
     return x;
 }
 
+INLINE void encrypt(const cipher *c, state x[STATES], size_t n) {
+#ifdef ROUND
+    EACH_VECTOR(j, n) x[j] = FIRST_ROUND(x[j], c->keys);
+    UNROLLED for (int round = 1; round < AES_ROUNDS; round++)
+        EACH_VECTOR(j, n) x[j] = in_turn((state)ROUND(x[j], c->keys, round));
+    EACH_VECTOR(j, n) x[j] = (state)LAST_ROUND(x[j], c->keys);
+#else
+    columns blocks[PLANES] = {0};
+    EACH_VECTOR(j, n) blocks[j] = (columns)x[j];
+    sliced_encrypt(c->keys, blocks);
+    EACH_VECTOR(j, n) x[j] = (state)blocks[j];
+#endif
+}
+
 /* Replaces each block of a flight of `n` vectors with AES(x) ^ x. */
 INLINE void hash(const cipher *c, vector x[], size_t n) {
-#ifdef ROUND
-    vector state[ABREAST] = {0};
-    EACH_VECTOR(j, n) state[j] = FIRST_ROUND(x[j], c->keys);
-    UNROLLED for (int round = 1; round < AES_ROUNDS; round++)
-        EACH_VECTOR(j, n) state[j] = in_turn((vector)ROUND(state[j], c->keys, round));
-    EACH_VECTOR(j, n) x[j] ^= (vector)LAST_ROUND(state[j], c->keys);
+    state each[STATES] = {0};
+#if AES_WIDTH == WIDTH
+    EACH_VECTOR(j, n) each[j] = x[j];
+    encrypt(c, each, n);
+    EACH_VECTOR(j, n) x[j] ^= each[j];
 #else
-    columns state[PLANES] = {0};
-    EACH_VECTOR(j, n) state[j] = (columns)x[j];
-    sliced_encrypt(c->keys, state);
-    EACH_VECTOR(j, n) x[j] ^= (vector)state[j];
+    EACH_VECTOR(j, n) {
+        each[2 * j] = __builtin_shufflevector(x[j], x[j], 0, 1);
+        each[2 * j + 1] = __builtin_shufflevector(x[j], x[j], 2, 3);
+    }
+    encrypt(c, each, 2 * n);
+    EACH_VECTOR(j, n)
+        x[j] ^= (vector)_mm256_set_m128i((__m128i)each[2 * j + 1], (__m128i)each[2 * j]);
 #endif
 }
 
@@ -116,6 +142,7 @@ INLINE vector if_odd(vector nodes, vector x) { return x & -(SHUFFLE(nodes, 0, 0)
 
 #undef PATH
 #undef WIDTH
+#undef AES_WIDTH
 #undef TARGET
 #undef SUBSTITUTE
 #undef TIMES_LOW_HALVES

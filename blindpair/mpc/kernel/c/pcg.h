@@ -9,13 +9,28 @@
 enum { TWINS = 2, BLOCK_LEVELS = 8, BLOCK_LEAVES = 1 << BLOCK_LEVELS };
 enum { BLOCK_OUTPUTS = BLOCK_LEAVES * TWINS, BLOCK_BYTES = BLOCK_OUTPUTS / 8 };
 enum { TAPS = 10, SEGMENT_NODES = 13 * BLOCK_LEAVES, BASE_NODES = TAPS * SEGMENT_NODES * TWINS };
-enum { TAP_HASHES = BLOCK_LEAVES / 8, TILE_BLOCKS = 64, PASS_TAPS = 2 };
-
-typedef uint64_t twins __attribute__((vector_size(16 * TWINS), aligned(8), may_alias));
+enum { TAP_HASHES = BLOCK_LEAVES / 8 };
+enum { SLICES = 16, SLICE_LEAVES = BLOCK_LEAVES / SLICES, SLICE_NODES = SLICE_LEAVES * TWINS };
 
 typedef struct {
     uint64_t first, blocks, start_level;
 } pcg_span;
+
+/* A block's tree, as it grows. Of the `count` parents on this level, `split` have children. */
+typedef struct {
+    const block *parents, *level;
+    block *nodes;
+    size_t count, split;
+} growth;
+
+#define IN_TURN(n, twins, first) twins[(first + n) % TWINS].lo, twins[(first + n) % TWINS].hi
+
+typedef uint16_t segment_taps[BLOCK_LEAVES];
+
+/* The twins at one tap. Taps count words, since an address scales by 8 at most. */
+ALWAYS_INLINE const block *tapped(const block *base, size_t segment, uint16_t tap) {
+    return (const block *)((const uint64_t *)(base + segment * SEGMENT_NODES * TWINS) + tap);
+}
 
 ALWAYS_INLINE pair pair_at(const void *from) {
     pair x;
@@ -31,13 +46,14 @@ ALWAYS_INLINE block block_at(const void *from) {
 #endif
 
 #define draw_taps ON_PATH(draw_taps)
-#define grow_leaves ON_PATH(grow_leaves)
-#define add_taps ON_PATH(add_taps)
+#define grow ON_PATH(grow)
+#define sum_taps ON_PATH(sum_taps)
+#define finish_slice ON_PATH(finish_slice)
 #define add_bits ON_PATH(add_bits)
 
 /* Where a block's leaves tap one segment, times `scale`. */
 INLINE void draw_taps(const cipher *c, uint64_t number, size_t segment, uint16_t scale,
-                      uint16_t taps[BLOCK_LEAVES]) {
+                      segment_taps taps) {
     vector counter = repeat((block){number, 1 + segment * TAP_HASHES});
     for (int i = 0; i < WIDTH; i++) counter[2 * i + 1] += i;
     for (size_t i = 0; i < TAP_HASHES; i += ABREAST * WIDTH) {
@@ -50,76 +66,92 @@ INLINE void draw_taps(const cipher *c, uint64_t number, size_t segment, uint16_t
         taps[i] = (uint16_t)((uint32_t)taps[i] * SEGMENT_NODES >> 16) * scale;
 }
 
-/* A block's leaves, with the flips applied. */
-INLINE void grow_leaves(const cipher *c, size_t start_level, const block *starts,
-                        const block *levels, const uint8_t *flips, vector share, block *out) {
-    size_t count = (size_t)TWINS << start_level;
-    store(out, (vector){0});
-    memcpy(out, starts, count * sizeof *out);
-    for (; count < BLOCK_OUTPUTS; count *= 2, levels += TWINS) {
-        /* The twins' corrections in turn, for a vector that starts at an even node or an odd. */
-        block alternate[WIDTH + 1];
-        for (int i = 0; i <= WIDTH; i++) alternate[i] = block_at(levels + i % TWINS);
-        vector corrections[TWINS] = {load(alternate), load(alternate + (WIDTH == 1))};
-        EACH_FLIGHT(i, n, count) {
-            vector x[ABREAST];
-            EACH_VECTOR(j, n) x[j] = load(out + i + j * WIDTH);
-            hash(c, x, n);
-            /* On the first levels a vector is wider than the level, so the right is stored last. */
-            EACH_VECTOR(j, n) {
-                block *at = out + i + j * WIDTH;
-                vector parent = load(at), left = mix(x[j]) ^ if_odd(parent, corrections[j % TWINS]);
-                store(at, left);
-                store(at + count, left ^ parent);
-            }
+/* Splits the next `some` parents. */
+INLINE void grow(const cipher *c, growth *tree, size_t some) {
+    const block *parents = tree->parents + tree->split;
+    block *lefts = tree->nodes + tree->split, *rights = lefts + tree->count;
+    /* The twins' corrections in turn, for a vector that starts at an even node or an odd. */
+    const block of[TWINS] = {block_at(tree->level), block_at(tree->level + 1)};
+    vector corrections[TWINS] = {{EACH_BLOCK(IN_TURN, of, 0)}, {EACH_BLOCK(IN_TURN, of, WIDTH)}};
+    EACH_FLIGHT(i, n, some) {
+        vector x[ABREAST];
+        EACH_VECTOR(j, n) x[j] = load(parents + i + j * WIDTH);
+        hash(c, x, n);
+        /* On the first levels a vector is wider than the level, so the right is stored last. */
+        EACH_VECTOR(j, n) {
+            vector parent = load(parents + i + j * WIDTH);
+            vector left = mix(x[j]) ^ if_odd(parent, corrections[j % TWINS]);
+            store(lefts + i + j * WIDTH, left);
+            store(rights + i + j * WIDTH, left ^ parent);
         }
     }
+    if ((tree->split += some) == tree->count)
+        *tree = (growth){tree->nodes, tree->level + TWINS, tree->nodes, 2 * tree->count, 0};
+}
+
+/* What the base adds to the vector of outputs that starts at that leaf and twin. */
+INLINE vector sum_taps(const block *base, segment_taps taps[TAPS], size_t leaf, size_t twin) {
+#if WIDTH == 4
+    __m256i sums[WIDTH / TWINS] = {0};
+    UNROLLED for (size_t i = 0; i < WIDTH / TWINS; i++)
+        UNROLLED for (size_t n = 0; n < TAPS; n++)
+            sums[i] ^= _mm256_loadu_si256((const void *)(tapped(base, n, taps[n][leaf + i]) + twin));
+    return (vector)_mm512_inserti64x4(_mm512_castsi256_si512(sums[0]), sums[1], 1);
+#else
+    vector sum = {0};
+    UNROLLED for (size_t n = 0; n < TAPS; n++) sum ^= load(tapped(base, n, taps[n][leaf]) + twin);
+    return sum;
+#endif
+}
+
+/* One slice of a block's outputs: its leaves, flipped, plus their taps. */
+INLINE void finish_slice(size_t slice, const block *leaves, const uint8_t *flips, vector share,
+                         const block *base, segment_taps taps[TAPS], block *out) {
     vector places = {0};
     for (int i = 0; i < 2 * WIDTH; i++) places[i] = i / 2;
-    for (size_t i = 0; i < BLOCK_OUTPUTS; i += 64) {
-        uint64_t word;
-        memcpy(&word, flips + i / 8, sizeof word);
-        vector bits = repeat((block){word, word}) >> places;
-        for (size_t j = i; j < i + 64; j += WIDTH, bits >>= WIDTH)
-            store(out + j, load(out + j) ^ (share & -(bits & 1)));
-    }
+    uint64_t word = 0;
+    memcpy(&word, flips + slice * SLICE_NODES / 8, SLICE_NODES / 8);
+    vector bits = repeat((block){word, word}) >> places;
+    _Pragma("GCC unroll 2") for (size_t i = 0; i < SLICE_LEAVES; i += (WIDTH + 1) / TWINS)
+        UNROLLED for (size_t twin = 0; twin < TWINS; twin += WIDTH, bits >>= WIDTH) {
+            size_t leaf = slice * SLICE_LEAVES + i, at = leaf * TWINS + twin;
+            vector flipped = load(leaves + at) ^ (share & -(bits & 1));
+            store(out + at, flipped ^ sum_taps(base, taps, leaf, twin));
+        }
 }
 
-/* Adds `PASS_TAPS` segments, from number `segment` on. Loads are what this waits for. */
-INLINE void add_taps(const cipher *c, uint64_t number, size_t segment, const block *base,
-                     block *out) {
-    _Alignas(64) uint16_t taps[PASS_TAPS][BLOCK_LEAVES]; /* in words: addresses scale by 8 at most */
-    for (size_t n = 0; n < PASS_TAPS; n++) draw_taps(c, number, segment + n, 2 * TWINS, taps[n]);
-    const uint64_t *words = (const uint64_t *)(base + segment * SEGMENT_NODES * TWINS);
-    _Pragma("GCC unroll 4") for (size_t i = 0; i < BLOCK_LEAVES; i++) {
-        twins sums = ((twins *)out)[i];
-        UNROLLED for (size_t n = 0; n < PASS_TAPS; n++)
-            sums ^= *(const twins *)(words + n * 2 * SEGMENT_NODES * TWINS + taps[n][i]);
-        ((twins *)out)[i] = sums;
-    }
-}
-
-/* The base is larger than most processors' second cache. So a tile of blocks takes it a few
- * segments at a time, and meanwhile fetches the next. */
+/* Taps wait for loads and AES does not, so a processor can do both at once, if they are close
+ * together in the program. So after each slice of a block's AES comes a slice of the outputs of the
+ * block before it. The blocks take turns at the two `leaves` and `taps`. */
 TARGET void ON_PATH(pcg_expand)(const uint8_t *key, const pcg_span *span, const block *offset_share,
                                 const block *base, const block *starts, const block *levels,
                                 const uint8_t *flips, block *out) {
+    _Alignas(64) block leaves[2][BLOCK_OUTPUTS];
+    _Alignas(64) segment_taps taps[2][TAPS];
     cipher c;
     set_key(&c, key);
-    size_t level = span->start_level, tiles = (span->blocks + TILE_BLOCKS - 1) / TILE_BLOCKS;
-    for (size_t tile = 0; tile < tiles; tile++) {
-        size_t from = span->blocks * tile / tiles, to = span->blocks * (tile + 1) / tiles;
-        size_t fetched = PASS_TAPS * SEGMENT_NODES * TWINS / (to - from);
-        for (size_t segment = 0; segment < TAPS; segment += PASS_TAPS) {
-            const block *next = base + (segment + PASS_TAPS) % TAPS * SEGMENT_NODES * TWINS;
-            for (size_t b = from; b < to; b++, next += fetched) {
-                for (size_t i = 0; i < fetched; i += 4) __builtin_prefetch(next + i, 0, 2);
-                if (segment == 0)
-                    grow_leaves(&c, level, starts + (b * TWINS << level),
-                                levels + b * TWINS * (BLOCK_LEVELS - level), flips + b * BLOCK_BYTES,
-                                repeat(block_at(offset_share)), out + b * BLOCK_OUTPUTS);
-                add_taps(&c, span->first + b, segment, base, out + b * BLOCK_OUTPUTS);
+    vector share = repeat(block_at(offset_share));
+    size_t roots = (size_t)TWINS << span->start_level, depth = BLOCK_LEVELS - span->start_level;
+    /* It has gone cold since this request's last lot, and comes faster in order than tap by tap. */
+    for (size_t i = 0; i < BASE_NODES; i += 4) __builtin_prefetch(base + i, 0, 2);
+
+    for (size_t b = 0; b <= span->blocks; b++) {
+        growth tree = {starts + b * roots, levels + b * depth * TWINS, leaves[b % 2], roots, 0};
+        if (b < span->blocks && roots < SLICE_NODES) {
+            store(tree.nodes, (vector){0});
+            tree.parents = memcpy(tree.nodes, tree.parents, roots * sizeof(block));
+            while (tree.count < SLICE_NODES) grow(&c, &tree, tree.count);
+        }
+        for (size_t slice = 0; slice < SLICES; slice++) {
+            if (b < span->blocks) {
+                if (slice < TAPS)
+                    draw_taps(&c, span->first + b, slice, 2 * TWINS, taps[b % 2][slice]);
+                __builtin_prefetch(starts + (b + 2) * roots + 4 * slice);
+                if (tree.count < BLOCK_OUTPUTS) grow(&c, &tree, SLICE_NODES);
             }
+            if (b > 0)
+                finish_slice(slice, leaves[~b % 2], flips + (b - 1) * BLOCK_BYTES, share, base,
+                             taps[~b % 2], out + (b - 1) * BLOCK_OUTPUTS);
         }
     }
 }
