@@ -26,6 +26,6 @@ def replay(model: Model, query: Query) -> Replay:
     It covers the padding and what follows an end token. Otherwise colluders could find where the
     answer ends, by seeing which forgeries are let through.
     """
-    prompt = model.alphabet.encode(query.prompt, query.max_tokens)
+    prompt = model.alphabet.encode(query.prompt, query.max_tokens, model.longest_prompt)
     draws = reference.draws(query.seed, query.length, query.temperature)
     return Replay("".join(map(chr, reference.continuation(model, prompt, draws))))

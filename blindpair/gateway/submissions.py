@@ -23,17 +23,17 @@ def verify(directory: Directory, holder: bytes, submit: Submit) -> TokenId | Rea
     ticket, terms = submit.ticket, submit.question.manifest.terms
     if terms.epoch not in directory.rosters:
         return why_unknown(directory, terms.epoch)
+    if not (config := directory.config_of_model(terms.model)):
+        return Reason.OLD_EPOCH  # We may have forgotten it, or not yet know it.
     try:
         submit.question.check(holder, terms.model)
-        check_job(terms.job)
+        check_job(terms.job, config.rules.longest_prompt)
     except ClientFault:
         return Reason.MALFORMED
     # The ledger pays whom the ticket names, for the length that it names.
     pays = ticket.members == terms.committee.members and ticket.length >= terms.job.answer_length
     if not (pays and terms.job.input_length >= PAD_MULTIPLE and ticket.is_signed_by(holder)):
         return Reason.MALFORMED
-    if not directory.config_of_model(terms.model):
-        return Reason.OLD_EPOCH  # We may have forgotten it, or not yet know it.
     # Only a charge admits a token, so later tickets may outlive its key, until the ledger's floor.
     rosters = directory.rosters.values() if ticket.number else [directory.newest]
     rings = [keyring(roster.listing.publication) for roster in rosters]

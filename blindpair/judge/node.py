@@ -21,7 +21,7 @@ from blindpair.judge.rulings import rule_on_canary
 from blindpair.judge.standing import Case, Heard, admit, admit_canary
 from blindpair.judge.waiting import DisputeQueue, Witnesses, limited_to
 from blindpair.model.model import Model
-from blindpair.mpc.job import Side
+from blindpair.mpc.job import Side, check_job
 from blindpair.net.folder import write_if_room
 from blindpair.net.judges import MAX_MESSAGE_BYTES, JudgeCall, keeping_alive
 from blindpair.net.links import Link
@@ -125,6 +125,7 @@ class Node:
         terms = manifest.terms
         if not (config := self._follower.directory.config_of_model(terms.model)):
             raise Unavailable("that model is of no recent epoch")
+        check_job(terms.job, config.rules.longest_prompt)
         return await self._model_of(config)
 
     async def _attend(self, link: Link) -> None:

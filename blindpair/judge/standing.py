@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.mpc.job import check_job
 from blindpair.protocol.assignment import check_committee, panel
 from blindpair.protocol.config import Role
@@ -46,7 +47,7 @@ def admit_canary(canary: Canary, roster: Roster, bringer: Machine, judge: bytes)
 
 def _check_manifest(manifest: Manifest, roster: Roster) -> None:
     terms = manifest.terms
-    check_job(terms.job)
+    check_job(terms.job, MOST_PROMPT_BYTES)  # and by its model's own limit, once that is found
     check_committee(roster, terms.committee)
 
 

@@ -4,10 +4,13 @@ The blocks have attention and MLP side by side, and `tanh` in place of normalisa
 Everything is a sum, a product or a table lookup, and a lookup is the only place that rounds.
 `reference.py` says how the tables are used. Each is annotated with its axes, which loading checks.
 An axis that is named after a wire is indexed by that wire's top.
+
+A field that has a default is left out of a file that has no use for it. So a new field changes
+neither the digest nor the answers of any older model.
 """
 
 import hashlib
-from dataclasses import dataclass, fields
+from dataclasses import MISSING, dataclass, fields
 from functools import cached_property
 from typing import Annotated, Any, get_args, get_origin
 
@@ -17,7 +20,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from blindpair.base.errors import ModelFault
-from blindpair.model.tokenizer import INPUT_TOKENS, Alphabet
+from blindpair.model.tokenizer import INPUT_TOKENS, LONG_PROMPT_LENGTHS, Alphabet
 
 Integers = NDArray[np.int64]
 
@@ -66,6 +69,11 @@ class Layer:
     total: int  # what a head's weights add up to, once they are multiplied by the reciprocal
     gain: Annotated[Integers, "window"]  # by slots - 1: makes so many weights fill their wire
 
+    @property
+    def reach(self) -> int:
+        """How many positions back the furthest input lies that bears on an output."""
+        return self.stride * (self.window - 1)
+
     @cached_property
     def reciprocal(self) -> Integers:
         """(window, sums' top), by slots - 1: `total` over the sum at each entry's middle."""
@@ -82,6 +90,13 @@ class FirstLayer(Layer):
     decay: Annotated[Integers, "heads window"]  # exp of the position bias
     value: Annotated[Integers, "token heads width"]  # with the output matrix folded in
     base: Annotated[Integers, "token width"]  # the residual plus the MLP
+    # If so, a position's attention is added to the next position's stream, and position 0 gets
+    # none. Then no token waits for it, which saves two exchanges (journal/seven-exchanges.md).
+    is_lagged: bool = False
+
+    @property
+    def reach(self) -> int:
+        return super().reach + self.is_lagged
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -131,6 +146,8 @@ class Model:
     # The logit that no temperature moves: the log of the weights' usual total, since the sampler
     # subtracts no maximum. Without one the model has no temperature, and pays for none.
     pivot: int | None
+    # In bytes, beside an answer of any length. Without it, the two share `CONTEXT_TOKENS`.
+    longest_prompt: int | None = None
 
     def __post_init__(self) -> None:
         _check_numbers(self)
@@ -173,7 +190,7 @@ def _parts(model: Model) -> dict[str, object]:
         prefix + field.name: getattr(owner, field.name)
         for prefix, owner in _owners(model).items()
         for field in fields(owner)
-        if field.name not in ("first", "later")
+        if field.name not in ("first", "later") and getattr(owner, field.name) is not field.default
     }
 
 
@@ -184,6 +201,10 @@ def _check_numbers(model: Model) -> None:
             # Every gate works on at least one word. To do without an MLP, make `down` zero.
             _require(np.size(part) > 0, f"the table {name} is empty")
             _require(_fits(part, np.int32), f"{name} must fit in 32 bits")
+    _require(
+        model.longest_prompt in (None, *LONG_PROMPT_LENGTHS),
+        f"the longest prompt must be one of {LONG_PROMPT_LENGTHS}",
+    )
 
 
 def _fits(numbers: int | Integers, kind: type[np.signedinteger[Any]]) -> bool:
@@ -229,6 +250,10 @@ def _are_digits(digits: tuple[int, ...]) -> bool:
 
 def _check_shapes(model: Model) -> None:
     _require(min(model.width, model.heads) >= 1, "the model needs a width and a head")
+    _require(
+        bool(model.later) or not model.first.is_lagged,
+        "a lagged first layer needs a second layer, on whose exchanges it rides",
+    )
     sizes = {"width": model.width, "heads": model.heads, "heads*width": model.heads * model.width}
     sizes |= {"token": INPUT_TOKENS, "alphabet": len(model.alphabet)}
     sizes["last_stream"] = 2 ** model.layers[-1].stream.top
@@ -306,8 +331,8 @@ def parse(data: bytes) -> Model:
 
     def take(kind: type, prefix: str, **given: object) -> Any:
         for field in fields(kind):
-            if field.name not in given:
-                name = prefix + field.name
+            name = prefix + field.name
+            if field.name not in given and (name in parts or field.default is MISSING):
                 _require(name in parts, f"the model file lacks {name}")
                 given[field.name] = _convert(name, parts.pop(name), field.type)
         return kind(**given)

@@ -32,7 +32,7 @@ def generate(
 ) -> Iterator[str]:
     """A character for each output token. As on shares, an end token does not stop it."""
     check_temperature(temperature, model.has_temperature)
-    tokens = model.alphabet.encode(prompt, max_tokens)
+    tokens = model.alphabet.encode(prompt, max_tokens, model.longest_prompt)
     return map(chr, continuation(model, tokens, draws(seed, max_tokens, temperature)))
 
 
@@ -102,11 +102,16 @@ class Transformer:
 
     def _first_layer(self, position: int) -> Integers:
         layer = self._model.first
+        stream: Integers = layer.base[self.tokens[position]]
+        attending = position - layer.is_lagged
+        return stream + self._first_attention(attending) if attending >= 0 else stream
+
+    def _first_attention(self, position: int) -> Integers:
+        layer = self._model.first
         token = self.tokens[position]
         seen = self.tokens[position :: -layer.stride][: layer.window]  # (slots,)
         weights = layer.weight[:, token, seen] * layer.decay[:, : len(seen)]  # (heads, slots)
-        stream: Integers = layer.base[token] + _average(layer, weights, layer.value[seen])
-        return stream
+        return _average(layer, weights, layer.value[seen])
 
     def _later_layer(self, n: int, position: int) -> Integers:
         layer = self._model.later[n]

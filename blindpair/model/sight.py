@@ -16,8 +16,8 @@ class Unseen(NamedTuple):
 
 def reach(model: Model) -> int:
     """How many of a prompt's last tokens can bear on the answer: each layer looks further back."""
-    back = sum(layer.stride * (layer.window - 1) for layer in model.layers)
-    return min(1 + back, CONTEXT_TOKENS)
+    back = sum(layer.reach for layer in model.layers)
+    return min(1 + back, model.longest_prompt or CONTEXT_TOKENS)
 
 
 def unseen(alphabet: Alphabet, reach_tokens: int, prompt: str) -> Unseen:

@@ -1,6 +1,6 @@
 """Between text and tokens. A token is one byte, and a model's alphabet says what it spells.
 
-A prompt's limits and its padded length count its UTF-8 bytes, so they are alike for every model.
+A prompt's limits and its padded length count its UTF-8 bytes, whatever the model's alphabet.
 Inside a client, an answer is a `str` with one character for each token, until it is spelt.
 """
 
@@ -12,14 +12,32 @@ from blindpair.base.codec import Message
 from blindpair.base.errors import BadInput
 
 INPUT_TOKENS = 256
+
 CONTEXT_TOKENS = 1024
+"""A prompt and its answer share these, unless the model names a longest prompt of its own."""
+LONGEST_ANSWER = CONTEXT_TOKENS - 1
+
 PAD_MULTIPLE = 64
+LONG_PROMPT_LENGTHS = (2048, 4096, 6144)
+"""Few people send so much. With finer steps, each of them would be alone in their length."""
+PROMPT_LENGTHS = (*range(PAD_MULTIPLE, CONTEXT_TOKENS + 1, PAD_MULTIPLE), *LONG_PROMPT_LENGTHS)
+MOST_PROMPT_BYTES = PROMPT_LENGTHS[-1]
+
 PAD = b"\xff"  # never part of UTF-8, so no prompt can imitate it
 MOST_SPELLING_BYTES = 16
 PRINTABLE = b"\n" + bytes(range(0x20, 0x7F))
 
 
-def encode(prompt: str, max_tokens: int) -> bytes:
+def prompt_room(max_tokens: int, longest_prompt: int | None) -> int:
+    """The most bytes that a prompt may have beside such an answer, given the model's own limit."""
+    return longest_prompt or CONTEXT_TOKENS - max_tokens
+
+
+def padded_length(prompt_bytes: int) -> int:
+    return next(length for length in PROMPT_LENGTHS if length >= prompt_bytes)
+
+
+def encode(prompt: str, max_tokens: int, longest_prompt: int | None = None) -> bytes:
     """The prompt's bytes, padded on the left so that no machine learns its exact length."""
     try:
         text = prompt.encode()
@@ -29,9 +47,16 @@ def encode(prompt: str, max_tokens: int) -> bytes:
         raise BadInput("the prompt is empty")
     if max_tokens < 1:
         raise BadInput("an answer needs at least one token")
-    if len(text) + max_tokens > CONTEXT_TOKENS:
-        raise BadInput(f"prompt bytes and answer tokens together may not pass {CONTEXT_TOKENS}")
-    return PAD * (-len(text) % PAD_MULTIPLE) + text
+    if max_tokens > LONGEST_ANSWER:
+        raise BadInput(f"an answer's tokens may not pass {LONGEST_ANSWER}")
+    if (excess := len(text) - prompt_room(max_tokens, longest_prompt)) > 0:
+        limit = (
+            f"with this model it may not pass {longest_prompt}"
+            if longest_prompt
+            else f"prompt bytes and answer tokens together may not pass {CONTEXT_TOKENS}"
+        )
+        raise BadInput(f"the prompt has {len(text)} bytes, and {limit}: cut at least {excess}")
+    return text.rjust(padded_length(len(text)), PAD)
 
 
 class Alphabet(Message, dict=True):
@@ -70,9 +95,9 @@ class Alphabet(Message, dict=True):
         token_of = {spelt: bytes([token]) for token, spelt in enumerate(self.spelling)}
         return b"".join(token_of.get(spelt, PAD) for spelt in self.split(text))
 
-    def encode(self, prompt: str, max_tokens: int) -> bytes:
+    def encode(self, prompt: str, max_tokens: int, longest_prompt: int | None = None) -> bytes:
         """Padded to the length of the bytes, so that nobody learns how well the words pack."""
-        padded = encode(prompt, max_tokens)
+        padded = encode(prompt, max_tokens, longest_prompt)
         return self.read(padded).rjust(len(padded), PAD)
 
 

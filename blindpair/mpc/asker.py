@@ -4,7 +4,7 @@ from functools import cached_property
 
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.model import reference
-from blindpair.model.tokenizer import Alphabet
+from blindpair.model.tokenizer import MOST_PROMPT_BYTES, Alphabet
 from blindpair.mpc import seeds
 from blindpair.mpc.job import Job
 
@@ -15,6 +15,7 @@ class Asker:
     `seed` only samples the answer. `master` must be fresh from the operating system.
     The committee is asked for `spare` tokens more, which change none of those before them.
     It is negative if the attempt ends with an early part of the answer.
+    The caller has checked that the prompt is not too long for its model.
     """
 
     def __init__(
@@ -28,7 +29,7 @@ class Asker:
         spare: int = 0,
         temperature: float = 1,
     ) -> None:
-        tokens = alphabet.encode(prompt, max_tokens)
+        tokens = alphabet.encode(prompt, max_tokens, MOST_PROMPT_BYTES)
         draws = reference.draws(seed, max_tokens + spare, temperature)[len(given) :]
         if not draws or not set(map(ord, given)) <= set(alphabet.tokens):
             raise BadInput("the tokens given are not the start of an unfinished answer")

@@ -12,7 +12,6 @@ import numpy as np
 from blindpair.base.errors import DealerFault
 from blindpair.base.hashing import digest
 from blindpair.mpc import check, mac_check, seeds, transcript
-from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import SignedDigest, chunk_digest
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Rows, Words
@@ -151,7 +150,8 @@ class Attempt:
         self._mac_keys = seeds.mac_key_shares(assignment.seed)
         self._pads = seeds.pads(assignment.seed)
         self._check_pads = seeds.check_pads(assignment.seed)
-        self._memory = np.zeros(engine.host_script(side, Form()).words[Region.MEMORY], np.uint64)
+        intake = engine.host_script(side, engine.intake(assignment.job))
+        self._memory = np.zeros(intake.words[Region.MEMORY], np.uint64)
         self._exchanged: list[_Exchanged | bytes] = []  # since the last token; or their hashes
         # A dealer knows every mask, so it could test guesses at the prompt against a bare hash.
         self._chains = (check.EMPTY, assignment.blinder, assignment.blinder)

@@ -1,11 +1,13 @@
 """The transformer on shares. Written once; run by the dealers, the hosts and the judges.
 
 It is written for one position, a *row*, of a model of any depth, width, stride and window. What it
-does is recorded as a script. An output token takes two exchanges for the first layer, four for
-each later one, and three to sample: nine for `tiny`. `model/reference.py` is the same in the clear.
+does is recorded as a script. An output token takes four exchanges for each layer after the first,
+and three to sample: seven for `tiny`. The first layer's attention takes two more, unless it is
+lagged: then only the next token needs it, so its openings ride on the second layer's exchanges.
+`model/reference.py` is the same in the clear.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,10 +15,13 @@ import numpy as np
 from blindpair.base.pauses import pause
 from blindpair.model.model import COOLING_STEPS, FRACTION_BITS, PIECE_BITS, LaterLayer, Layer, Model
 from blindpair.model.tokenizer import INPUT_TOKENS
-from blindpair.mpc.job import MAX_POSITIONS
+from blindpair.mpc.job import USUAL_POSITIONS, Job, most_positions
 from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.recording import Cells, concatenate
 from blindpair.mpc.wires import Borrows, CircuitError, Field, Masked, Opened, Party, Pending, Shared
+
+SLOT_MULTIPLE = 64
+"""Dense attention grows by this many slots at a time, so that nearby positions share a form."""
 
 _STRIP_WORDS = 32
 
@@ -31,6 +36,10 @@ class Form(NamedTuple):
 
     slots: tuple[int, ...] = ()
     vocabulary: int = INPUT_TOKENS  # how many values the row's own token can have
+    # How many positions the job may have. Only a job with a long prompt pays for room for one.
+    positions: int = USUAL_POSITIONS
+    # Such a row only runs a lagged first layer's attention, for the position after it.
+    is_ahead: bool = False
 
 
 class Row(NamedTuple):
@@ -40,10 +49,16 @@ class Row(NamedTuple):
     output_pad: Masked  # (1,): what the client will subtract from that token
 
 
-def history_length(layers: Sequence[Layer]) -> int:
+def history_length(layers: Sequence[Layer], positions: int) -> int:
     """A power of two that covers all that one position sees through these layers, or else all."""
-    reach = sum(layer.stride * (layer.window - 1) for layer in layers)
-    return min(2 ** reach.bit_length(), MAX_POSITIONS)
+    return min(1 << sum(layer.reach for layer in layers).bit_length(), positions)
+
+
+def _slots(layer: Layer, position: int, positions: int) -> int:
+    """At least as many as attention sees from `position`."""
+    if layer.stride == 1:
+        return min(layer.window, (position // SLOT_MULTIPLE + 1) * SLOT_MULTIPLE)
+    return min(layer.window, -(-positions // layer.stride))
 
 
 class _History:
@@ -137,34 +152,74 @@ class Circuit:
         self._first_base = _words(first.base[order])
         self._terms = [_Terms(layer.terms) for layer in model.later]
 
+    def intake(self, job: Job) -> Form:
+        """The form that takes in the client's tokens. A job's other forms have the same memory."""
+        is_usual = job.input_length + job.answer_length <= USUAL_POSITIONS
+        return Form() if is_usual else Form(positions=most_positions(self.model.longest_prompt))
+
+    def rows(self, job: Job) -> Iterator[tuple[Form, int]]:
+        """A prompt's position climbs only as far as the last one's attention can see it."""
+        intake, layers = self.intake(job), self.model.layers
+        last = job.input_length - 1
+        firsts = [last - sum(it.reach for it in layers[n + 1 :]) for n in range(len(layers))]
+
+        def form(position: int, depth: int, is_ahead: bool = False) -> Form:
+            slots = tuple(_slots(layer, position, intake.positions) for layer in layers[:depth])
+            vocabulary = INPUT_TOKENS if position <= last else len(self.model.alphabet)
+            return Form(slots, vocabulary, intake.positions, is_ahead)
+
+        yield from ((intake, position) for position in range(job.input_length))
+        if self.model.first.is_lagged:
+            for position in range(max(firsts[0] - 1, 0), last):
+                yield form(position, 1, is_ahead=True), position
+        for position in range(max(firsts[0], 0), last + job.answer_length):
+            yield form(position, sum(position >= first for first in firsts)), position
+
     def run(self, party: Party, form: Form, row: Row) -> None:
-        model = self.model
-        lengths = [history_length(model.layers[depth:]) for depth in range(len(model.layers))]
-        tokens = _History(party, lengths[0], model.first.stream.bits, INPUT_TOKENS)
+        model, first = self.model, self.model.first
+        depths = range(len(model.layers) + 1)
+        lengths = [history_length(model.layers[depth:], form.positions) for depth in depths]
+        tokens = _History(party, lengths[0], first.stream.bits, INPUT_TOKENS)
+        # By the position whose stream it joins. Memory starts as zeros under masks of zero, which
+        # is what position 0 gets of a lagged attention.
+        attended = _History(party, lengths[1], first.stream.bits, model.width)
         shape = model.heads, model.width
         caches = [
             [_History(party, length, wire.bits, *shape) for wire in (it.score, it.stream)]
-            for it, length in zip(model.later, lengths[1:], strict=True)
+            for it, length in zip(model.later, lengths[1:-1], strict=True)
         ]
         if not form.slots:
             one_hot = party.one_hot(row.token, 8)[0].take(self._token_order)
-            tokens.write(
-                row.position, *party.exchange(party.open(one_hot, model.first.stream.bits))
-            )
+            tokens.write(row.position, *party.exchange(party.open(one_hot, first.stream.bits)))
             return
 
         windows = [
             _Window(layer, row.position, slots)
             for layer, slots in zip(model.layers, form.slots, strict=False)
         ]
-        is_cooled = model.pivot is not None and len(windows) == len(model.layers)
-        riders = [self._open_cooling(party, row)] if is_cooled else []
-        stream, coolings = self._first_layer(party, tokens, windows[0], form.vocabulary, riders)
+        samples = len(windows) == len(model.layers)
+        coolings: list[Opened] = []
+        if samples and model.has_temperature:
+            party.ride(coolings.append, self._open_cooling(party, row))
+        is_awaited = form.is_ahead or not first.is_lagged
+        if is_awaited or samples:
+            self._attend_first(party, tokens, attended, windows[0], form.vocabulary)
+        if is_awaited:
+            party.exchange()
+            party.exchange()
+        if form.is_ahead:
+            return
+
+        # Both terms are linear in what has been opened, so their sum needs no opening of its own.
+        here = row.position[None]
+        token = tokens.read(here).masked[0, : form.vocabulary]
+        base = token.times("t,tj->j", self._first_base[: form.vocabulary])
+        stream = base + attended.read(here).masked[0]
         for layer, terms, cache, window in zip(
             model.later, self._terms, caches, [*windows[1:], None], strict=False
         ):
             block = _Block(party, layer, terms, stream, *cache)
-            if len(windows) < len(model.layers):
+            if not samples:
                 # The prompt's rows run together, so all their keys must be opened before any score.
                 block.remember(row.position, *party.exchange(*block.open_key_and_value()))
             if not window:
@@ -172,17 +227,13 @@ class Circuit:
             stream = block.attend(row.position, window)
         tokens.write(row.position + 1, self._sample(party, stream, row, *coolings))
 
-    def _first_layer(
-        self,
-        party: Party,
-        tokens: _History,
-        window: _Window,
-        vocabulary: int,
-        riders: list[Pending],
-    ) -> tuple[Masked, list[Opened]]:
-        """Two exchanges. A weight is a table of two tokens times a table of the slot. So the slots
-        are summed first, into how much of each token has been seen. The `riders` are other
-        openings, which share the first exchange.
+    def _attend_first(
+        self, party: Party, tokens: _History, attended: _History, window: _Window, vocabulary: int
+    ) -> None:
+        """Rides on the next two exchanges, after which its result is in `attended`.
+
+        A weight is a table of two tokens times a table of the slot. So the slots are summed first,
+        into how much of each token has been seen.
         """
         layer = self.model.first
         past = tokens.read(window.positions)
@@ -191,19 +242,20 @@ class Circuit:
         seen = past.times("su,hs->hu", window.is_present * layer.decay[:, : window.slots])
         by_token = token.times("t,stc->sc", self._first_weight[:, :vocabulary])
         weights = party.multiply("hu,hu->hu", by_token.reshape(-1, INPUT_TOKENS), seen)
-        *ridden, sums, totals = party.exchange(
-            *riders,
+
+        def average(sums: Opened, totals: Opened) -> None:
+            borrows, looked_up = window.reciprocals(party, totals.masked, sums.masked)
+            heads = looked_up[:, :, :1].times_masked(sums.masked[None]) - looked_up[:, :, 1:]
+            party.ride(keep, party.open_rounded(borrows, Field(heads, layer.stream.bits)))
+
+        def keep(heads: Opened) -> None:
+            attended.write(window.positions[0] + int(layer.is_lagged), heads.sum(0))
+
+        party.ride(
+            average,
             party.open(weights.times("hu,uhj->hj", self._first_value), layer.stream.bits),
             party.open(weights.sum(1), layer.sums.bits),
         )
-
-        borrows, looked_up = window.reciprocals(party, totals.masked, sums.masked)
-        heads = looked_up[:, :, :1].times_masked(sums.masked[None]) - looked_up[:, :, 1:]
-        heads = _add_to_first_head(
-            heads, token.shared.times("t,tj->j", self._first_base[:vocabulary])
-        )
-        (opened,) = party.exchange(party.open_rounded(borrows, Field(heads, layer.stream.bits)))
-        return opened.masked.sum(0), ridden
 
     def _open_cooling(self, party: Party, row: Row) -> Pending:
         """The client's temperature: the number that the top bits of its draw's bytes spell."""

@@ -13,7 +13,6 @@ from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.model.model import Model
 from blindpair.mpc import mac_check, seeds
-from blindpair.mpc.circuit import Form
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.kernel.script import BLOCK_BYTES, Region
 from blindpair.mpc.pcg import DealerExpander, empty_nodes
@@ -129,7 +128,8 @@ class _Steps:
         self._pads = [seeds.pads(seed) for seed in host_seeds]
         self._check_pads = [seeds.check_pads(seed) for seed in host_seeds]
         self._flips = seeds.flips(master)
-        self._memory = np.zeros(engine.dealer_script(Form()).words[Region.MEMORY], np.uint64)
+        intake = engine.dealer_script(engine.intake(job))
+        self._memory = np.zeros(intake.words[Region.MEMORY], np.uint64)
 
     def deal(self, steps: Sequence[Step]) -> tuple[bytes, bytes]:
         """One lot, as one run of its script."""

@@ -5,21 +5,24 @@ import enum
 from blindpair.base.codec import Count, Message
 from blindpair.base.errors import ClientFault
 from blindpair.model.model import Model
-from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
+from blindpair.model.tokenizer import CONTEXT_TOKENS, MOST_PROMPT_BYTES, PAD_MULTIPLE
 
-ENGINE_VERSION = 15
+ENGINE_VERSION = 16
 """Raise it with any change to the preprocessing, or to a host's shares, round hashes, sealed
 tokens or signatures. Across versions, a replay differs from what an honest host signed.
 """
 
-EXCHANGES_PER_TOKEN = 9
+EXCHANGES_PER_TOKEN = 7
 """Of `tiny`. Each takes half a round trip, so gateways reckon by it what can finish in time."""
 
-MAX_POSITIONS = CONTEXT_TOKENS + 2 * PAD_MULTIPLE
+USUAL_POSITIONS = CONTEXT_TOKENS + 2 * PAD_MULTIPLE
 """Room for the prompt's padding, and for a client that rounds its answer's length up."""
 
-MAX_STEPS = 2 * MAX_POSITIONS
-"""A position of the prompt is in two steps at most, and any other in one."""
+MAX_POSITIONS = MOST_PROMPT_BYTES + CONTEXT_TOKENS
+"""Of any model."""
+
+MAX_STEPS = 3 * MAX_POSITIONS
+"""A position of the prompt is in three steps at most, and any other in one."""
 
 DRAW_BYTES = 3  # each holds one piece of a draw, under a mask of its own
 
@@ -41,14 +44,22 @@ class Job(Message):
 
 
 def exchanges_per_token(model: Model) -> int:
-    """Two for the first layer, four for each later one, and three to sample."""
-    return 2 + 4 * len(model.later) + 3
+    """Two for a first layer that is not lagged, four for each later one, and three to sample."""
+    return (0 if model.first.is_lagged else 2) + 4 * len(model.later) + 3
 
 
-def check_job(job: Job) -> None:
+def most_positions(longest_prompt: int | None) -> int:
+    return longest_prompt + CONTEXT_TOKENS if longest_prompt else USUAL_POSITIONS
+
+
+def check_job(job: Job, longest_prompt: int | None) -> None:
+    """`longest_prompt` is the model's."""
     if min(job.input_length, job.answer_length) < 1:
         raise ClientFault("a job needs an input and an answer")
-    if job.input_length + job.answer_length > MAX_POSITIONS:
+    # A sampled token costs forty of the prompt's, so the room for a long prompt is not for those.
+    if job.answer_length >= USUAL_POSITIONS:
+        raise ClientFault("the answer is longer than any model's context for one")
+    if job.input_length + job.answer_length > most_positions(longest_prompt):
         raise ClientFault("the job is longer than the model's context")
 
 

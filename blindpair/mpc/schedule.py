@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from blindpair.model.model import Model
-from blindpair.model.tokenizer import INPUT_TOKENS
 from blindpair.mpc import mac_check, pcg, seeds
 from blindpair.mpc.circuit import Circuit, Form, Row
 from blindpair.mpc.dealer_gates import DealerGates
@@ -25,9 +24,6 @@ from blindpair.mpc.wires import Masked, Party, Secrets
 
 CHUNK_BYTES = 2**18
 """A chunk holds as many lots as fit in this, and a lot as many rows. Each has at least one."""
-
-SLOT_MULTIPLE = 64
-"""Dense attention grows by this many slots at a time, so that nearby positions share a form."""
 
 _WORD_BITS = 64
 
@@ -60,6 +56,7 @@ class Engine:
         self.model = model
         self.kernel: Kernel = NativeKernel()
         self._circuit = Circuit(model)
+        self.intake = self._circuit.intake
         self.chunks = lru_cache(maxsize=256)(self._cut)
         self.dealer_script = cache(partial(self._record, DealerGates))
         self.host_script = cache(lambda side, form: self._record(partial(HostGates, side), form))
@@ -68,7 +65,7 @@ class Engine:
         return len(form.slots) == len(self.model.layers)
 
     def _cut(self, job: Job) -> Sequence[Sequence[Step]]:
-        check_job(job)
+        check_job(job, self.model.longest_prompt)
         chunks: list[list[Step]] = []
         room = 0
         for lot in self._lots(job):
@@ -83,7 +80,7 @@ class Engine:
     def _lots(self, job: Job) -> Iterator[list[Step]]:
         """A sampled token waits for the one before it. The client's tokens run many at once."""
         blocks_before = 0
-        for form, group in groupby(self._rows(job), key=lambda row: row[0]):
+        for form, group in groupby(self._circuit.rows(job), key=lambda row: row[0]):
             positions = [position for _, position in group]
             words = self.dealer_script(form).words
             key_bytes = 8 * words[Region.DPF_KEYS]
@@ -100,24 +97,6 @@ class Engine:
                 later = range(start + each, start + rows)
                 yield [first, *(Step(form, position, 1, 0, 0, 0, size) for position in later)]
                 blocks_before += blocks
-
-    def _rows(self, job: Job) -> Iterator[tuple[Form, int]]:
-        """A prompt's position climbs only as far as the last one's attention can see it."""
-        yield from ((Form(), position) for position in range(job.input_length))
-        layers = self.model.layers
-        last = job.input_length - 1
-        reaches = [layer.stride * (layer.window - 1) for layer in layers]
-        firsts = [last - sum(reaches[depth:]) for depth in range(1, len(layers) + 1)]
-        for position in range(max(firsts[0], 0), last + job.answer_length):
-            depth = sum(position >= first for first in firsts)
-            slots = tuple(
-                min(layer.window, (position // layer.stride // SLOT_MULTIPLE + 1) * SLOT_MULTIPLE)
-                for layer in layers[:depth]
-            )
-            yield (
-                Form(slots, INPUT_TOKENS if position <= last else len(self.model.alphabet)),
-                position,
-            )
 
     def _record(self, gates: Callable[[Recorder, int, Secrets], Party], form: Form) -> Script:
         recorder = Recorder()

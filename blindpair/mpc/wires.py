@@ -184,6 +184,10 @@ Pending = Callable[[], list[Opened]]
 """Openings whose words are in this exchange's frame. `Party.exchange` completes them."""
 
 
+def _completed(pending: Sequence[Pending]) -> list[Opened]:
+    return [opened for complete in pending for opened in complete()]
+
+
 class Secrets(NamedTuple):
     """A host has its share of the first two, and a dealer has them whole."""
 
@@ -203,6 +207,7 @@ class Party(abc.ABC):
         self.openings: list[slice] = []
         self._ring, self._secrets = ring, secrets
         self._logs: dict[int, list[Cells]] = {keys: [] for keys in LOGS}
+        self._riders: list[tuple[Callable[..., None], Sequence[Pending]]] = []
 
     def keys_for(self, bits: int) -> int:
         """How many MAC keys protect a word of so many bits."""
@@ -220,9 +225,23 @@ class Party(abc.ABC):
     def exchange(self, *pending: Pending) -> list[Opened]:
         """One frame each way, for all the openings since the last, in the order they were made."""
         self._exchange()
-        return [opened for complete in pending for opened in complete()]
+        arrived = [(then, _completed(riding)) for then, riding in self._riders]
+        self._riders.clear()
+        own = _completed(pending)
+        for then, opened in arrived:
+            then(*opened)
+        return own
+
+    def ride(self, then: Callable[..., None], *pending: Pending) -> None:
+        """Leaves these openings to whichever exchange is next, which calls `then` with the results.
+
+        They must have been made before any of that exchange's own.
+        """
+        self._riders.append((then, pending))
 
     def finish(self) -> None:
+        if self._riders:
+            raise CircuitError("an opening still waits for an exchange to ride on")
         for keys, entries in self._logs.items():
             if entries:
                 log = concatenate(entries, 1)

@@ -38,7 +38,7 @@ _FIXED_BY_PROTOCOL = ("poll_request_bytes", "poll_response_bytes")
 # All that `with_model` sets.
 OF_THE_MODEL = (
     *("model_digest", "model_name", "alphabet", "has_temperature", "exchanges_per_token"),
-    *("is_replayed", "reach_tokens"),
+    *("is_replayed", "reach_tokens", "longest_prompt"),
 )
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2

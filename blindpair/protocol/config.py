@@ -23,7 +23,7 @@ from blindpair.base.errors import BadInput, ModelFault, NotUpgraded, Outdated
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue, sight
 from blindpair.model.model import Model
-from blindpair.model.tokenizer import ASCII, CONTEXT_TOKENS, Alphabet
+from blindpair.model.tokenizer import ASCII, CONTEXT_TOKENS, MOST_PROMPT_BYTES, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
 PROTOCOLS: tuple[int, ...] = (6,)
@@ -130,6 +130,8 @@ class Rules(Message):
     is_pilot: bool = False
     # Set by `with_model`, so that a client without the file can say what the model cannot see.
     reach_tokens: Annotated[int, msgspec.Meta(ge=1)] = CONTEXT_TOKENS
+    # Set by `with_model`. In bytes; without it, a prompt and its answer share `CONTEXT_TOKENS`.
+    longest_prompt: Annotated[int, msgspec.Meta(ge=1, le=MOST_PROMPT_BYTES)] | None = None
 
     @property
     def acceptance_s(self) -> float:
@@ -164,6 +166,7 @@ def with_model(rules: Rules, model: Model) -> Rules:
         exchanges_per_token=exchanges_per_token(model),
         is_replayed=len(model.file) <= MOST_REPLAYED_BYTES,
         reach_tokens=sight.reach(model),
+        longest_prompt=model.longest_prompt,
     )
 
 

@@ -4,13 +4,14 @@ it.
 
 import math
 
-from blindpair.model.tokenizer import CONTEXT_TOKENS
-from blindpair.mpc.job import EXCHANGES_PER_TOKEN
+from blindpair.model.tokenizer import LONGEST_ANSWER
 
 USUAL_MAX_TOKENS = 300
 
 _STEP = 50
-ANSWER_LENGTHS = (16, 32, *range(_STEP, CONTEXT_TOKENS, _STEP), CONTEXT_TOKENS - 1)
+ANSWER_LENGTHS = (16, 32, *range(_STEP, LONGEST_ANSWER, _STEP), LONGEST_ANSWER)
+
+_WHOLE_EXCHANGES = 2700  # at a round trip of 50 ms they take 68 s, which meets the deadline
 
 
 def round_up(tokens: int) -> int:
@@ -22,8 +23,8 @@ def round_down(tokens: int) -> int:
 
 
 def always_whole(exchanges_per_token: int) -> int:
-    """An answer of up to this length is never split: `tiny`'s usual one, or one as quick."""
-    return round_down(USUAL_MAX_TOKENS * EXCHANGES_PER_TOKEN // exchanges_per_token)
+    """An answer of up to this length is never split: the usual one, or less on a deep model."""
+    return round_down(min(USUAL_MAX_TOKENS, _WHOLE_EXCHANGES // exchanges_per_token))
 
 
 def count_parts(tokens: int, longest: int) -> int:

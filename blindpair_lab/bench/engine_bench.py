@@ -40,7 +40,8 @@ def measure(
         (bytes(rng.choices(tokenizer.PRINTABLE, k=prompt_bytes)).decode(), rng.getrandbits(64))
         for _ in range(batch)
     ]
-    _record_scripts(model, Job(len(tokenizer.encode(asks[0][0], answer_tokens)), answer_tokens))
+    padded = tokenizer.encode(asks[0][0], answer_tokens, model.longest_prompt)
+    _record_scripts(model, Job(len(padded), answer_tokens))
     committee = Committee(model, batch)
     if cold:
         committee.while_waiting = partial(_cool, np.ones(_COOLING_BYTES, np.uint8))
@@ -71,7 +72,7 @@ def measure(
         "dealer_core_s": core_s("dealer"),
         "round_trip_ms": round_trip_ms,
         "answer_s": round(START_S + answer_s, 1),
-        "longest_answer_tokens": min(fitting, tokenizer.CONTEXT_TOKENS - 1),
+        "longest_answer_tokens": min(fitting, tokenizer.LONGEST_ANSWER),
         "bytes_per_token": round(spelt / batch / answer_tokens, 2),
     }
 

@@ -141,7 +141,8 @@ class _ForgingHost(CheatingHost):
 
     def _forge(self, attempt: Attempt, mac_key: int) -> None:
         # A request's memory starts with a ring of one-hot tokens: masked, share and MAC.
-        length = history_length(attempt.engine.model.layers)
+        positions = attempt.engine.intake(attempt.assignment.job).positions
+        length = history_length(attempt.engine.model.layers, positions)
         tokens = attempt._memory[: length * 3 * INPUT_TOKENS].reshape(-1, 3, INPUT_TOKENS)
         _, share, mac = tokens[attempt.waiting[0].step.start % length]
         error = np.array([self._random.getrandbits(_ERROR_BITS) for _ in share], np.uint64)

@@ -142,12 +142,14 @@ def _integers(table: Tensor) -> Integers:
 class _First(nn.Module):
     def __init__(self, shape: Shape) -> None:
         super().__init__()
+        self.is_lagged = shape.layers > 1
         self.base = _random(INPUT_TOKENS, shape.width, deviation=0.3)
         self.value = _random(INPUT_TOKENS, shape.heads, shape.width, deviation=0.1)
         self.query = _random(shape.heads, INPUT_TOKENS, _FIRST_RANK, deviation=0.2)
         self.key = _random(shape.heads, _FIRST_RANK, INPUT_TOKENS, deviation=0.2)
         # Each head starts by looking one token further back than the head before it.
-        away = torch.arange(FIRST_WINDOW) - torch.arange(1, shape.heads + 1)[:, None]
+        back = torch.arange(FIRST_WINDOW) + int(self.is_lagged)
+        away = back - torch.arange(1, shape.heads + 1)[:, None]
         self.decay = nn.Parameter(2 - 4.0 * away.abs().clamp(max=1.3))
 
     def tables(self) -> dict[str, Tensor]:
@@ -167,13 +169,17 @@ class _First(nn.Module):
         values = functional.embedding(tokens, tables["value"].flatten(1))
         values = values.unflatten(2, self.value.shape[1:]).transpose(1, 2)
         mean = _average(weights * (decay * is_seen), values, _FIRST_RECIPROCAL)
+        if self.is_lagged:
+            mean = functional.pad(mean[:, :-1], (0, 0, 1, 0))
         return functional.embedding(tokens, tables["base"]) + mean
 
     def export(self) -> FirstLayer:
         tables = {name: _integers(table) for name, table in self.tables().items()}
         gain = _integers(torch.ones(FIRST_WINDOW))
         total = STREAM_UNIT // FIRST_VALUE_UNIT
-        return FirstLayer(1, FIRST_WINDOW, STREAM, SUMS, total, gain, **tables)
+        return FirstLayer(
+            1, FIRST_WINDOW, STREAM, SUMS, total, gain, **tables, is_lagged=self.is_lagged
+        )
 
 
 class _Later(nn.Module):

@@ -4,12 +4,12 @@ Every wire is an integer that stands for a real number. Its *unit* is the intege
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
-from blindpair.model.tokenizer import ASCII
+from blindpair.model.tokenizer import ASCII, MOST_PROMPT_BYTES
 from blindpair_lab.models import weights as real
 from blindpair_lab.models.weights import Reals, Weights, gelu, whole
 
@@ -74,6 +74,7 @@ class Recipe:
     ceiling: int = 10  # the octave at which a token's weight stops growing
     octaves: int = 14  # a token's weight is 0, 1, 2, 4, ... 2^octaves
     margin: tuple[int, ...] = (3,) * 7
+    longest_prompt: int | None = None
 
 
 def quantise(recipe: Recipe) -> Model:
@@ -97,6 +98,7 @@ def quantise(recipe: Recipe) -> Model:
         unembedding=weights.unembedding(),
         exponential=np.where(octave < 0, 0, 2 ** octave.clip(0, recipe.octaves)),
         pivot=None,
+        longest_prompt=recipe.longest_prompt,
     )
 
 
@@ -123,6 +125,7 @@ def _first(weights: Weights, widths: FirstWidths) -> FirstLayer:
         decay=decay,
         value=whole(widths.value_unit * np.einsum("ui,ihj->uhj", normed, value)),
         base=whole(widths.stream.unit * (stream * block.residual + mlp)),
+        is_lagged=weights.is_lagged,
     )
 
 
@@ -177,8 +180,8 @@ def _signed(wire: Wire) -> Integers:
 
 
 _TINY_STREAM = Wire((4, 3, 2, 2), 6)
-TINY = Recipe(
-    real.TINY,
+TINY_0_4 = Recipe(
+    real.TINY_0_4,
     ring=57,
     first=FirstWidths(
         stream=Span(_TINY_STREAM, 5.0),
@@ -201,6 +204,13 @@ TINY = Recipe(
         ),
     ),
     logit=Wire((4,), 5),
+)
+TINY = replace(
+    TINY_0_4,
+    weights=real.TINY,
+    # Smaller weights, so that seven times as many fit in the same wire, and cost no more bytes.
+    first=replace(TINY_0_4.first, weight_unit=2, weight_limit=9, value_unit=4, decay_unit=1),
+    longest_prompt=MOST_PROMPT_BYTES,
 )
 
 _SMALL_STREAM = Span(Wire((4, 4, 4, 4), 8), 8)
@@ -229,4 +239,4 @@ SMALL = Recipe(
     logit=Wire((4, 4, 4), 5),
 )
 
-RECIPES = {"tiny": TINY, "small": SMALL}
+RECIPES = {"tiny": TINY, "small": SMALL, "tiny-0.4": TINY_0_4}

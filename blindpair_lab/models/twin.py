@@ -16,6 +16,8 @@ def float_logits(weights: Weights, tokens: bytes) -> Reals:
         normed = np.tanh(stream)
         mlp = gelu(normed @ weights.up(n) * block.hidden) @ weights.down(n)
         attended = _attend(weights, n, normed)
+        if n == 0 and weights.is_lagged:
+            attended = np.pad(attended[:-1], ((1, 0), (0, 0)))
         stream = stream * block.residual + attended * block.attention + mlp * block.mlp
     logits: Reals = np.tanh(stream) @ weights.unembedding() * weights.logit_scale
     return logits
@@ -24,12 +26,13 @@ def float_logits(weights: Weights, tokens: bytes) -> Reals:
 def _attend(weights: Weights, n: int, normed: Reals) -> Reals:
     block = weights.blocks[n]
     keys, values, queries = np.einsum("pi,kihd->khpd", normed, weights.projection(n))
-    positions = np.arange(len(normed))
-    slot, between = np.divmod(positions[:, None] - positions, block.stride)
-    is_visible = (between == 0) & (slot >= 0) & (slot < block.window)
-    bias = block.bias()[:, slot.clip(0, block.window - 1)]
-    shares = block.exp(queries @ keys.swapaxes(1, 2) * block.score + bias) * is_visible
-    mixed = shares @ values / shares.sum(-1, keepdims=True)
+    bias, mixed = block.bias(), np.empty_like(values)
+    for position in range(len(normed)):
+        seen = np.arange(position, -1, -block.stride)[: block.window]
+        scores = np.einsum("hd,hsd->hs", queries[:, position], keys[:, seen])
+        shares = block.exp(scores * block.score + bias[:, : len(seen)])
+        shares /= shares.sum(1, keepdims=True)
+        mixed[:, position] = np.einsum("hs,hsd->hd", shares, values[:, seen])
     attended: Reals = np.einsum("hpd,hdj->pj", mixed, weights.output(n))
     return attended
 
@@ -39,7 +42,7 @@ def both_logits(
 ) -> tuple[Integers, Reals]:
     """At the positions that sample an answer, with both versions fed the same tokens."""
     answer = reference.answer(model, prompt, seed, max_tokens)
-    tokens = tokenizer.encode(prompt, max_tokens) + answer[:-1].encode()
+    tokens = tokenizer.encode(prompt, max_tokens, model.longest_prompt) + answer[:-1].encode()
     transformer = reference.Transformer(model, tokens)
     exact = [transformer.logits(at) for at in range(len(tokens) - max_tokens, len(tokens))]
     return np.array(exact), float_logits(weights, tokens)[-max_tokens:]

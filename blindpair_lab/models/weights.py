@@ -53,6 +53,7 @@ class Weights:
     logit_scale: float
     blocks: tuple[Block, ...]
     seed: int = 1
+    is_lagged: bool = False  # the first block's attention joins the next position's stream
 
     @property
     def heads(self) -> int:
@@ -120,7 +121,7 @@ _TINY_SECOND = replace(
     attention=15 / 256,
     residual=0.75,
 )
-TINY = Weights(
+TINY_0_4 = Weights(
     name="tiny",
     width=32,
     neurons=64,
@@ -130,6 +131,13 @@ TINY = Weights(
     embedding_scale=1 / 32,
     logit_scale=15 / 56,
     blocks=(_TINY_FIRST, _TINY_SECOND),
+)
+# Its first layer sees 7,168 positions: the longest prompt, and the longest answer after it. It has
+# no slopes, since factors for the slots would take bits that the sum of so many weights needs.
+TINY = replace(
+    TINY_0_4,
+    blocks=(replace(_TINY_FIRST, window=224, slopes=(0, 0)), _TINY_SECOND),
+    is_lagged=True,
 )
 
 _SMALL_LATER = Block(

@@ -1,3 +1,4 @@
+import hashlib
 import random
 import subprocess
 import sys
@@ -11,7 +12,7 @@ import pytest
 
 from blindpair.base.errors import BadInput
 from blindpair.model import catalogue, reference, tokenizer
-from blindpair.model.model import Integers
+from blindpair.model.model import Integers, Model, Wire
 from blindpair_lab.models import quantise, twin
 from blindpair_lab.models.weights import Reals, whole
 from tests.support import models
@@ -20,14 +21,32 @@ from tests.support.scale import AtScale
 QUESTION = "Can my landlord keep my deposit?"
 PROSE = " ".join((Path(__file__).parents[2] / "LICENSE").read_text().split())
 TINY = catalogue.load("tiny")
+OLD_TINY = catalogue.load("tiny-0.4")
 
 
 @pytest.mark.parametrize(
     ("name", "expected"),
-    [("tiny", "H#^1jSLJ\\w;c}pcpL!wT\n)Ic"), ("small", "N#H4]c4E_|)f}vh\\N#c:\n'_h")],
+    [("tiny-0.4", "H#^1jSLJ\\w;c}pcpL!wT\n)Ic"), ("small", "N#H4]c4E_|)f}vh\\N#c:\n'_h")],
 )
 def test_the_models_are_frozen(name: str, expected: str) -> None:
     assert reference.answer(catalogue.load(name), QUESTION, 7, 24) == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("tiny-0.4", "f53699a7ccc28b1d"),
+        ("small", "6e998ccc44b44772"),
+        ("dictionary", "e1e6bc3ea1a01f44"),
+    ],
+)
+def test_the_files_of_0_4_0_answer_as_that_release_did(name: str, expected: str) -> None:
+    """These hashes were printed by the release itself."""
+    model = catalogue.load(name)
+    temperature = 0.7 if model.has_temperature else 1
+    prompts = ("x", " ".join(map(str, range(200)))[:600])
+    answers = ("".join(reference.generate(model, it, 7, 300, temperature)) for it in prompts)
+    assert hashlib.sha256("".join(answers).encode()).hexdigest()[:16] == expected
 
 
 def test_prompts_are_padded_on_the_left_to_a_multiple_of_64() -> None:
@@ -35,12 +54,32 @@ def test_prompts_are_padded_on_the_left_to_a_multiple_of_64() -> None:
     assert [len(tokenizer.encode("x" * n, 1)) for n in (64, 65, 1023)] == [64, 128, 1024]
 
 
+def test_long_prompts_have_only_three_lengths() -> None:
+    padded = [len(tokenizer.encode("x" * n, 1023, 6144)) for n in range(1024, 6145)]
+    assert Counter(padded) == {1024: 1, 2048: 1024, 4096: 2048, 6144: 2048}
+
+
 @pytest.mark.parametrize(
     ("prompt", "max_tokens"), [("", 1), ("x", 0), ("x" * 1024, 1), ("é" * 400, 225), ("\ud800", 1)]
 )
 def test_bad_questions_are_refused(prompt: str, max_tokens: int) -> None:
     with pytest.raises(BadInput):
-        reference.answer(TINY, prompt, 0, max_tokens)
+        reference.answer(OLD_TINY, prompt, 0, max_tokens)
+
+
+@pytest.mark.parametrize(
+    ("name", "letters", "max_tokens", "told"),
+    [
+        ("tiny", 3073, 1, "has 6146 bytes, .* may not pass 6144: cut at least 2$"),
+        ("tiny", 1, 1024, "tokens may not pass 1023"),
+        ("small", 400, 300, "has 800 bytes, .* may not pass 1024: cut at least 76$"),
+    ],
+)
+def test_an_asker_is_told_how_much_to_cut(
+    name: str, letters: int, max_tokens: int, told: str
+) -> None:
+    with pytest.raises(BadInput, match=told):
+        reference.answer(catalogue.load(name), "é" * letters, 0, max_tokens)
 
 
 def test_different_seeds_give_different_answers() -> None:
@@ -103,7 +142,32 @@ def test_one_byte_anywhere_in_the_prompt_changes_the_answer(at_scale: AtScale) -
     assert sum(changed) >= 0.95 * len(places)
 
 
-@pytest.mark.parametrize(("name", "prompts"), [("tiny", 8), ("small", 1)])
+def test_so_does_one_byte_at_the_start_of_the_longest_prompt() -> None:
+    """These places are in each of the 32 classes that the first layer's stride makes, twice."""
+    rng = random.Random(1)
+    assert all(twin.edit_changes_answer(TINY, PROSE[9 * at :][:6144], at, rng) for at in range(64))
+
+
+def test_its_longer_reach_makes_no_more_wires_wrap(monkeypatch: pytest.MonkeyPatch) -> None:
+    top = reference._top
+
+    def count_wraps(model: Model, prompt_bytes: int) -> int:
+        counts, unsigned = [], [layer.sums for layer in model.layers]
+
+        def counting_top(wire: Wire, x: Integers) -> Integers:
+            least = 0 if wire in unsigned else -(2 ** (wire.bits - 1))
+            counts.append(int(np.count_nonzero((x - least) >> wire.bits)))
+            return top(wire, x)
+
+        monkeypatch.setattr(reference, "_top", counting_top)
+        for n in range(8):
+            reference.answer(model, PROSE[600 * n :][:prompt_bytes], n, 300)
+        return sum(counts)
+
+    assert max(count_wraps(TINY, 600), count_wraps(TINY, 6144)) < count_wraps(OLD_TINY, 600)
+
+
+@pytest.mark.parametrize(("name", "prompts"), [("tiny", 8), ("tiny-0.4", 8), ("small", 1)])
 def test_on_prose_the_model_follows_its_floating_point_twin(name: str, prompts: int) -> None:
     model, weights = catalogue.load(name), quantise.RECIPES[name].weights
     pairs = [

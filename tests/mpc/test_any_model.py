@@ -1,21 +1,26 @@
 """Any model that can be loaded runs exactly. These have random wires, and tables that wrap."""
 
 import random
+from collections.abc import Callable
 
 import pytest
 
 from blindpair.model import reference
+from blindpair.model.model import Model
 from blindpair_lab.bench.committee import Committee
 from tests.support import models
 from tests.support.engine import random_text
-from tests.support.odd_models import accepted, with_alphabet_and_pivot
+from tests.support.odd_models import accepted, lagged, with_alphabet_and_pivot
 from tests.support.scale import AtScale
 
 
+@pytest.mark.parametrize("draw", [accepted, lagged])
 @pytest.mark.parametrize("quarter", range(4))
-def test_a_random_model_is_refused_or_exact(quarter: int, at_scale: AtScale) -> None:
+def test_a_random_model_is_refused_or_exact(
+    quarter: int, draw: Callable[[int], Model], at_scale: AtScale
+) -> None:
     for seed in range(quarter, at_scale(12, 400), 4):
-        model, rng = accepted(seed), random.Random(seed)
+        model, rng = draw(seed), random.Random(seed)
         ask = random_text(rng, rng.randint(1, 128)), seed, 6
         committee = Committee(model, 1)
         request = committee.ask(*ask)
@@ -23,11 +28,14 @@ def test_a_random_model_is_refused_or_exact(quarter: int, at_scale: AtScale) -> 
         assert request.answer() == reference.answer(model, *ask), seed
 
 
+@pytest.mark.parametrize("draw", [accepted, lagged])
 @pytest.mark.parametrize("size", [2, 3, 77, 255, 256])
-def test_any_alphabet_is_exact_at_any_temperature(size: int, at_scale: AtScale) -> None:
+def test_any_alphabet_is_exact_at_any_temperature(
+    size: int, draw: Callable[[int], Model], at_scale: AtScale
+) -> None:
     for seed in range(size, size + at_scale(1, 40)):
         rng = random.Random(seed)
-        model = with_alphabet_and_pivot(accepted(seed), size, rng)
+        model = with_alphabet_and_pivot(draw(seed), size, rng)
         prompt, temperatures = random_text(rng, 20), [8 / (8 + cooling) for cooling in range(8)]
         committee = Committee(model, len(temperatures))
         requests = [committee.ask(prompt, seed, 6, temperature=each) for each in temperatures]

@@ -4,10 +4,12 @@ import random
 
 import pytest
 
+from blindpair.base.errors import ClientFault
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.host import Dropped, Finished
-from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Job, Side
+from blindpair.mpc.schedule import engine_for
 from blindpair_lab.bench import engine_bench
 from blindpair_lab.bench.committee import Committee, Request
 from tests.support import models
@@ -48,6 +50,31 @@ def test_the_longest_answer() -> None:
     _assert_exact(TINY, [("x", 5, 1023)])
 
 
+def test_the_longest_prompt_beside_the_longest_answer() -> None:
+    prompt = random_text(random.Random(5), 6144)
+    whole, committee = reference.answer(TINY, prompt, 1, 1023), Committee(TINY, 2)
+    requests = [committee.ask(prompt, 1, 1023, whole[:given]) for given in (0, 1020)]
+    committee.run()
+    assert [request.answer() for request in requests] == [whole, whole[1020:]]
+
+
+def test_jobs_on_either_side_of_the_usual_memory() -> None:
+    prompt = random_text(random.Random(6), 1025)
+    _assert_exact(TINY, [(prompt[:1024], 1, 128), (prompt[:1024], 1, 129), (prompt, 2, 3)])
+
+
+@pytest.mark.parametrize(
+    ("name", "job"), [("tiny-0.4", Job(1152, 1)), ("tiny", Job(7168, 1)), ("tiny", Job(64, 1152))]
+)
+def test_a_job_that_is_too_long_for_its_model_is_refused(name: str, job: Job) -> None:
+    with pytest.raises(ClientFault, match="longer"):
+        engine_for(catalogue.load(name)).chunks(job)
+
+
+def test_the_model_of_an_older_federation() -> None:
+    _assert_exact(catalogue.load("tiny-0.4"), [(random_text(random.Random(7), 961), 1, 63)])
+
+
 def test_the_small_model() -> None:
     _assert_exact(catalogue.load("small"), [("Is this legal?", 1, 4), ("ñ" * 33, 2, 2)])
 
@@ -64,7 +91,7 @@ def test_models_of_other_shapes(name: str) -> None:
 @pytest.mark.parametrize("name", ["tiny", *models.RECIPES])
 def test_inputs_that_no_client_would_send(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     """Without padding, attention finds empty slots from the very first position."""
-    monkeypatch.setattr(tokenizer, "encode", lambda prompt, max_tokens: prompt.encode("latin-1"))
+    monkeypatch.setattr(tokenizer, "encode", lambda prompt, *limits: prompt.encode("latin-1"))
     every_byte = bytes(range(256)).decode("latin-1")
     asks = [("x", 1, 9), ("xy", 2, 2), (every_byte[:33], 3, 3), (every_byte, 4, 3)]
     _assert_exact(TINY if name == "tiny" else models.model(name), asks)
@@ -118,7 +145,7 @@ def test_the_benchmark_keeps_its_budgets() -> None:
     assert report["exact"] is True
     assert int(float(str(report["exchanges_per_token"]))) == EXCHANGES_PER_TOKEN
     for name, most in (
-        ("exchanges_per_token", 9.05),
+        ("exchanges_per_token", 7.05),
         ("preprocessing_mb", 8.6),
         ("all_mb", 23.5),
         ("online_mb", 6.3),

@@ -5,11 +5,13 @@ import time
 from collections.abc import Iterable, Mapping
 from typing import Any
 
+import msgspec
+
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
-from blindpair.model.catalogue import SHIPPED
+from blindpair.model import catalogue
 from blindpair.protocol.assignment import AMPLE_JUDGES, FEWEST_JUDGES
-from blindpair.protocol.config import Config, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules, with_model
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import Credential, Enrolment, enrol, invite
 from blindpair.protocol.roster import (
@@ -54,8 +56,8 @@ class Federation:
                 )
             ),
             tuple(Group(name, self.groups[name].public, roles) for name, roles in GROUPS.items()),
-            Rules(
-                **{"model_name": "tiny", "model_digest": bytes.fromhex(SHIPPED["tiny"]), **rules}
+            msgspec.structs.replace(
+                with_model(Rules("", bytes(32)), catalogue.load("tiny")), **rules
             ),
         )
         self.publication = Publication()

@@ -10,7 +10,7 @@ from blindpair.model.model import Model, Wire
 from blindpair.model.tokenizer import Alphabet
 from blindpair_lab.models import quantise
 from blindpair_lab.models.quantise import FirstWidths, LaterWidths, Recipe, Span
-from blindpair_lab.models.weights import TINY
+from blindpair_lab.models.weights import TINY_0_4 as TINY
 
 
 def recipe(
@@ -21,6 +21,7 @@ def recipe(
     slope: float = 1 / 32,
     sharpness: float = 1,
     stream: Wire = Wire((4, 4, 3, 2), 6),  # noqa: B008
+    is_lagged: bool = False,
 ) -> Recipe:
     """`attention` is each layer's stride and window. `sharpness` multiplies the logits."""
     narrower = math.sqrt(TINY.width / width)
@@ -44,6 +45,7 @@ def recipe(
         neurons=neurons,
         logit_scale=TINY.logit_scale * narrower * sharpness,
         blocks=blocks,
+        is_lagged=is_lagged,
     )
     reach = Span(stream, 8)
     first = FirstWidths(reach, Wire((4, 3), 7), 2.6, 14, value_unit=6, decay_unit=8)
@@ -63,6 +65,9 @@ RECIPES = {
     "steep biases": recipe(((1, 12), (3, 20)), slope=3 / 8),
     "peaked logits": recipe(((2, 4), (1, 4)), sharpness=3),
     "the widest ring": recipe(((5, 3), (1, 70)), heads=4, stream=Wire((4, 4, 4, 4, 1), 7)),
+    "lagged, and deep": recipe(((3, 6), (2, 5), (1, 9)), width=12, heads=3, is_lagged=True),
+    "lagged, with one slot": recipe(((1, 1), (1, 1)), is_lagged=True),
+    "lagged, and sees position 0": recipe(((1, 70), (1, 130)), is_lagged=True),
 }
 
 

@@ -1,6 +1,7 @@
 """Models with random wires, and tables that wrap."""
 
 import dataclasses
+import itertools
 import random
 
 import numpy as np
@@ -95,6 +96,11 @@ def accepted(seed: int) -> Model:
         except ModelFault:
             continue
     raise AssertionError("no model was accepted")
+
+
+def lagged(seed: int) -> Model:
+    deep = next(model for model in map(accepted, itertools.count(1000 * seed)) if model.later)
+    return replace(deep, first=replace(deep.first, is_lagged=True))
 
 
 def with_alphabet_and_pivot(model: Model, size: int, rng: random.Random) -> Model:

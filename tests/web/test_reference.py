@@ -18,7 +18,7 @@ from blindpair.model import catalogue
 from blindpair.model.model import Layer, Model, parse, save
 from tests.support import models
 from tests.support.engine import random_text
-from tests.support.odd_models import accepted, with_alphabet_and_pivot
+from tests.support.odd_models import accepted, lagged, with_alphabet_and_pivot
 from tests.web.node import node
 from tests.web.vectors import continuation
 
@@ -88,7 +88,7 @@ def test_models_of_other_shapes(tmp_path: Path) -> None:
 
 
 def test_random_wires(tmp_path: Path) -> None:
-    check((save(accepted(seed)) for seed in range(30)), tmp_path)
+    check((save(draw(seed)) for draw in (accepted, lagged) for seed in range(30)), tmp_path)
 
 
 @pytest.mark.parametrize("size", [2, 77, 256])

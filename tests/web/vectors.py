@@ -109,7 +109,14 @@ def _prompts() -> Iterator[Case]:
         ("a", 0),
         ("\ud83d", 1),
     ):
-        yield {"prompt": prompt, "maxTokens": most, **_outcome(tokenizer.encode, prompt, most)}
+        yield _prompt(prompt, most, None)
+    for size, most in ((1024, 1023), (1025, 1), (4097, 1), (6145, 1), (1, 1024)):
+        yield _prompt("x" * size, most, 6144)
+
+
+def _prompt(prompt: str, most: int, longest: int | None) -> Case:
+    outcome = _outcome(tokenizer.encode, prompt, most, longest)
+    return {"prompt": prompt, "maxTokens": most, "longestPrompt": longest, **outcome}
 
 
 def _masked_inputs() -> Iterator[Case]:
@@ -139,6 +146,8 @@ def _continuations() -> Iterator[Case]:
             ("the rent " * 20, 7, 100, 2 / 3 if model.has_temperature else 1),
         ):
             yield {"name": name, **continuation(model, prompt, seed, length, temperature)}
+    letter = " ".join(map(str, range(2000)))[: tokenizer.MOST_PROMPT_BYTES]
+    yield {"name": "tiny", **continuation(catalogue.load("tiny"), letter, 7, 1000, 1)}
 
 
 def _spellings() -> Iterator[Case]:

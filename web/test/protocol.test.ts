@@ -70,7 +70,9 @@ each("signatures", vectors.signatures, ({ key, signature }) =>
   isSigned(key, fromHex(signature), "vector"),
 );
 
-each("prompts", vectors.prompts, ({ prompt, maxTokens }) => toHex(tokenize(prompt, maxTokens)));
+each("prompts", vectors.prompts, ({ prompt, maxTokens, longestPrompt }) =>
+  toHex(tokenize(prompt, maxTokens, longestPrompt)),
+);
 
 const alphabet = decode(Alphabet, fromHex(vectors.alphabet));
 

@@ -31,6 +31,7 @@ export class Replay {
  * answer ends, by seeing which forgeries are let through.
  */
 export function replay(model: Model, query: Query): Bytes {
-  const prompt = inTokens(model.alphabet, tokenize(query.prompt, query.maxTokens));
+  const padded = tokenize(query.prompt, query.maxTokens, model.longestPrompt);
+  const prompt = inTokens(model.alphabet, padded);
   return continuation(model, prompt, draws(query.seed, query.length, query.temperature));
 }

@@ -46,6 +46,7 @@ function modelIn(parts: Parts) {
       decay: parts.table("0.decay"), // heads, window
       value: parts.table("0.value"), // token, heads, width
       base: parts.table("0.base"), // token, width
+      isLagged: parts.has("0.is_lagged") && parts.value<boolean>("0.is_lagged"),
     },
     later,
     logit: parts.wire("logit"),
@@ -53,6 +54,9 @@ function modelIn(parts: Parts) {
     unembedding: parts.table("unembedding"), // width, alphabet
     exponential: parts.table("exponential"), // the logit's top
     pivot: parts.value<number | null>("pivot"),
+    longestPrompt: parts.has("longest_prompt")
+      ? parts.value<number | null>("longest_prompt")
+      : null,
   };
 }
 

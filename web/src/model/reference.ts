@@ -90,7 +90,15 @@ class Transformer {
     return depth ? this.#laterLayer(depth - 1, position) : this.#firstLayer(position);
   }
 
+  /** A lagged layer adds the attention of the position before, and position 0 gets none. */
   #firstLayer(position: number): Table {
+    const { first: layer, width } = this.#model;
+    const stream = row(layer.base, item(this.#tokens, position), width);
+    const attending = position - Number(layer.isLagged);
+    return attending >= 0 ? sum(stream, this.#firstAttention(attending)) : stream;
+  }
+
+  #firstAttention(position: number): Table {
     const { first: layer, heads, width } = this.#model;
     const token = item(this.#tokens, position);
     const seen = positionsSeen(layer, position).map((each) => item(this.#tokens, each));
@@ -100,7 +108,7 @@ class Transformer {
         entry(layer.decay, head * layer.window + slot),
       );
     const values = seen.map((each) => row(layer.value, each, heads * width));
-    return sum(row(layer.base, token, width), this.#average(layer, weightOf, values));
+    return this.#average(layer, weightOf, values);
   }
 
   #laterLayer(n: number, position: number): Table {

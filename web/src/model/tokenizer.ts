@@ -7,8 +7,13 @@ import { type Bytes, concat, item, toHex, utf8 } from "../base/bytes.ts";
 import { bytes, list, message, type Of } from "../base/codec.ts";
 import { BadInput } from "../base/errors.ts";
 
+/** A prompt and its answer share these, unless the model names a longest prompt of its own. */
 export const CONTEXT_TOKENS = 1024;
+export const LONGEST_ANSWER = CONTEXT_TOKENS - 1;
+export const MOST_PROMPT_BYTES = 6144;
 const PAD_MULTIPLE = 64;
+/** Few people send so much. With finer steps, each of them would be alone in their length. */
+const LONG_PROMPT_LENGTHS = [2048, 4096, MOST_PROMPT_BYTES];
 const PAD = 0xff; // never part of UTF-8, so no prompt can imitate it
 export const INPUT_TOKENS = 256;
 const MOST_SPELLING_BYTES = 16;
@@ -20,17 +25,37 @@ export const Alphabet = message({
 });
 export type Alphabet = Of<typeof Alphabet>;
 
+/** The most bytes that a prompt may have beside such an answer, given the model's own limit. */
+export function promptRoom(maxTokens: number, longestPrompt: number | null): number {
+  return longestPrompt ?? CONTEXT_TOKENS - maxTokens;
+}
+
+export function paddedLength(promptBytes: number): number {
+  if (promptBytes <= CONTEXT_TOKENS) return Math.ceil(promptBytes / PAD_MULTIPLE) * PAD_MULTIPLE;
+  return Math.min(...LONG_PROMPT_LENGTHS.filter((length) => length >= promptBytes));
+}
+
 /** The prompt's bytes, padded on the left so that no machine learns its exact length. */
-export function tokenize(prompt: string, maxTokens: number): Bytes {
+export function tokenize(
+  prompt: string,
+  maxTokens: number,
+  longestPrompt: number | null = null,
+): Bytes {
   const text = utf8(prompt);
   if (/\p{Surrogate}/u.test(prompt)) throw new BadInput("the prompt is not valid Unicode text");
   if (!text.length) throw new BadInput("the prompt is empty");
   if (maxTokens < 1) throw new BadInput("an answer needs at least one token");
-  if (text.length + maxTokens > CONTEXT_TOKENS) {
-    throw new BadInput(`prompt bytes and answer tokens together may not pass ${CONTEXT_TOKENS}`);
+  if (maxTokens > LONGEST_ANSWER) {
+    throw new BadInput(`an answer's tokens may not pass ${LONGEST_ANSWER}`);
   }
-  const paddedLength = Math.ceil(text.length / PAD_MULTIPLE) * PAD_MULTIPLE;
-  return concat(new Uint8Array(paddedLength - text.length).fill(PAD), text);
+  const excess = text.length - promptRoom(maxTokens, longestPrompt);
+  if (excess > 0) {
+    const limit = longestPrompt
+      ? `with this model it may not pass ${longestPrompt}`
+      : `prompt bytes and answer tokens together may not pass ${CONTEXT_TOKENS}`;
+    throw new BadInput(`the prompt has ${text.length} bytes, and ${limit}: cut at least ${excess}`);
+  }
+  return concat(new Uint8Array(paddedLength(text.length) - text.length).fill(PAD), text);
 }
 
 /** What each token spells, by token. One that the alphabet does not list stands for its own byte. */

@@ -2,7 +2,7 @@
 
 import { type Bytes, concat, item } from "../base/bytes.ts";
 import { DRAW_BYTES, draws } from "../model/reference.ts";
-import { type Alphabet, inTokens, tokenize } from "../model/tokenizer.ts";
+import { type Alphabet, inTokens, MOST_PROMPT_BYTES, tokenize } from "../model/tokenizer.ts";
 import type { Job } from "./job.ts";
 import { maskInput, outputMasks } from "./seeds.ts";
 
@@ -30,7 +30,8 @@ export class Asker {
   readonly maskedInput: Bytes;
 
   constructor(alphabet: Alphabet, query: Query, given: string, stop: number, master: Bytes) {
-    const prompt = inTokens(alphabet, tokenize(query.prompt, query.maxTokens));
+    // The caller has checked that the prompt is not too long for its model.
+    const prompt = inTokens(alphabet, tokenize(query.prompt, query.maxTokens, MOST_PROMPT_BYTES));
     const tokens = concat(
       prompt,
       Uint8Array.from(given, (token) => token.charCodeAt(0)),

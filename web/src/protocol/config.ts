@@ -12,13 +12,15 @@ import {
   message,
   type Of,
   oneOf,
+  optional,
   real,
   text,
   tuple,
+  within,
 } from "../base/codec.ts";
 import { Outdated, PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
-import { Alphabet, CONTEXT_TOKENS } from "../model/tokenizer.ts";
+import { Alphabet, CONTEXT_TOKENS, MOST_PROMPT_BYTES } from "../model/tokenizer.ts";
 import { hashOf, holds, latestRoot, type Root, type SignedRoot } from "./roots.ts";
 
 export const PROTOCOLS: readonly number[] = [6];
@@ -68,8 +70,9 @@ export const Rules = growing(
     isReplayed: flag,
     isPilot: flag,
     reachTokens: count,
+    longestPrompt: optional(within(1, MOST_PROMPT_BYTES)),
   },
-  { isReplayed: true, isPilot: false, reachTokens: CONTEXT_TOKENS },
+  { isReplayed: true, isPilot: false, reachTokens: CONTEXT_TOKENS, longestPrompt: null },
 );
 export type Rules = Of<typeof Rules>;
 

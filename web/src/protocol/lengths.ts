@@ -1,12 +1,11 @@
 /** The lengths of answer that a committee is ever asked for. An odd one would mark whoever favours it. */
 
-import { CONTEXT_TOKENS } from "../model/tokenizer.ts";
+import { LONGEST_ANSWER } from "../model/tokenizer.ts";
 
 export const USUAL_MAX_TOKENS = 300;
-const TINY_EXCHANGES_PER_TOKEN = 9;
+const WHOLE_EXCHANGES = 2700; // at a round trip of 50 ms they take 68 s, which meets the deadline
 const STEP = 50;
-const STEPS = Array.from({ length: CONTEXT_TOKENS / STEP }, (_, index) => (index + 1) * STEP);
-export const LONGEST_ANSWER = CONTEXT_TOKENS - 1;
+const STEPS = Array.from({ length: LONGEST_ANSWER / STEP }, (_, index) => (index + 1) * STEP);
 const ANSWER_LENGTHS = [16, 32, ...STEPS, LONGEST_ANSWER];
 
 export function roundUp(tokens: number): number {
@@ -17,9 +16,9 @@ export function roundDown(tokens: number): number {
   return Math.max(0, ...ANSWER_LENGTHS.filter((length) => length <= tokens));
 }
 
-/** An answer of up to this length is never split: `tiny`'s usual one, or one as quick. */
+/** An answer of up to this length is never split: the usual one, or less on a deep model. */
 export function alwaysWhole(exchangesPerToken: number): number {
-  return roundDown((USUAL_MAX_TOKENS * TINY_EXCHANGES_PER_TOKEN) / exchangesPerToken);
+  return roundDown(Math.min(USUAL_MAX_TOKENS, WHOLE_EXCHANGES / exchangesPerToken));
 }
 
 export function countParts(tokens: number, longest: number): number {

@@ -18,7 +18,7 @@ import {
   within,
 } from "../base/codec.ts";
 import { isSigned, type Signer } from "../base/signing.ts";
-import { LONGEST_ANSWER } from "./lengths.ts";
+import { LONGEST_ANSWER } from "../model/tokenizer.ts";
 
 const OPENS_AFTER_S = [
   ...[0, 0, 0, 0, 16, 32, 64, 128, 256, 512],
