@@ -26,7 +26,11 @@ OLD_TINY = catalogue.load("tiny-0.4")
 
 @pytest.mark.parametrize(
     ("name", "expected"),
-    [("tiny-0.4", "H#^1jSLJ\\w;c}pcpL!wT\n)Ic"), ("small", "N#H4]c4E_|)f}vh\\N#c:\n'_h")],
+    [
+        ("tiny", 'L"QTTw_LSwVN}kp[I!Za!,Nc'),
+        ("tiny-0.4", "H#^1jSLJ\\w;c}pcpL!wT\n)Ic"),
+        ("small", "N#H4]c4E_|)f}vh\\N#c:\n'_h"),
+    ],
 )
 def test_the_models_are_frozen(name: str, expected: str) -> None:
     assert reference.answer(catalogue.load(name), QUESTION, 7, 24) == expected
@@ -37,7 +41,7 @@ def test_the_models_are_frozen(name: str, expected: str) -> None:
     [
         ("tiny-0.4", "f53699a7ccc28b1d"),
         ("small", "6e998ccc44b44772"),
-        ("dictionary", "e1e6bc3ea1a01f44"),
+        ("dictionary-0.4", "e1e6bc3ea1a01f44"),
     ],
 )
 def test_the_files_of_0_4_0_answer_as_that_release_did(name: str, expected: str) -> None:

@@ -20,18 +20,23 @@ def test_a_model_of_bytes_with_a_long_reach_sees_everything(name: str) -> None:
     assert unseen(name, LETTER + "房东\t\u2019") == (0, 0)
 
 
-def test_the_tokens_beyond_the_reach_change_no_logit() -> None:
-    model = catalogue.load("dictionary")
+def test_tiny_sees_all_of_its_longest_prompt() -> None:
+    assert unseen("tiny", "x" * 6144) == (0, 0)
+
+
+@pytest.mark.parametrize(("name", "due"), [("dictionary", 71), ("dictionary-0.4", 70)])
+def test_the_tokens_beyond_the_reach_change_no_logit(name: str, due: int) -> None:
+    model = catalogue.load(name)
     tokens, reach = model.alphabet.read(LETTER.encode()), sight.reach(model)
 
     def logits(kept: int) -> list[int]:
         changed = tokens[-kept:].rjust(len(tokens), b"x")
         return list(Transformer(model, changed).logits(len(tokens) - 1))
 
-    assert reach == 70
+    assert reach == due
     assert logits(reach) == logits(len(tokens)) != logits(reach // 2)
     seen = b"".join(model.alphabet.spelling[token] for token in tokens[-reach:])
-    assert unseen("dictionary", LETTER) == (len(LETTER) - len(seen), 0)
+    assert unseen(name, LETTER) == (len(LETTER) - len(seen), 0)
 
 
 def test_characters_that_no_token_spells_are_counted_once_each() -> None:

@@ -100,7 +100,7 @@ def accepted(seed: int) -> Model:
 
 def lagged(seed: int) -> Model:
     deep = next(model for model in map(accepted, itertools.count(1000 * seed)) if model.later)
-    return replace(deep, first=replace(deep.first, is_lagged=True))
+    return dataclasses.replace(deep, first=dataclasses.replace(deep.first, is_lagged=True))
 
 
 def with_alphabet_and_pivot(model: Model, size: int, rng: random.Random) -> Model:
