@@ -7,7 +7,8 @@ lagged: then only the next token needs it, so its openings ride on the second la
 `model/reference.py` is the same in the clear.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -35,11 +36,9 @@ class Form(NamedTuple):
     """
 
     slots: tuple[int, ...] = ()
-    vocabulary: int = INPUT_TOKENS  # how many values the row's own token can have
+    is_sampled: bool = False  # the row's own token came from the row before, not from the client
     # How many positions the job may have. Only a job with a long prompt pays for room for one.
     positions: int = USUAL_POSITIONS
-    # Such a row only runs a lagged first layer's attention, for the position after it.
-    is_ahead: bool = False
 
 
 class Row(NamedTuple):
@@ -162,31 +161,23 @@ class Circuit:
         intake, layers = self.intake(job), self.model.layers
         last = job.input_length - 1
         firsts = [last - sum(it.reach for it in layers[n + 1 :]) for n in range(len(layers))]
-
-        def form(position: int, depth: int, is_ahead: bool = False) -> Form:
-            slots = tuple(_slots(layer, position, intake.positions) for layer in layers[:depth])
-            vocabulary = INPUT_TOKENS if position <= last else len(self.model.alphabet)
-            return Form(slots, vocabulary, intake.positions, is_ahead)
-
         yield from ((intake, position) for position in range(job.input_length))
-        if self.model.first.is_lagged:
-            for position in range(max(firsts[0] - 1, 0), last):
-                yield form(position, 1, is_ahead=True), position
         for position in range(max(firsts[0], 0), last + job.answer_length):
-            yield form(position, sum(position >= first for first in firsts)), position
+            depth = sum(position >= first for first in firsts)
+            slots = tuple(_slots(layer, position, intake.positions) for layer in layers[:depth])
+            yield Form(slots, position > last, intake.positions), position
 
     def run(self, party: Party, form: Form, row: Row) -> None:
         model, first = self.model, self.model.first
-        depths = range(len(model.layers) + 1)
+        depths = range(len(model.layers))
         lengths = [history_length(model.layers[depth:], form.positions) for depth in depths]
         tokens = _History(party, lengths[0], first.stream.bits, INPUT_TOKENS)
-        # By the position whose stream it joins. Memory starts as zeros under masks of zero, which
-        # is what position 0 gets of a lagged attention.
-        attended = _History(party, lengths[1], first.stream.bits, model.width)
+        # A lagged attention, which each row that samples leaves for the next.
+        ahead = _History(party, 2, first.stream.bits, model.width)
         shape = model.heads, model.width
         caches = [
             [_History(party, length, wire.bits, *shape) for wire in (it.score, it.stream)]
-            for it, length in zip(model.later, lengths[1:-1], strict=True)
+            for it, length in zip(model.later, lengths[1:], strict=True)
         ]
         if not form.slots:
             one_hot = party.one_hot(row.token, 8)[0].take(self._token_order)
@@ -201,20 +192,19 @@ class Circuit:
         coolings: list[Opened] = []
         if samples and model.has_temperature:
             party.ride(coolings.append, self._open_cooling(party, row))
-        is_awaited = form.is_ahead or not first.is_lagged
-        if is_awaited or samples:
-            self._attend_first(party, tokens, attended, windows[0], form.vocabulary)
-        if is_awaited:
-            party.exchange()
-            party.exchange()
-        if form.is_ahead:
-            return
+        here = row.position[None]
+        vocabulary = len(model.alphabet) if form.is_sampled else INPUT_TOKENS
+        if first.is_lagged and form.is_sampled:
+            attended = ahead.read(here).masked[0]
+        else:
+            attended = self._await_first(party, tokens, row.position, form.slots[0], vocabulary)
+        if first.is_lagged and samples:
+            leave = partial(ahead.write, row.position + 1)
+            self._attend_first(party, tokens, windows[0], vocabulary, leave)
 
         # Both terms are linear in what has been opened, so their sum needs no opening of its own.
-        here = row.position[None]
-        token = tokens.read(here).masked[0, : form.vocabulary]
-        base = token.times("t,tj->j", self._first_base[: form.vocabulary])
-        stream = base + attended.read(here).masked[0]
+        token = tokens.read(here).masked[0, :vocabulary]
+        stream = token.times("t,tj->j", self._first_base[:vocabulary]) + attended
         for layer, terms, cache, window in zip(
             model.later, self._terms, caches, [*windows[1:], None], strict=False
         ):
@@ -227,10 +217,27 @@ class Circuit:
             stream = block.attend(row.position, window)
         tokens.write(row.position + 1, self._sample(party, stream, row, *coolings))
 
+    def _await_first(
+        self, party: Party, tokens: _History, position: Cells, slots: int, vocabulary: int
+    ) -> Masked:
+        """Two exchanges, to what the first layer's attention adds to this position's stream."""
+        lag, results = int(self.model.first.is_lagged), list[Opened]()
+        gets_any = position >= lag
+        window = _Window(self.model.first, (position - lag) * gets_any, slots)
+        self._attend_first(party, tokens, window, vocabulary, results.append)
+        while not results:
+            party.exchange()
+        return results[0].masked * gets_any
+
     def _attend_first(
-        self, party: Party, tokens: _History, attended: _History, window: _Window, vocabulary: int
+        self,
+        party: Party,
+        tokens: _History,
+        window: _Window,
+        vocabulary: int,
+        then: Callable[[Opened], None],
     ) -> None:
-        """Rides on the next two exchanges, after which its result is in `attended`.
+        """Rides on the next two exchanges, the second of which calls `then` with the result.
 
         A weight is a table of two tokens times a table of the slot. So the slots are summed first,
         into how much of each token has been seen.
@@ -246,10 +253,8 @@ class Circuit:
         def average(sums: Opened, totals: Opened) -> None:
             borrows, looked_up = window.reciprocals(party, totals.masked, sums.masked)
             heads = looked_up[:, :, :1].times_masked(sums.masked[None]) - looked_up[:, :, 1:]
-            party.ride(keep, party.open_rounded(borrows, Field(heads, layer.stream.bits)))
-
-        def keep(heads: Opened) -> None:
-            attended.write(window.positions[0] + int(layer.is_lagged), heads.sum(0))
+            pending = party.open_rounded(borrows, Field(heads, layer.stream.bits))
+            party.ride(lambda opened: then(opened.sum(0)), pending)
 
         party.ride(
             average,

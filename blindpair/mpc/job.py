@@ -21,8 +21,8 @@ USUAL_POSITIONS = CONTEXT_TOKENS + 2 * PAD_MULTIPLE
 MAX_POSITIONS = MOST_PROMPT_BYTES + CONTEXT_TOKENS
 """Of any model."""
 
-MAX_STEPS = 3 * MAX_POSITIONS
-"""A position of the prompt is in three steps at most, and any other in one."""
+MAX_STEPS = 2 * MAX_POSITIONS
+"""A position of the prompt is in two steps at most, and any other in one."""
 
 DRAW_BYTES = 3  # each holds one piece of a draw, under a mask of its own
 

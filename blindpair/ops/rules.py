@@ -9,6 +9,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
 from blindpair.model.model import Model
+from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.mpc.job import ENGINE_VERSION
 from blindpair.protocol.config import PROTOCOLS, Rules, with_model
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
@@ -96,7 +97,8 @@ def _refuse_conflicts(rules: Rules) -> None:
 
 
 def _parse(name: str, text: str) -> float:
-    if not isinstance(usual := asdict(_USUAL).get(name), int | float):
+    examples = asdict(_USUAL) | {"longest_prompt": MOST_PROMPT_BYTES}
+    if not isinstance(usual := examples.get(name), int | float):
         raise BadInput(f"there is no rule named {name}")
     try:
         value = float(text) if isinstance(usual, float) else int(text)

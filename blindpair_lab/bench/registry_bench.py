@@ -27,7 +27,7 @@ from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules, with_model
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
@@ -154,7 +154,7 @@ class _Bench:
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
             tuple(Group(name, key.public, (Role.GATEWAY,)) for name, key in self._groups.items()),
-            Rules("tiny", catalogue.load("tiny").digest, epoch_s=2.25 * STEADY_S),
+            with_model(Rules("", bytes(32), epoch_s=2.25 * STEADY_S), catalogue.load("tiny")),
         )
         (self._folder / "config").write_bytes(encode(config))
         (self._folder / "publication").write_bytes(encode(Publication()))

@@ -13,7 +13,7 @@ from blindpair.base.errors import BadInput
 from blindpair.model import catalogue
 from blindpair.net.folder import read_file
 from blindpair.ops.sites import PORTS, Port, Site
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import Rules, with_model
 from blindpair_lab.local import disks
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import MODEL
@@ -137,7 +137,7 @@ def write_script(layout: Layout, fleet: Map, events: Workload) -> Script:
 def _rules(fleet: Map) -> Rules:
     model = catalogue.load(MODEL)
     try:
-        return Rules(model.name, model.digest, plain_http=True, **fleet.rules)
+        return with_model(Rules("", bytes(32), plain_http=True, **fleet.rules), model)
     except TypeError as error:
         raise BadInput(f"the map's rules: {error}") from None
 

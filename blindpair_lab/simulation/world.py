@@ -27,7 +27,7 @@ from blindpair.ops import sites
 from blindpair.ops.sites import PORTS, Port, Site, module_of
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES
-from blindpair.protocol.config import Config, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules, with_model
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
@@ -224,7 +224,7 @@ class World:
             else:
                 groups.append(self._found_group(name, site))
         model = catalogue.load(MODEL)
-        rules = Rules(model.name, model.digest, epoch_s=self.schedule.epoch_s)
+        rules = with_model(Rules("", bytes(32), epoch_s=self.schedule.epoch_s), model)
         config = Config("simulation", tuple(registries), tuple(groups), rules)
         (self._folder / "config").write_bytes(encode(config))
         return config

@@ -175,7 +175,8 @@ def _sampled(model: Model, logits: Integers, draws: Integers) -> Integers:
     unembedding = np.zeros_like(model.unembedding)
     unembedding[0] = logits
     final = np.ones(2**model.first.stream.top, int)
-    circuit = Circuit(replace(model, later=(), final=final, unembedding=unembedding))
+    first = replace(model.first, is_lagged=False)
+    circuit = Circuit(replace(model, first=first, later=(), final=final, unembedding=unembedding))
 
     def gate(party: Party, x: Masked) -> Masked:
         row = Row(party.recorder.cells(0), x[:1], draw=x[:3], output_pad=party.random(1))

@@ -68,7 +68,9 @@ class ForgerWithTheKeys(Forger):
 
 
 @pytest.mark.parametrize("side", Side)
-@pytest.mark.parametrize(("position", "openings"), [(40, 6), (64, 18)], ids=["prompt", "answer"])
+@pytest.mark.parametrize(
+    ("position", "openings"), [(40, 6), (63, 21), (64, 18)], ids=["prompt", "first", "answer"]
+)
 def test_every_opening_is_checked_and_the_check_shows_nothing_but_the_keys(
     position: int, openings: int, side: Side
 ) -> None:

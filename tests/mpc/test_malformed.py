@@ -127,7 +127,7 @@ def test_host_b_refuses_abridged_corrections() -> None:
         committee.hosts[Side.B].feed(request.manifest, abridged)
 
 
-@pytest.mark.parametrize("job", [Job(0, 1), Job(64, 0), Job(1152, 1), Job(2**32 - 1, 1)])
+@pytest.mark.parametrize("job", [Job(0, 1), Job(64, 0), Job(7168, 1), Job(2**32 - 1, 1)])
 def test_an_impossible_job_blames_the_client(job: Job) -> None:
     committee = Committee(TINY, 2)
     assignment = committee.ask("help", 1, 1).assignments[0]

@@ -14,7 +14,7 @@ from blindpair.client.agent_socket import stop_in
 from blindpair.model import catalogue, reference
 from blindpair.net.member import read_status
 from blindpair.ops.sites import PORTS, SETTINGS_FILE, Port, Site
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import Rules, with_model
 from blindpair_lab.local.office import found
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
@@ -22,7 +22,7 @@ from tests.support.network import COMMAND, blindpair
 from tests.support.waiting import wait_until
 
 MODEL = catalogue.load("tiny")
-RULES = Rules(MODEL.name, MODEL.digest)
+RULES = with_model(Rules("", bytes(32)), MODEL)
 ROLES = [
     *["ledger", "judge", "judge"] * 3,
     "registry",

@@ -49,7 +49,12 @@ def test_a_bundle_keeps_its_signature_and_its_fingerprint(tmp_path: Path) -> Non
 def test_the_defaults_of_added_rules_never_change() -> None:
     """A stored configuration leaves them out. Append to this list when a release adds a rule."""
     added = [(each.name, each.default) for each in msgspec.structs.fields(Rules)[30:]]
-    assert added == [("is_replayed", True), ("is_pilot", False), ("reach_tokens", 1024)]
+    assert added == [
+        ("is_replayed", True),
+        ("is_pilot", False),
+        ("reach_tokens", 1024),
+        ("longest_prompt", None),
+    ]
 
 
 def test_an_added_rule_is_stored_once_it_is_used() -> None:

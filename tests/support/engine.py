@@ -26,8 +26,10 @@ TINY = catalogue.load("tiny")
 FIRST_OPENING = 1
 """After so many exchanges the hosts have compared a chunk, and are about to open the prompt."""
 
-FIRST_TOKEN_EXCHANGE = FIRST_OPENING + 4 + EXCHANGES_PER_TOKEN
-"""After so many they are about to open the first token, if the prompt has up to 64 bytes."""
+FIRST_TOKEN_EXCHANGE = FIRST_OPENING + 4 + 2 + EXCHANGES_PER_TOKEN
+"""After so many they are about to open the first token, if the prompt has up to 64 bytes. That
+token alone waits two exchanges for the first layer.
+"""
 
 
 def deviated(

@@ -67,7 +67,7 @@ RECIPES = {
     "the widest ring": recipe(((5, 3), (1, 70)), heads=4, stream=Wire((4, 4, 4, 4, 1), 7)),
     "lagged, and deep": recipe(((3, 6), (2, 5), (1, 9)), width=12, heads=3, is_lagged=True),
     "lagged, with one slot": recipe(((1, 1), (1, 1)), is_lagged=True),
-    "lagged, and sees position 0": recipe(((1, 70), (1, 130)), is_lagged=True),
+    "lagged, and sees position 0": recipe(((1, 70), (2, 70)), is_lagged=True),
 }
 
 
