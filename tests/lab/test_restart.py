@@ -30,6 +30,7 @@ from tests.support.waiting import wait_until
 
 QUESTION = ("--seed=1", "--max-tokens=30", "Hello?")
 ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 30)
+OLD_ANSWER = reference.answer(catalogue.load("tiny-0.4"), "Hello?", 1, 30)
 
 
 def output(*arguments: object) -> str:
@@ -122,7 +123,7 @@ def state_of(layout: Layout, name: str) -> State | None:
 
 def evict(layout: Layout, earlier: EarlierRelease, name: str) -> None:
     def is_caught() -> bool:
-        assert earlier.run("ask", "--dir", layout.root, *QUESTION).stdout in (ANSWER, "")
+        assert earlier.run("ask", "--dir", layout.root, *QUESTION).stdout in (OLD_ANSWER, "")
         return state_of(layout, name) is State.EVICTED
 
     Notes(layout, name).cheats_one_in = 1
@@ -171,7 +172,10 @@ def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons
     assert {name: output("office", name, "--dir", office) for name in shown} == shown
     assert shown["evictions"].count("yes") == 1
     assert (state_of(old, convict), state_of(old, pardoned)) == (State.EVICTED, State.SERVING)
-    assert output("ask", "--dir", old.root, *QUESTION) == ANSWER
+    assert output("ask", "--dir", old.root, *QUESTION) == OLD_ANSWER
     charged = after["accounts"]["charged"]
     assert status(old.root)["accounts"] == after["accounts"] | {"charged": charged + 1}
     assert len(tokens - tokens_in(old)) == 1
+
+    output("amend", "--dir", old.root, "model=tiny")
+    assert output("ask", "--dir", old.root, *QUESTION) == ANSWER != OLD_ANSWER

@@ -507,8 +507,8 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
-        *(("tiny", path, "15 dab0383afa04fec6aaae88e093975a49") for path in supported_paths()),
-        ("small", None, "15 0ddc342461ed7d0f0d1e19215835348b"),
+        *(("tiny", path, "16 aa63169c5ba53eb71f59115a3e4106e4") for path in supported_paths()),
+        ("small", None, "16 b2b486a3b4d30a4ddb132f61dbbbc8d0"),
     ],
 )
 def test_preprocessing_and_shares_are_the_same_on_every_processor(

@@ -39,7 +39,7 @@ GUIDE = (Path(__file__).parents[2] / "docs/guides/upgrading.md").read_text()
 SERVERS = ("alder", "birch", "cedar", "dunes", "gorse", "hazel", "larch", "holly")
 PEOPLE = ("ana", "ben", "cy", "di")
 RULES = ("--rule=epoch_s=5", "--rule=cover_floor=0")  # Cover would spoil the counts of answers.
-TINY = catalogue.load("tiny")
+TINY = catalogue.load("tiny-0.4")  # An upgrade leaves the model as it is.
 QUESTION = ("--seed=1", "--max-tokens=8", "Hello?")
 ANSWER = reference.answer(TINY, "Hello?", 1, 8)
 
