@@ -2,9 +2,8 @@
 
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +14,12 @@ from blindpair.mpc import check, mac_check, seeds, transcript
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import SignedDigest, chunk_digest
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Rows, Words
+from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Brought, Part, Region, Words
 from blindpair.mpc.pcg import BASE_BYTES, HostExpander
 from blindpair.mpc.schedule import Engine, Step, cut_rows, inputs_by_position
 from blindpair.mpc.wires import LOGS, RANDOM
 
-_RESULTS = (Region.SENT, Region.RECEIVED, Region.PATH, Region.OUTPUT, *LOGS.values())
+_RESULTS = (Region.PATH, Region.OUTPUT, *LOGS.values())  # each row's must last until the check
 
 
 @dataclass(frozen=True, repr=False)
@@ -43,23 +42,35 @@ class Dealt(NamedTuple):
     chunk_digest: bytes
     pcg_corrections: memoryview
     coin_digests: memoryview
-    given: dict[Region, Words]  # what its script reads; `prepare` adds the PCG's outputs
+    dpf_keys: memoryview
     mac_corrections: memoryview  # host A has none
-    check_pads: Words
+
+
+@dataclass(repr=False)
+class UnderWay:
+    """A step that has been prepared, and the words of the turns that it has had."""
+
+    dealt: Dealt
+    brought: Brought
+    sent: list[bytes] = field(default_factory=list)
+    received: list[bytes] = field(default_factory=list)
 
 
 class _Exchanged(NamedTuple):
-    """The words of one step."""
+    """The words of one turn."""
 
-    number: int
+    step: int
+    turn: int
     openings: Sequence[slice]
-    by_side: tuple[Words, ...]  # (rows, words) each
+    by_side: tuple[bytes, ...]  # row after row
 
     def round_hashes(self, manifest: bytes) -> bytes:
-        word_bytes, sides = 8 * len(self.by_side[0]), [words.T.tobytes() for words in self.by_side]
+        words = self.openings[-1].stop
+        sides = [np.frombuffer(it, np.uint64).reshape(-1, words).T.tobytes() for it in self.by_side]
+        word_bytes = len(sides[0]) // words  # of all the rows
         cuts = [slice(word_bytes * at.start, word_bytes * at.stop) for at in self.openings]
         halves = [side[cut] for cut in cuts for side in sides]
-        return transcript.hash_rounds(halves, manifest, self.number)
+        return transcript.hash_rounds(halves, manifest, self.step, self.turn)
 
 
 @dataclass(repr=False)
@@ -71,8 +82,8 @@ class Outcome:
     chains: tuple[bytes, bytes, bytes]  # of the preprocessing, what was sent, and what was received
     path: bytes  # the digest of the keys on the borrows' paths
     macs: mac_check.MacCheck
-    token: tuple[int, int] | None  # its index in the answer, and its masked place in the alphabet
-    exchanged: Sequence[_Exchanged | bytes]  # with a token: the steps since the one before
+    tokens: dict[int, int]  # by index in the answer, each one's masked place in the alphabet
+    exchanged: Sequence[Sequence[_Exchanged | bytes]]  # for each: the turns since the one before
 
     def open_sums(self, their_coin: bytes) -> None:
         self._their_coin = their_coin
@@ -107,22 +118,22 @@ class Outcome:
 
     @property
     def is_last(self) -> bool:
-        return bool(self.token and self.token[0] + 1 == self.attempt.assignment.job.answer_length)
+        return self.attempt.assignment.job.answer_length - 1 in self.tokens
 
     @cached_property
-    def round_hashes(self) -> bytes:
-        """The token's part of the transcript. No frame needs it, so it can wait until one is
+    def round_hashes(self) -> dict[int, bytes]:
+        """Each token's part of the transcript. No frame needs it, so it can wait until one is
         flying.
         """
-        if not self.token:
-            return b""
-        view = self.attempt.assignment
-        round_hashes = _hashed(self.exchanged, view.manifest)
-        return transcript.blind(round_hashes, view.blinder, view.manifest, self.token[0])
+        manifest, blinder = self.attempt.manifest, self.attempt.assignment.blinder
+        return {
+            index: transcript.blind(_hashed(turns, manifest), blinder, manifest, index)
+            for index, turns in zip(self.tokens, self.exchanged, strict=True)
+        }
 
 
-def _hashed(steps: Sequence[_Exchanged | bytes], manifest: bytes) -> bytes:
-    return b"".join([s if isinstance(s, bytes) else s.round_hashes(manifest) for s in steps])
+def _hashed(turns: Sequence[_Exchanged | bytes], manifest: bytes) -> bytes:
+    return b"".join([it if isinstance(it, bytes) else it.round_hashes(manifest) for it in turns])
 
 
 def _failing_digest(view: Assignment, step: int) -> bytes:
@@ -135,11 +146,12 @@ class Attempt:
         self.assignment, self.manifest, self.side = assignment, assignment.manifest, side
         self.chunks = engine.chunks(assignment.job)
         self.chunks_fed = 0
-        self.waiting: deque[Dealt] = deque()
+        self.waiting: deque[Dealt] = deque()  # each until its last turn begins
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner
         self.signed_digests: list[SignedDigest] = []  # that have not yet gone into the transcript
         self.is_over = False
         self.engine = engine
+        self._under_way: UnderWay | None = None  # the first of those waiting
         self._expander = HostExpander(engine.kernel, side, assignment.seed, self.manifest)
         self._inputs = inputs_by_position(
             assignment.job,
@@ -160,6 +172,10 @@ class Attempt:
     def chunks_spent(self) -> int:
         return self.waiting[0].chunk if self.waiting else self.chunks_fed
 
+    @property
+    def is_prepared(self) -> bool:
+        return self._under_way is not None
+
     def add_chunk(self, preprocessing: bytes, corrections: bytes, of_chunk: bytes) -> None:
         for_both = memoryview(bytearray(preprocessing))  # the kernel finds writable arrays sooner
         for_b = memoryview(corrections if self.side is Side.B else b"")
@@ -169,30 +185,17 @@ class Attempt:
             raise DealerFault("a chunk of preprocessing has the wrong length")
         if base_bytes:
             self._expander.correct_base(for_b[:base_bytes])
-        check_pads = self._check_pads.draw(len(steps), mac_check.RANDOM_WORDS)
         for number, step in enumerate(steps):
             own, for_both = for_both[: step.size], for_both[step.size :]
             keys_at = step.pcg_bytes + mac_check.COIN_DIGESTS_BYTES
             parts = (
                 own[: step.pcg_bytes],
                 own[step.pcg_bytes : keys_at],
-                self._given(step, own[keys_at:]),
+                own[keys_at:],
                 for_b[base_bytes + number * mac_bytes :][:mac_bytes],
-                check_pads[number],
             )
             self.waiting.append(Dealt(step, self.chunks_fed, of_chunk, *parts))
         self.chunks_fed += 1
-
-    def _given(self, step: Step, dpf_keys: memoryview) -> dict[Region, Words]:
-        """Made for a whole chunk at once, since between two steps the caches go cold."""
-        random = RANDOM[self.side]
-        pad_words = self.engine.host_script(self.side, step.form).words[random]
-        return {
-            Region.INPUT: self._inputs[step.positions],
-            Region.MEMORY: self._memory,
-            Region.DPF_KEYS: np.frombuffer(dpf_keys, np.uint64).reshape(step.rows, -1),
-            random: self._pads.draw(step.rows, pad_words),
-        }
 
     def add_dealt(self, dealt: bytes) -> None:
         """A chunk as `dealer.deal` gives it."""
@@ -206,76 +209,115 @@ class Attempt:
             return 0, 0
         return 0 if self.chunks_fed else BASE_BYTES, mac_check.CORRECTION_BYTES
 
-    def prepare(self) -> None:
-        """If the next step begins a lot, gives each step of it the PCG's outputs, but only once."""
-        first, step = self.waiting[0], self.waiting[0].step
-        if not step.blocks or Region.ROOT_NODES in first.given:
-            return
-        lot = [first, *takewhile(lambda dealt: not dealt.step.blocks, [*self.waiting][1:])]
-        words = self.engine.host_script(self.side, step.form).words
-        nodes = self._expander.expand(first.pcg_corrections, step.blocks)
+    def prepare(self) -> UnderWay:
+        """Makes all that the next step's rows read, but only once. It is one piece of work, since
+        the PCG sweeps the processor's caches, and so slows all that follows it.
+        """
+        if not self._under_way:
+            self._under_way = UnderWay(self.waiting[0], self._bring(self.waiting[0]))
+        return self._under_way
+
+    def _bring(self, dealt: Dealt) -> Brought:
+        step, random = dealt.step, RANDOM[self.side]
+        script = self.engine.host_script(self.side, step.form)
+        regions = {
+            Region.INPUT: self._inputs[step.positions],
+            Region.MEMORY: self._memory,
+            Region.DPF_KEYS: np.frombuffer(dealt.dpf_keys, np.uint64).reshape(step.rows, -1),
+            random: self._pads.draw(step.rows, script.words[random]),
+        }
+        for region in _RESULTS:
+            regions[region] = np.empty((step.rows, script.words[region]), np.uint64)
+        nodes = self._expander.expand(dealt.pcg_corrections, step.blocks)
         for region, block in ((Region.ROOT_NODES, 0), (Region.TABLE_NODES, step.root_blocks)):
-            rows = cut_rows(nodes[block * BLOCK_OUTPUTS :], len(lot) * step.rows, words[region])
-            for dealt, own in zip(lot, np.split(rows, len(lot)), strict=True):
-                dealt.given[region] = own
+            own = nodes[block * BLOCK_OUTPUTS :]
+            regions[region] = cut_rows(own, step.rows, script.words[region])
+        return Brought(script, regions)
+
+    def begin_turn(self) -> tuple[UnderWay, range]:
+        """The step, and those of its rows that run now."""
+        under_way = self.prepare()
+        step, turn = under_way.dealt.step, len(under_way.sent)
+        if turn + 1 == step.turns:  # so the next step can be prepared meanwhile
+            self.waiting.popleft()
+            self._under_way = None
+        return under_way, step.rows_of(turn)
 
     def forget_words(self) -> None:
         """A replay accuses nobody, so it needs only their hashes."""
         self.sent[:] = [b""] * len(self.sent)
         self._exchanged = [_hashed(self._exchanged, self.manifest)]
 
-    def end_step(self, dealt: Dealt, openings: Sequence[slice], results: Rows) -> Outcome:
+    def end_step(self, ran: UnderWay) -> Outcome:
         number, engine = len(self.sent), self.engine
-        sent, received = results[Region.SENT], results[Region.RECEIVED]
-        self.sent.append(sent.tobytes())
-        latest = dealt.chunk_digest, self.sent[-1], received.tobytes()
+        dealt, results = ran.dealt, ran.brought.regions
+        self.sent.append(b"".join(ran.sent))
+        latest = dealt.chunk_digest, self.sent[-1], b"".join(ran.received)
         preprocessing, sent_chain, received_chain = map(check.chain, self._chains, latest)
         self._chains = preprocessing, sent_chain, received_chain
 
-        by_side = (sent, received) if self.side is Side.A else (received, sent)
-        self._exchanged.append(_Exchanged(number, openings, by_side))
-        token, exchanged = None, []
-        if engine.samples(dealt.step.form):
-            index = dealt.step.start + 1 - self.assignment.job.input_length
-            token = index, results[Region.OUTPUT].tobytes()[0]
-            exchanged, self._exchanged = self._exchanged, []
-
         logs = [results[region] for region in LOGS.values()]
+        (random,) = self._check_pads.draw(1, mac_check.RANDOM_WORDS)
         macs = mac_check.MacCheck(
             *(engine.kernel, engine.model.ring, self.side, self._mac_keys),
-            *(logs, dealt.check_pads, dealt.coin_digests, dealt.mac_corrections),
+            *(logs, random, dealt.coin_digests, dealt.mac_corrections),
         )
-        path = digest("path", results[Region.PATH].tobytes())
-        return Outcome(self, number, self._chains, path, macs, token, exchanged)
+        path = digest("path", results[Region.PATH].ravel().view(np.uint8).data)
+        return Outcome(self, number, self._chains, path, macs, *self._take_tokens(number, ran))
+
+    def _take_tokens(
+        self, number: int, ran: UnderWay
+    ) -> tuple[dict[int, int], list[Sequence[_Exchanged | bytes]]]:
+        """The step's tokens, and the turns that led to each."""
+        step, openings = ran.dealt.step, ran.brought.script.openings
+        by_side = (ran.sent, ran.received) if self.side is Side.A else (ran.received, ran.sent)
+        first, *later = (
+            _Exchanged(number, turn, openings, words)
+            for turn, words in enumerate(zip(*by_side, strict=True))
+        )
+        self._exchanged.append(first)
+        if not self.engine.samples(step.form):
+            return {}, []
+        to_first, self._exchanged = self._exchanged, []
+        index = step.start + 1 - self.assignment.job.input_length
+        masked = ran.brought.regions[Region.OUTPUT].tobytes()[::8]
+        return dict(enumerate(masked, index)), [to_first, *([turn] for turn in later)]
 
 
 def _size(steps: Sequence[Step]) -> int:
     return sum(step.size for step in steps)
 
 
-class _Member(NamedTuple):
+class Member(NamedTuple):
     attempt: Attempt
-    dealt: Dealt
-    rows: slice
+    under_way: UnderWay
+    rows: slice  # of the cohort's
 
 
 class Cohort:
-    """The next step of several attempts, all of one model and form, as one run of its script."""
+    """The next turn of several attempts, all of one model and form, as one run of its script.
+
+    Each may be at another row of its lot. So a request can join at any token, and a whole batch
+    still takes one call of the kernel for each exchange.
+    """
 
     def __init__(self, attempts: Sequence[Attempt]) -> None:
-        first, engine = attempts[0], attempts[0].engine
-        self._script = engine.host_script(first.side, first.waiting[0].step.form)
-        self.members: list[_Member] = []
-        given, end = [], 0
+        self.members: list[Member] = []
+        parts: list[Part] = []
+        end = 0
         for attempt in attempts:
-            attempt.prepare()
-            dealt = attempt.waiting.popleft()
-            start, end = end, end + dealt.step.rows
-            self.members.append(_Member(attempt, dealt, slice(start, end)))
-            given.append(dealt.given)
-        self._run = engine.kernel.start(self._script, given)
+            under_way, rows = attempt.begin_turn()
+            start, end = end, end + len(rows)
+            self.members.append(Member(attempt, under_way, slice(start, end)))
+            parts.append((under_way.brought, rows))
+        script = parts[0][0].script
+        self._run = attempts[0].engine.kernel.start_parts(script, parts)
         self._run.advance()
-        self._openings = deque(self._script.openings)
+        self._openings = deque(script.openings)
+
+    @property
+    def is_over(self) -> bool:
+        return not self._openings
 
     @property
     def outgoing(self) -> Words:
@@ -283,7 +325,7 @@ class Cohort:
         return self._run.made[Region.SENT][:, self._openings[0]]
 
     def frame(self) -> bytes:
-        """An attempt that is over keeps its place to the end of the step, but sends only zeros."""
+        """An attempt that is over keeps its place to the end of the turn, but sends only zeros."""
         outgoing = self.outgoing
         for member in self.members:
             if member.attempt.is_over:
@@ -291,15 +333,16 @@ class Cohort:
         return outgoing.tobytes()
 
     def advance(self, theirs: Words) -> list[Outcome]:
-        """Take the partner's answer to `outgoing`. Returns nothing until the step is over."""
-        made = self._run.made
-        made[Region.RECEIVED][:, self._openings.popleft()] = theirs
+        """Take the partner's answer to `outgoing`. Returns the steps that have ended with it."""
+        received = self._run.made[Region.RECEIVED]
+        received[:, self._openings.popleft()] = theirs
         self._run.advance()
         if self._openings:
             return []
-        return [
-            attempt.end_step(
-                dealt, self._script.openings, {part: made[part][rows] for part in _RESULTS}
-            )
-            for attempt, dealt, rows in self.members
-        ]
+        sent, ended = self._run.made[Region.SENT], []
+        for attempt, under_way, rows in self.members:
+            under_way.sent.append(sent[rows].tobytes())
+            under_way.received.append(received[rows].tobytes())
+            if len(under_way.sent) == under_way.dealt.step.turns:
+                ended.append(attempt.end_step(under_way))
+        return ended

@@ -2,9 +2,9 @@
 same one.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from functools import partial
-from itertools import chain, count, islice, pairwise, starmap
+from itertools import count, islice, starmap
 
 import numpy as np
 
@@ -109,9 +109,7 @@ def deal_in_parts(
     chunks = engine.chunks(job)
     steps = _Steps(engine, job, master, manifest)
     for number, chunk in enumerate(chunks):
-        firsts = [at for at, step in enumerate(chunk) if step.blocks]
-        lots = (chunk[first:end] for first, end in pairwise([*firsts, len(chunk)]))
-        for_both, for_b = zip(*map(steps.deal, lots), strict=True)
+        for_both, for_b = zip(*map(steps.deal, chunk), strict=True)
         base = b"" if number else steps.expander.base_correction
         yield b"".join(for_both), b"".join([base, *for_b])
 
@@ -131,15 +129,14 @@ class _Steps:
         self._flips = seeds.flips(master)
         self._memory = np.zeros(engine.dealer_script(Form()).words[Region.MEMORY], np.uint64)
 
-    def deal(self, steps: Sequence[Step]) -> tuple[bytes, bytes]:
-        """One lot, as one run of its script."""
-        kernel, script = self._engine.kernel, self._engine.dealer_script(steps[0].form)
-        first, words = steps[0].start, script.words
-        inputs = self._inputs[first : steps[-1].positions.stop]
+    def deal(self, step: Step) -> tuple[bytes, bytes]:
+        """All its rows, as one run of its script."""
+        kernel, script = self._engine.kernel, self._engine.dealer_script(step.form)
+        inputs, words = self._inputs[step.positions], script.words
         given = {Region.INPUT: inputs, Region.MEMORY: self._memory}
         for region, source in zip((*RANDOM, Region.FLIPS), (*self._pads, self._flips), strict=True):
             given[region] = source.draw(len(inputs), words[region])
-        roots = empty_nodes(steps[0].root_blocks)
+        roots = empty_nodes(step.root_blocks)
         given[Region.ROOT_NODES] = cut_rows(roots, len(inputs), words[Region.ROOT_NODES])
         run = kernel.start(script, [given])
 
@@ -149,12 +146,10 @@ class _Steps:
         corrections = self.expander.program(np.frombuffer(bits, np.uint8), roots)
         run.advance()  # which writes the DPFs that start from those roots
 
-        rows_of = [slice(step.start - first, step.start - first + step.rows) for step in steps]
-        logs = [[run.made[region][rows, None] for region in LOGS.values()] for rows in rows_of]
-        random = [pads.draw(len(steps), mac_check.RANDOM_WORDS) for pads in self._check_pads]
+        logs = [run.made[region][:, None] for region in LOGS.values()]
+        random = [pads.draw(1, mac_check.RANDOM_WORDS)[0] for pads in self._check_pads]
         coins, for_b = mac_check.deal(kernel, self._engine.model.ring, self._mac_keys, logs, random)
-        dpf_keys = [run.made[Region.DPF_KEYS][rows].tobytes() for rows in rows_of]
-        return b"".join([corrections, *chain(*zip(coins, dpf_keys, strict=True))]), for_b
+        return b"".join([corrections, coins, run.made[Region.DPF_KEYS].data]), for_b
 
 
 def dealt_wrongly(

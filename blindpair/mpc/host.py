@@ -1,8 +1,9 @@
 """One host of a pair: frames in, frames and events out.
 
 The hosts move in lock step. In each *exchange* both send a frame at once. A *pass* runs the next
-step of every request whose preprocessing they have compared. The checks of the pass before ride on
-its first four exchanges, and a token is released when its check has passed.
+turn of every request whose preprocessing they have compared. The checks of the steps that ended in
+the pass before ride on its first four exchanges. A step's tokens are released when its check has
+passed, and none sooner.
 
 Which requests are in a pass, or in a check, depends only on frames that both hosts have seen, so
 nothing in a frame needs a label. A request that fails here keeps its place until the partner has
@@ -129,7 +130,7 @@ def _same_chunk(one: SignedDigest, other: SignedDigest) -> bool:
     return one.digest == other.digest
 
 
-_IDLES_A_PASS = 8  # fewer than a token has exchanges
+_IDLES_A_PASS = 6  # fewer than a token has exchanges
 
 
 class Frame(Message):
@@ -285,7 +286,7 @@ class Host:
         for attempt in ready:
             alike[attempt.engine.model.digest, attempt.waiting[0].step.form].append(attempt)
         self._running = list(map(Cohort, alike.values()))
-        self._unprepared = ready
+        self._unprepared = [attempt for attempt in ready if not attempt.is_prepared]
         return [attempt.manifest for attempt in ready]
 
     def _is_ready(self, attempt: Attempt) -> bool:
@@ -295,9 +296,9 @@ class Host:
         running, offset = [], 0
         for cohort in self._running:
             shape, size = cohort.outgoing.shape, cohort.outgoing.size
-            if ran := cohort.advance(np.frombuffer(words, np.uint64, size, offset).reshape(shape)):
-                self._ran += ran
-            else:
+            theirs = np.frombuffer(words, np.uint64, size, offset).reshape(shape)
+            self._ran += cohort.advance(theirs)
+            if not cohort.is_over:
                 running.append(cohort)
             offset += 8 * size
         self._running = running
@@ -372,13 +373,11 @@ class Host:
             return [self._fail(Aborted(manifest))]
         if not has_passed:
             return [self._fail(self._dispute(index, their_opening))]
-        if not outcome.token:
-            return []
-        released = Released(manifest, *outcome.token, _take_transcript(outcome))
+        released = _release(outcome)
         if not outcome.is_last:
-            return [released]
+            return released
         self._forget(manifest)
-        return [released, Finished(manifest)]
+        return [*released, Finished(manifest)]
 
     def _dispute(self, index: int, their_opening: check.Opening) -> Disputed:
         outcome = self._checking[index]
@@ -442,9 +441,13 @@ class Host:
         self._offers = [offer for offer in self._offers if offer.manifest != manifest]
 
 
-def _take_transcript(outcome: Outcome) -> Transcript:
-    signed_digests, outcome.attempt.signed_digests = outcome.attempt.signed_digests, []
-    return Transcript((outcome.round_hashes,), tuple(signed_digests))
+def _release(outcome: Outcome) -> list[Event]:
+    attempt, released = outcome.attempt, list[Event]()
+    for index, masked in outcome.tokens.items():
+        signed_digests, attempt.signed_digests = attempt.signed_digests, []
+        transcript = Transcript((outcome.round_hashes[index],), tuple(signed_digests))
+        released.append(Released(attempt.manifest, index, masked, transcript))
+    return released
 
 
 def _sizes(frame: Frame) -> tuple[int, ...]:

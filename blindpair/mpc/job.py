@@ -7,7 +7,7 @@ from blindpair.base.errors import ClientFault
 from blindpair.model.model import Model
 from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
 
-ENGINE_VERSION = 15
+ENGINE_VERSION = 16
 """Raise it with any change to the preprocessing, or to a host's shares, round hashes, sealed
 tokens or signatures. Across versions, a replay differs from what an honest host signed.
 """
@@ -20,6 +20,9 @@ MAX_POSITIONS = CONTEXT_TOKENS + 2 * PAD_MULTIPLE
 
 MAX_STEPS = 2 * MAX_POSITIONS
 """A position of the prompt is in two steps at most, and any other in one."""
+
+MAX_LOT_TOKENS = 9
+"""The most output tokens that share one check. None of them leaves a host before the last."""
 
 DRAW_BYTES = 3  # each holds one piece of a draw, under a mask of its own
 

@@ -39,33 +39,28 @@ RANDOM_WORDS = COIN_BYTES // 8 + (len(LOGS) + len(_SUM_OF_MAC)) * SUBSETS
 
 
 class _Randomness:
-    """What one host's seed gives for some checks: `RANDOM_WORDS` on the last axis, cut up."""
+    """What one host's seed gives for a check: `RANDOM_WORDS`, cut up."""
 
     def __init__(self, words: Words) -> None:
-        self.coins = words[..., : COIN_BYTES // 8]
-        pads = words[..., COIN_BYTES // 8 :].reshape(*words.shape[:-1], -1, SUBSETS)
-        self.sum_pads, self.mac_pads = pads[..., : len(LOGS), :], pads[..., len(LOGS) :, :]
+        self.coin = words[: COIN_BYTES // 8].tobytes()
+        pads = words[COIN_BYTES // 8 :].reshape(-1, SUBSETS)
+        self.sum_pads, self.mac_pads = pads[: len(LOGS)], pads[len(LOGS) :]
 
 
 def deal(
-    kernel: Kernel,
-    ring: int,
-    mac_keys: Words,
-    logs: Sequence[Sequence[Words]],
-    random: Sequence[Words],
-) -> tuple[list[bytes], bytes]:
-    """For some steps: each one's digests of the coins, and all their corrections for host B.
+    kernel: Kernel, ring: int, mac_keys: Words, logs: Sequence[Words], random: Sequence[Words]
+) -> tuple[bytes, bytes]:
+    """For one step: the digests of the coins, and the corrections for host B.
 
-    A step's `logs` have the pads of its openings, (rows, 1, words) for each number of keys.
-    `random` is (steps, RANDOM_WORDS) for each host.
+    `logs` has the pads of its openings, (rows, 1, words) for each number of keys. `random` has
+    `RANDOM_WORDS` for each host.
     """
     of_a, of_b = map(_Randomness, random)
-    coins = [(a.tobytes(), b.tobytes()) for a, b in zip(of_a.coins, of_b.coins, strict=True)]
-    by_step = [_subset_sums(kernel, *both, own) for both, own in zip(coins, logs, strict=True)]
-    sums = np.array(by_step)[:, :, 0] + (of_a.sum_pads + of_b.sum_pads << _readable(ring))
-    macs = sums[:, _SUM_OF_MAC] * mac_keys[_KEY_OF_MAC]
+    pads = np.concatenate(_subset_sums(kernel, of_a.coin, of_b.coin, logs))
+    sums = pads + (of_a.sum_pads + of_b.sum_pads << _readable(ring))
+    macs = sums[_SUM_OF_MAC] * mac_keys[_KEY_OF_MAC]
     corrections = macs - of_a.mac_pads - of_b.mac_pads
-    return [_coin_digest(a) + _coin_digest(b) for a, b in coins], corrections.tobytes()
+    return _coin_digest(of_a.coin) + _coin_digest(of_b.coin), corrections.tobytes()
 
 
 class MacCheck:
@@ -90,7 +85,7 @@ class MacCheck:
         self._random = _Randomness(random)
         self._their_coin_digest = coin_digests[side.other * COIN_BYTES :][:COIN_BYTES]
         self._corrections = corrections
-        self.coin = self._random.coins.tobytes()
+        self.coin = self._random.coin
 
     def is_their_coin(self, coin: bytes) -> bool:
         """With a coin of its own choice, a liar could search for subsets that miss its lie."""

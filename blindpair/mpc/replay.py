@@ -67,9 +67,8 @@ class SignedOutput(NamedTuple):
     masked: int
     fingerprint: bytes  # of its round hashes
 
-    def differs_from(self, due: Outcome) -> bool:
-        assert due.token
-        return self != (due.token[1], fingerprints_of([due.round_hashes]))
+    def differs_from(self, due: Outcome, index: int) -> bool:
+        return self != (due.tokens[index], fingerprints_of([due.round_hashes[index]]))
 
 
 class BadEvidence(PeerFault):
@@ -108,8 +107,8 @@ class Replay:
             raise BadEvidence("the preprocessing does not fit the job") from None
         for received in steps:
             self._last = outcome = _run_step(attempt.engine, attempt, received)
-            if outcome.token and (signed := self._released.get(outcome.token[0])):
-                self._is_token_wrong |= signed.differs_from(outcome)
+            for index in outcome.tokens.keys() & self._released.keys():
+                self._is_token_wrong |= self._released[index].differs_from(outcome, index)
         attempt.forget_words()
 
     def deviated(self, check_received: bytes) -> bool:
@@ -148,10 +147,11 @@ def _run_step(engine: Engine, attempt: Attempt, received: bytes) -> Outcome:
     script = engine.host_script(attempt.side, step.form)
     if len(received) != _received_bytes(engine, attempt.side, step):
         raise BadEvidence("a step's transcript has the wrong length")
-    theirs = np.frombuffer(received, np.uint64).reshape(step.rows, -1)
-    cohort = Cohort([attempt])
-    for opening in script.openings:
-        outcomes = cohort.advance(theirs[:, opening])
+    turns = np.frombuffer(received, np.uint64).reshape(step.turns, step.rows // step.turns, -1)
+    for theirs in turns:
+        cohort = Cohort([attempt])
+        for opening in script.openings:
+            outcomes = cohort.advance(theirs[:, opening])
     return outcomes[0]
 
 
@@ -174,8 +174,9 @@ def rerun(
         for attempt in hosts:
             attempt.add_dealt(preprocessing)
         while hosts[Side.A].waiting:
-            if (outcome := _run_together(hosts)).token:
-                yield Due(outcome.token[1], outcome.round_hashes, chunk)
+            for outcome in _run_together(hosts):
+                for index, masked in outcome.tokens.items():
+                    yield Due(masked, outcome.round_hashes[index], chunk)
 
 
 @cache
@@ -185,10 +186,10 @@ def warm_up(model: Model) -> None:
     list(rerun(model, job, blank, blank, bytes(masked_input_bytes(job)), blank))
 
 
-def _run_together(hosts: list[Attempt]) -> Outcome:
+def _run_together(hosts: list[Attempt]) -> Iterator[Outcome]:
+    """One turn. Yields host A's outcome, if that ends a step."""
     of_a, of_b = (Cohort([attempt]) for attempt in hosts)
-    while True:
+    while not of_a.is_over:
         from_a, from_b = of_a.outgoing, of_b.outgoing
         of_b.advance(from_a)
-        if outcomes := of_a.advance(from_b):
-            return outcomes[0]
+        yield from of_a.advance(from_b)

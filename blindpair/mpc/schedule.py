@@ -16,7 +16,7 @@ from blindpair.mpc import mac_check, pcg, seeds
 from blindpair.mpc.circuit import Circuit, Form, Row
 from blindpair.mpc.dealer_gates import DealerGates
 from blindpair.mpc.host_gates import HostGates
-from blindpair.mpc.job import DRAW_BYTES, Job, check_job
+from blindpair.mpc.job import DRAW_BYTES, MAX_LOT_TOKENS, Job, check_job
 from blindpair.mpc.kernel.native import NativeKernel
 from blindpair.mpc.kernel.plain import Kernel
 from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Script, Words
@@ -24,7 +24,7 @@ from blindpair.mpc.recording import Recorder
 from blindpair.mpc.wires import Masked, Party, Secrets
 
 CHUNK_BYTES = 2**18
-"""A chunk holds as many lots as fit in this, and a lot as many rows. Each has at least one."""
+"""A chunk holds as many steps as fit in this, and a step as many rows. Each has at least one."""
 
 SLOT_MULTIPLE = 64
 """Dense attention grows by this many slots at a time, so that nearby positions share a form."""
@@ -33,16 +33,18 @@ _WORD_BITS = 64
 
 
 class Step(NamedTuple):
-    """Consecutive positions of one form, which run together and are checked together.
+    """Consecutive positions of one form, with one use of the PCG, one check and one statement.
+
+    The rows of a prompt run all at once, in one *turn*. A sampled token waits for the one before
+    it, so a *lot* of them has a turn for each row.
 
     Its preprocessing is the PCG's corrections, then the check's part, then each row's DPF keys.
-    Steps come in *lots*, whose first has the PCG's outputs for them all, and the others none. Each
-    use of the PCG sweeps the processor's caches, and so slows all that follows it.
     """
 
     form: Form
     start: int
     rows: int
+    turns: int
     root_blocks: int  # of the PCG's outputs; those for borrow tables follow
     blocks: int
     pcg_bytes: int
@@ -51,6 +53,10 @@ class Step(NamedTuple):
     @property
     def positions(self) -> slice:
         return slice(self.start, self.start + self.rows)
+
+    def rows_of(self, turn: int) -> range:
+        each = self.rows // self.turns
+        return range(turn * each, (turn + 1) * each)
 
 
 class Engine:
@@ -71,34 +77,34 @@ class Engine:
         check_job(job)
         chunks: list[list[Step]] = []
         room = 0
-        for lot in self._lots(job):
-            size = sum(step.size for step in lot)
-            if size > room:
+        for step in self._steps(job):
+            if step.size > room:
                 chunks.append([])
                 room = CHUNK_BYTES
-            chunks[-1] += lot
-            room -= size
+            chunks[-1].append(step)
+            room -= step.size
         return chunks
 
-    def _lots(self, job: Job) -> Iterator[list[Step]]:
-        """A sampled token waits for the one before it. The client's tokens run many at once."""
+    def _steps(self, job: Job) -> Iterator[Step]:
+        """The first token is in no lot with later ones, so that an answer begins at once."""
         blocks_before = 0
-        for form, group in groupby(self._rows(job), key=lambda row: row[0]):
+        kinds = groupby(self._rows(job), key=lambda row: (row[0], row[1] < job.input_length))
+        for (form, _), group in kinds:
             positions = [position for _, position in group]
             words = self.dealer_script(form).words
             key_bytes = 8 * words[Region.DPF_KEYS]
             outputs = [_WORD_BITS * words[part] for part in (Region.ROOT_BITS, Region.TABLE_BITS)]
             fitting = max(CHUNK_BYTES // (key_bytes + sum(outputs) // 2), 1)
+            if self.samples(form):
+                fitting = min(fitting, MAX_LOT_TOKENS)
             for start in positions[::fitting]:
                 rows = min(fitting, positions[-1] + 1 - start)
                 root_blocks, table_blocks = (-(-rows * n // BLOCK_OUTPUTS) for n in outputs)
                 blocks = root_blocks + table_blocks
                 pcg_bytes = pcg.correction_bytes(blocks_before, blocks)
-                each = 1 if self.samples(form) else rows
-                size = mac_check.COIN_DIGESTS_BYTES + each * key_bytes
-                first = Step(form, start, each, root_blocks, blocks, pcg_bytes, pcg_bytes + size)
-                later = range(start + each, start + rows)
-                yield [first, *(Step(form, position, 1, 0, 0, 0, size) for position in later)]
+                turns = rows if self.samples(form) else 1
+                size = pcg_bytes + mac_check.COIN_DIGESTS_BYTES + rows * key_bytes
+                yield Step(form, start, rows, turns, root_blocks, blocks, pcg_bytes, size)
                 blocks_before += blocks
 
     def _rows(self, job: Job) -> Iterator[tuple[Form, int]]:

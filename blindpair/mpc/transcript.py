@@ -39,14 +39,13 @@ def fingerprints_of(round_hashes: Iterable[bytes]) -> bytes:
     return fingerprints("a token's round hashes", round_hashes, FINGERPRINT_BYTES)
 
 
-def hash_rounds(halves: Iterable[bytes], manifest: bytes, step: int) -> bytes:
+def hash_rounds(halves: Iterable[bytes], manifest: bytes, step: int, turn: int) -> bytes:
     """`halves` has, for each exchange, what A sent and then what B sent.
 
-    Unsalted, one search for a second preimage would serve every step of every question.
+    Unsalted, one search for a second preimage would serve every turn of every question.
     """
-    return fingerprints(
-        "round hash", halves, ROUND_HASH_BYTES, salt=manifest + step.to_bytes(4, "little")
-    )
+    salt = manifest + step.to_bytes(4, "little") + turn.to_bytes(4, "little")
+    return fingerprints("round hash", halves, ROUND_HASH_BYTES, salt)
 
 
 def blind(round_hashes: bytes, blinder: bytes, manifest: bytes, index: int) -> bytes:

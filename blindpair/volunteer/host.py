@@ -57,9 +57,9 @@ class Hosted:
     def has_met_dealer(self) -> bool:
         return self._chunks_fed > 0
 
-    def note_step(self) -> None:
-        """Or the partner's dealer could have the partner blamed, by trickling out a long prompt."""
-        self._progressed_at_s = self._context.clock.now_s()
+    def note_turn(self) -> None:
+        """Tokens are too rare to go by: a long prompt gives none, and a lot only at its end."""
+        self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
 
     def want(self, limit: int) -> None:
         if limit > self._chunks_asked:
@@ -170,7 +170,7 @@ class Hosting:
         engine.idle()
         for manifest in engine.begun:
             if hosted := self._hosted.get(manifest):
-                hosted.note_step()
+                hosted.note_turn()
                 hosted.want(engine.wanted(manifest))
         for event in events:
             if not isinstance(event, Released):

@@ -43,7 +43,6 @@ CLIENTS = "clients"
 ASK: ContextVar[int] = ContextVar("ask")  # whose task this is, in a process of many clients
 
 _OPENING_SAMPLE_BYTES = 16
-_OPENING_EVERY = 4  # steps
 _ASKER_LINGERS_S = 15.0  # longer than a host waits for any step
 _HEAD = slice(1, 32)  # long enough for any tag
 
@@ -140,7 +139,7 @@ class NodeTaps(_Taps):
 
     def _opened(self, attempt: Attempt, *_: object) -> None:
         self._works_on(attempt)
-        if self._is_askers(attempt.manifest) and len(attempt.sent) % _OPENING_EVERY == 1:
+        if self._is_askers(attempt.manifest):
             sample = attempt.sent[-1][:_OPENING_SAMPLE_BYTES]
             self._truth.write(Known(attempt.manifest, Secret.OPENING, sample))
 

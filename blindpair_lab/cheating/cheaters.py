@@ -15,7 +15,7 @@ from blindpair.base.signing import Signer
 from blindpair.client import attempt as client
 from blindpair.model.model import Model
 from blindpair.mpc import check
-from blindpair.mpc.attempt import Assignment, Cohort, Outcome
+from blindpair.mpc.attempt import Assignment, Cohort, Member, Outcome
 from blindpair.mpc.dealer import Chunk, Dealer, sign_chunk
 from blindpair.mpc.host import (
     Aborted,
@@ -63,7 +63,8 @@ class Cheater:
 class _Plot:
     trick: Trick
     record: Record
-    tokens_left: int  # to let through first
+    moment: int  # how many tokens to let through first
+    reached: int = 0
 
 
 class CheatingHost(Host):
@@ -78,7 +79,7 @@ class CheatingHost(Host):
     def admit(self, model: Model, assignment: Assignment) -> Record:
         record = super().admit(model, assignment)
         if trick := self._cheater.pick(assignment.manifest, as_dealer=False):
-            # A token is released four exchanges into the next step, so leave steps to spoil.
+            # A check ends four exchanges into the next token, so leave tokens to spoil.
             moment = self._cheater.random.randrange(max(1, assignment.job.answer_length - 2))
             self._plots[assignment.manifest] = _Plot(trick, record, moment)
         return record
@@ -94,7 +95,22 @@ class CheatingHost(Host):
     def receive(self, data: bytes) -> list[Event]:
         events = super().receive(data)
         events = [self._hide_conflict(event) for event in events]
-        return [self._alter_event(event) for event in events] if self._plots else events
+        if not self._plots:
+            return events
+        return [*map(self._alter_event, events), *self._follow_tokens()]
+
+    def _follow_tokens(self) -> Iterator[Event]:
+        """By the token that is being computed, so that a lie can fall in any row of a lot."""
+        members = [member for cohort in self._running for member in cohort.members]
+        for member in () if self._checking else members:
+            manifest, index = member.attempt.manifest, token_of(member)
+            if index < 1 or (plot := self._plots.get(manifest)) is None:
+                continue
+            plot.reached = index
+            if self._strikes(manifest, Trick.DESERTION):
+                self._fail(Aborted(manifest))  # and the shell never hears
+            elif self._strikes(manifest, Trick.ACCUSATION):
+                yield self._fail(_baseless_dispute(manifest, plot.record))
 
     def _note(self, outcome: Outcome) -> bytes:
         note = super()._note(outcome)
@@ -109,7 +125,7 @@ class CheatingHost(Host):
 
     def _strikes(self, manifest: bytes, trick: Trick) -> bool:
         plot = self._plots.get(manifest)
-        if plot is None or plot.trick is not trick or plot.tokens_left > 0:
+        if plot is None or plot.trick is not trick or plot.reached < plot.moment:
             return False
         del self._plots[manifest]
         (self._cheater.on_false_output if trick is Trick.OUTPUT else self._cheater.on_lie)(manifest)
@@ -145,15 +161,10 @@ class CheatingHost(Host):
             return event
         if not isinstance(event, Released):
             del self._plots[manifest]
-        elif self._strikes(manifest, Trick.OUTPUT):
+            return event
+        plot.reached = event.index
+        if self._strikes(manifest, Trick.OUTPUT):
             return dataclasses.replace(event, masked=event.masked ^ 1)
-        elif manifest not in self._attempts:
-            return event  # It was the last token, so there is nothing left to give up.
-        elif self._strikes(manifest, Trick.DESERTION):
-            self._fail(Aborted(manifest))  # and the shell never hears
-        elif self._strikes(manifest, Trick.ACCUSATION):
-            return self._fail(_baseless_dispute(manifest, plot.record))
-        plot.tokens_left -= 1
         return event
 
 
@@ -206,6 +217,12 @@ def framing_client(on_lie: Callable[[], None] = lambda: None) -> Iterator[None]:
 
     with mock.patch.object(client.Attempt, "read", misread):
         yield
+
+
+def token_of(member: Member) -> int:
+    """The index of the token that it is sampling, which is negative while it reads the prompt."""
+    position = member.under_way.dealt.step.start + len(member.under_way.sent)
+    return position + 1 - member.attempt.assignment.job.input_length
 
 
 def miscount(outcome: Outcome, digest: bytes) -> None:

@@ -143,7 +143,8 @@ class _ForgingHost(CheatingHost):
         # A request's memory starts with a ring of one-hot tokens: masked, share and MAC.
         length = history_length(attempt.engine.model.layers)
         tokens = attempt._memory[: length * 3 * INPUT_TOKENS].reshape(-1, 3, INPUT_TOKENS)
-        _, share, mac = tokens[attempt.waiting[0].step.start % length]
+        under_way = attempt.prepare()
+        _, share, mac = tokens[(under_way.dealt.step.start + len(under_way.sent)) % length]
         error = np.array([self._random.getrandbits(_ERROR_BITS) for _ in share], np.uint64)
         share += error
         mac += error * np.uint64(mac_key)

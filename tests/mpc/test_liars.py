@@ -14,10 +14,11 @@ from blindpair.mpc.attempt import Assignment, Attempt
 from blindpair.mpc.dealer import Chunk, deal, sign_chunk
 from blindpair.mpc.host import ChunksDiffer, Disputed, Event, Finished, Frame, Round
 from blindpair.mpc.host_gates import HostGates
-from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN, MAX_LOT_TOKENS, Side
 from blindpair.mpc.kernel.script import Region
-from blindpair.mpc.replay import BadEvidence, Record, _run_step
+from blindpair.mpc.replay import BadEvidence, Record, _run_step, rerun
 from blindpair.mpc.schedule import engine_for
+from blindpair.mpc.transcript import first_astray
 from blindpair.mpc.wires import Borrows, Field, Masked, Pending, Shared
 from blindpair_lab.bench.committee import Committee, Request
 from blindpair_lab.cheating.cheaters import flipped, miscount
@@ -68,7 +69,11 @@ class ForgerWithTheKeys(Forger):
 
 
 @pytest.mark.parametrize("side", Side)
-@pytest.mark.parametrize(("position", "openings"), [(40, 6), (64, 18)], ids=["prompt", "answer"])
+@pytest.mark.parametrize(
+    ("position", "openings"),
+    [(40, 6), (64, 18), (65, 18), (66, 18)],
+    ids=["prompt", "first of a lot", "middle of a lot", "last of a lot"],
+)
 def test_every_opening_is_checked_and_the_check_shows_nothing_but_the_keys(
     position: int, openings: int, side: Side
 ) -> None:
@@ -77,7 +82,7 @@ def test_every_opening_is_checked_and_the_check_shows_nothing_but_the_keys(
     def ending(gates: type[Forger], opening: int) -> type:
         committee = Committee(TINY, 1)
         committee.hosts[side]._engine_for = lambda _: engine.engine_with(TINY, gates)
-        request = committee.ask("help", 1, 2, master=MASTER)
+        request = committee.ask("help", 1, 4, master=MASTER)
         committee.hosts[side]._attempts[request.manifest]._inputs[position, 1] += opening << 32
         committee.run()
         return type(request.endings[side.other])
@@ -85,6 +90,22 @@ def test_every_opening_is_checked_and_the_check_shows_nothing_but_the_keys(
     for opening in range(1, 1 + openings):
         assert (ending(Forger, opening), ending(ForgerWithTheKeys, opening)) == (Disputed, Finished)
     assert ending(Forger, 1 + openings) is Finished, "there is no such opening"
+
+
+@pytest.mark.parametrize("row", engine.ROWS_OF_A_LOT)
+@pytest.mark.parametrize("side", Side)
+def test_round_hashes_show_who_forged_a_row_of_a_lot(side: Side, row: str) -> None:
+    """From the next exchange on its partner goes astray too, through no fault of its own."""
+    committee, index = Committee(TINY, 1), engine.ROWS_OF_A_LOT[row]
+    committee.hosts[side]._engine_for = lambda _: engine.engine_with(TINY, ForgerWithTheKeys)
+    request = committee.ask("help", 1, 1 + MAX_LOT_TOKENS, master=MASTER)
+    committee.hosts[side]._attempts[request.manifest]._inputs[63 + index, 1] += 1 << 32
+    engine.run_to_token(committee, 2)
+    signed = engine.run_to_round(committee, side.other, Round.COINS).round_hashes
+    view = request.assignments[side]
+    due = list(rerun(TINY, view.job, view.manifest, MASTER, view.masked_input, view.blinder))
+    astray = [first_astray(due[at].round_hashes, signed[at]) for at in range(1, index + 1)]
+    assert astray == [set()] * (index - 1) + [{side}]
 
 
 class LastBorrowFlipper(HostGates):

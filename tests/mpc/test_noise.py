@@ -27,13 +27,15 @@ from tests.support.gates import NOTES, note
 from tests.support.scale import AtScale
 
 PROMPTS = ("a" * 64, "My landlord changed the locks last night. Can he really do that?")
-TOKENS = 3
+TOKENS = 4  # the first, and a lot of three
 SIGNIFICANCE = 1e-4
 
-# When each lie is told, in the first word's lowest bit. The next token's frames ride on its check.
+# When each lie is told, in the first word's lowest bit. The rest of the lot runs before its check.
 LIES = {
     "a false score": FIRST_TOKEN_EXCHANGE + EXCHANGES_PER_TOKEN - 5,
     "a false borrow": FIRST_TOKEN_EXCHANGE + EXCHANGES_PER_TOKEN - 1,
+    "a false borrow amid a lot": FIRST_TOKEN_EXCHANGE + 2 * EXCHANGES_PER_TOKEN - 1,
+    "a false borrow at a lot's end": FIRST_TOKEN_EXCHANGE + 3 * EXCHANGES_PER_TOKEN - 1,
 }
 
 

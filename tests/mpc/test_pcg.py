@@ -257,8 +257,7 @@ def test_no_output_serves_two_steps_or_two_uses() -> None:
     for chunk in deal(TINY, job, MASTER, MANIFEST):
         attempt.add_dealt(chunk)
         while attempt.waiting:
-            attempt.prepare()
-            regions = attempt.waiting.popleft().given
+            regions = attempt._bring(attempt.waiting.popleft()).regions
             given_out += [regions[Region.ROOT_NODES], regions[Region.TABLE_NODES]]
     low, high = np.concatenate([nodes.reshape(-1, 2) for nodes in given_out]).T
     offset = DealerExpander(engine.kernel, MASTER, MANIFEST).offset

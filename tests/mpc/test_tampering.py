@@ -22,7 +22,7 @@ from tests.support import engine
 from tests.support.engine import TINY, convicts, random_text, run_until
 from tests.support.scale import AtScale
 
-TOKENS = 4  # enough for a second chunk, and for a second round of the PCG
+TOKENS = 4  # enough for a second chunk, a second round of the PCG, and a lot of three
 CHUNKS = engine_for(TINY).chunks(Job(64, TOKENS))
 TOKEN_EXCHANGES = range(engine.FIRST_TOKEN_EXCHANGE, 999, EXCHANGES_PER_TOKEN)[:TOKENS]
 LAST_OPENING = TOKEN_EXCHANGES[-1]
@@ -39,10 +39,10 @@ class Case:
     error: int  # one bit, or a whole random word
 
     def run_to_any_opening(self) -> int:
-        """Returns how many tokens have been opened by then."""
+        """Returns how many tokens are in the steps that have ended by then."""
         exchange = self.rng.randint(engine.FIRST_OPENING, LAST_OPENING)
         run_until(self.committee, exchange)
-        return sum(opened < exchange for opened in TOKEN_EXCHANGES)
+        return int(TOKEN_EXCHANGES[0] < exchange)
 
     def is_disputed(self) -> bool:
         """If so, the conflict must be proof, and its evidence must convict the cheater."""

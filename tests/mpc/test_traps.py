@@ -48,6 +48,7 @@ from tests.support import engine
 from tests.support.engine import (
     FIRST_OPENING,
     FIRST_TOKEN_EXCHANGE,
+    ROWS_OF_A_LOT,
     TINY,
     convicts,
     deviated,
@@ -135,6 +136,22 @@ def test_a_false_borrow_that_opens_no_word(defended: bool, remove: Remove) -> No
         assert convicts(committee, request, _dispute(request, at=Side.A))
     else:
         assert not reference.answer(TINY, "help", 1, 20).startswith(request.answer())
+
+
+@pytest.mark.parametrize("row", ROWS_OF_A_LOT)
+def test_the_keys_of_every_row_of_a_lot_are_compared(row: str) -> None:
+    committee = Committee(TINY, 1)
+    request = committee.ask("help", 1, 20, master=MASTER)
+    records = engine.records(committee, request)
+    run_until(committee, GELU_EXCHANGE + ROWS_OF_A_LOT[row] * EXCHANGES_PER_TOKEN)
+    engine.lie(committee, Side.B, -1, 2**64 - 1, believed=True)
+    engine.run_to_token(committee, ROWS_OF_A_LOT["last"] + 1)
+    of_a, of_b = (engine.run_to_round(committee, side, Round.SUMS) for side in Side)
+    assert of_a.macs.differences(of_b.sums) == of_b.macs.differences(of_a.sums)
+    committee.run()
+    assert isinstance(request.endings[Side.A], Disputed)
+    assert len(request.released[Side.A]) == 1
+    assert engine.convicted(committee, request, records) == {Side.B}
 
 
 def _frames_from_a(committee: Committee) -> list[Frame]:
@@ -507,8 +524,8 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
-        *(("tiny", path, "15 dab0383afa04fec6aaae88e093975a49") for path in supported_paths()),
-        ("small", None, "15 0ddc342461ed7d0f0d1e19215835348b"),
+        *(("tiny", path, "16 a07efa3b2b43b336b1d3c5cd1f15d1d5") for path in supported_paths()),
+        ("small", None, "16 7510791bf03481d32f581a851c489826"),
     ],
 )
 def test_preprocessing_and_shares_are_the_same_on_every_processor(
@@ -528,8 +545,8 @@ def test_preprocessing_and_shares_are_the_same_on_every_processor(
     assert f"{ENGINE_VERSION} {digest('pin', encode((last, round_hashes))).hex()[:32]}" == pinned
 
 
-def test_a_second_preimage_of_a_mark_serves_one_step_of_one_attempt() -> None:
-    places = [(bytes(32), 0), (bytes(32), 1), (os.urandom(32), 0)]
+def test_a_second_preimage_of_a_mark_serves_one_turn_of_one_attempt() -> None:
+    places = [(bytes(32), 0, 0), (bytes(32), 1, 0), (bytes(32), 0, 1), (os.urandom(32), 0, 0)]
     assert len({transcript.hash_rounds([b"the same words"], *place) for place in places}) == len(
         places
     )

@@ -15,11 +15,12 @@ from blindpair.mpc.attempt import Assignment, Outcome
 from blindpair.mpc.dealer import Chunk, deal, sign_chunk
 from blindpair.mpc.host import Frame, Round, decode_frame
 from blindpair.mpc.host_gates import HostGates
-from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN, MAX_LOT_TOKENS, Side
 from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.replay import Evidence, Record, Replay, step_sizes
 from blindpair.mpc.schedule import Engine
 from blindpair_lab.bench.committee import Committee, Request
+from blindpair_lab.cheating.cheaters import token_of
 
 TINY = catalogue.load("tiny")
 
@@ -28,6 +29,9 @@ FIRST_OPENING = 1
 
 FIRST_TOKEN_EXCHANGE = FIRST_OPENING + 4 + EXCHANGES_PER_TOKEN
 """After so many they are about to open the first token, if the prompt has up to 64 bytes."""
+
+ROWS_OF_A_LOT = {"first": 1, "middle": 1 + MAX_LOT_TOKENS // 2, "last": MAX_LOT_TOKENS}
+"""The tokens that they sample, in an answer's first whole lot."""
 
 
 def deviated(
@@ -58,6 +62,13 @@ def random_text(rng: random.Random, length: int) -> str:
 
 def run_until(committee: Committee, exchange: int) -> None:
     while committee.exchanges < exchange:
+        assert committee.exchange()
+
+
+def run_to_token(committee: Committee, index: int) -> None:
+    """Until the hosts are about to send their first words for that token of an answer."""
+    host = committee.hosts[Side.A]
+    while all(token_of(it) != index for cohort in host._running for it in cohort.members):
         assert committee.exchange()
 
 

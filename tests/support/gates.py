@@ -124,14 +124,14 @@ class Trial:
     def checks(self) -> list[mac_check.MacCheck]:
         """By side: one MAC check of all the rows."""
         self.seen(Side.A)
-        random = list(self._random(2, 1, mac_check.RANDOM_WORDS))
+        random = list(self._random(2, mac_check.RANDOM_WORDS))
         dealt, *logs = ([made[r] for r in LOGS.values()] for made in (self.dealt, *self.made))
         ours = self._kernel, self._ring
         pads = [log[:, None] for log in dealt]
-        (coins,), for_b = mac_check.deal(*ours, self._mac_keys.sum(0), [pads], random)
+        coins, for_b = mac_check.deal(*ours, self._mac_keys.sum(0), pads, random)
         return [
             mac_check.MacCheck(
-                *ours, side, self._mac_keys[side], logs[side], random[side][0], coins, for_b
+                *ours, side, self._mac_keys[side], logs[side], random[side], coins, for_b
             )
             for side in Side
         ]

@@ -22,11 +22,12 @@ from blindpair.mpc.kernel.script import (
     ROOTS,
     SUBSETS,
     TWINS,
+    Brought,
     Instruction,
     Octets,
     Operation,
+    Part,
     Region,
-    Rows,
     Script,
     View,
     Words,
@@ -70,8 +71,8 @@ class NativeKernel(Kernel):
             function.restype, function.argtypes = None, [ctypes.c_void_p] * _ARGUMENTS[name]
         _keep_freed_memory()
 
-    def start(self, script: Script, requests: Sequence[Rows]) -> Run:
-        return _Run(self._c["run"], _encode(script), requests)
+    def start_parts(self, script: Script, parts: Sequence[Part]) -> Run:
+        return _Run(self._c["run"], _encode(script), parts)
 
     def subset_sums(self, key: bytes, log: Words) -> Words:
         rows, columns, count = log.shape
@@ -160,33 +161,45 @@ def aligned(words: int) -> Words:
 
 class _Run(Run):
     def __init__(
-        self, run: Callable[..., None], encoded: "_Encoded", requests: Sequence[Rows]
+        self, run: Callable[..., None], encoded: "_Encoded", parts: Sequence[Part]
     ) -> None:
-        words, counts = encoded.script.words, [len(given[Region.INPUT]) for given in requests]
+        script, apart, given = encoded.script, encoded.row_bytes, parts[0][0].regions.keys()
+        total = sum([len(rows) for _, rows in parts])
         shapes = {
-            region: (1 if region is Region.SCRATCH else sum(counts), count)
-            for region, count in words.items()
-            if region not in requests[0]
+            region: (1 if region is Region.SCRATCH else total, count)
+            for region, count in script.words.items()
+            if region not in given
         }
         self.made, starts = _allocate(shapes)
         table: list[int] = []
-        for given, rows in zip(requests, counts, strict=True):
-            if given.keys() != requests[0].keys():
-                raise ValueError("all requests must bring the same regions")
-            for region, array in given.items():
-                shape = (words[region],) if region is Region.MEMORY else (rows, words[region])
-                starts[region] = address(array, shape)
-            table += [rows, *starts]
-            starts = [
-                at + rows * apart for at, apart in zip(starts, encoded.row_bytes, strict=True)
-            ]
+        for brought, rows in parts:
+            if brought.script is not script or brought.regions.keys() != given:
+                raise ValueError("all requests must bring the same regions, for this script")
+            if not 0 <= rows.start <= len(brought.regions[Region.INPUT]) - len(rows):
+                raise ValueError("the request has not brought these rows")
+            for region, first in _addresses(brought).items():
+                starts[region] = first + rows.start * apart[region]
+            table += [len(rows), *starts]
+            for region in shapes:
+                starts[region] += len(rows) * apart[region]
         self._run, self._encoded = run, iter(encoded.stages)
-        self._arguments = struct.pack(f"{len(table)}Q", *table), len(requests), encoded.packed_bytes
-        self._alive = encoded, requests
+        self._arguments = struct.pack(f"{len(table)}Q", *table), len(parts), encoded.packed_bytes
+        self._alive = encoded, parts
 
     def advance(self) -> None:
         stage = next(self._encoded)
         self._run(stage, len(stage), *self._arguments)
+
+
+def _addresses(brought: Brought) -> dict[Region, int]:
+    if not brought.addresses:
+        words, rows = brought.script.words, len(brought.regions[Region.INPUT])
+        found = {}
+        for region, array in brought.regions.items():
+            shape = (words[region],) if region is Region.MEMORY else (rows, words[region])
+            found[region] = address(array, shape)
+        brought.addresses.update(found)  # all of them, or none
+    return brought.addresses
 
 
 def _allocate(shapes: dict[Region, tuple[int, int]]) -> tuple[dict[Region, Words], list[int]]:

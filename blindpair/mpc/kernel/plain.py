@@ -19,8 +19,10 @@ from blindpair.mpc.kernel.script import (
     SUBSETS,
     TAPS,
     TWINS,
+    Brought,
     Octets,
     Operation,
+    Part,
     Region,
     Rows,
     Script,
@@ -71,7 +73,12 @@ class Kernel:
     """
 
     def start(self, script: Script, requests: Sequence[Rows]) -> "Run":
-        return Run(script, requests)
+        """On all the rows of each."""
+        parts = [(Brought(script, given), range(len(given[Region.INPUT]))) for given in requests]
+        return self.start_parts(script, parts)
+
+    def start_parts(self, script: Script, parts: Sequence[Part]) -> "Run":
+        return Run(script, parts)
 
     def subset_sums(self, key: bytes, log: Words) -> Words:
         """Of `log`, (rows, columns, words), to (columns, SUBSETS).
@@ -138,17 +145,17 @@ def taps(key: bytes, first: int, blocks: int) -> NDArray[np.int64]:
 class Run:
     """`made` has the regions that the requests did not bring: (rows, words), for all in turn."""
 
-    def __init__(self, script: Script, requests: Sequence[Rows]) -> None:
+    def __init__(self, script: Script, parts: Sequence[Part]) -> None:
         self._stages = iter(script.stages)
         self._rows = [
-            {region: words[row] if words.ndim == 2 else words for region, words in given.items()}
-            for given in requests
-            for row in range(len(given[Region.INPUT]))
+            {region: it[row] if it.ndim == 2 else it for region, it in brought.regions.items()}
+            for brought, rows in parts
+            for row in rows
         ]
         self.made = {
             region: np.zeros((len(self._rows), count), np.uint64)
             for region, count in script.words.items()
-            if region not in requests[0]
+            if region not in parts[0][0].regions
         }
 
     def advance(self) -> None:

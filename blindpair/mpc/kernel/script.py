@@ -7,7 +7,7 @@ one call for each exchange. A script has no branches, so it does the same work o
 
 import enum
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -112,3 +112,18 @@ class Script:
 Rows = Mapping[Region, Words]
 """The regions that a caller brings for some rows of one request: (rows, words) each, but for the
 memory, which is (words,). A run makes the others."""
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Brought:
+    """`Rows` for one script, which several runs may share out. So a kernel checks them only once,
+    and keeps their `addresses` here.
+    """
+
+    script: Script
+    regions: Rows
+    addresses: dict[Region, int] = field(default_factory=dict, init=False)
+
+
+Part = tuple[Brought, range]
+"""Consecutive rows of what a request has brought."""
