@@ -21,6 +21,7 @@ from rich.live import Live
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
+from blindpair.mpc.job import ENGINE_VERSION
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.links import split_address, traffic
 from blindpair.net.member import Member, State, background, read_config
@@ -122,7 +123,8 @@ def set_up(
     """`limits` are fields of `Settings` and `Quota`. What is not given stays as it was."""
     if invitation:
         given = read_invitation(invitation)
-        require_engine(given.config.rules)
+        if given.config.rules.engine_version > ENGINE_VERSION:  # an earlier may be amended by now
+            require_engine(given.config.rules)
         require_followable(given.config.rules.protocol_version, given.config.release)
         if not _has_followed(Folder(folder).path, given.config):
             write_atomically(folder / CONFIG_FILE, encode(given.config))
