@@ -14,10 +14,11 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
-from blindpair.net.http import serve, server_tls
+from blindpair.net.http import collect_seldom, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Role
+from blindpair.protocol.raw_rsa import libcrypto
 from blindpair.protocol.rotation import BALLOTS, open_ballots, sign_ballot
 
 _LOOK_EVERY_S = 2.0
@@ -36,6 +37,7 @@ class Settings(MemberSettings, kw_only=True):
 
 
 async def run(settings: Settings) -> None:
+    libcrypto()  # Without it, stop now, and not after a draw has been paid for.
     member = make_member(settings, Role.ISSUER, url=settings.url)
     async with Store(settings.store) as store:
         folder = IssuerFolder(member.folder.path)
@@ -46,6 +48,7 @@ async def run(settings: Settings) -> None:
             belong(member, settings.metrics_listen),
             background(_keep_voting(member, store), _report_cover(issuer, store)),
         ):
+            collect_seldom()
             await copier.run()
 
 

@@ -1,12 +1,12 @@
 """RSA blind signatures (RFC 9474), as RSABSSA-SHA384-PSS-Deterministic with 2048-bit keys.
 
-No kept library offers the blinding or the raw private operation, so those are here. A finished
-signature is ordinary RSA-PSS, and `cryptography` verifies it.
+No kept library offers the blinding, so that is here. OpenSSL signs. A finished signature is
+ordinary RSA-PSS, and `cryptography` verifies it.
 """
 
+import functools
 import hashlib
 import math
-import secrets
 
 import gmpy2
 from cryptography.exceptions import InvalidSignature
@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
 from blindpair.base.errors import BadInput, ClientFault, PeerFault
+from blindpair.protocol.raw_rsa import RawPrivateKey
 
 MODULUS_BYTES = 256
 EXPONENT = 65537
@@ -65,32 +66,30 @@ class PublicKey:
 
 class PrivateKey:
     def __init__(self, key: rsa.RSAPrivateKey) -> None:
-        self._numbers = key.private_numbers()
-        self.public = PublicKey(self._numbers.public_numbers.n)
+        self._key, numbers = key, key.private_numbers()
+        self.public = PublicKey(numbers.public_numbers.n)
         # Another issuer may have made it. Under another exponent only its maker could sign, and
         # with a small factor nobody could blind.
-        sizes = {self._numbers.p.bit_length(), self._numbers.q.bit_length()}
-        if self._numbers.public_numbers.e != EXPONENT or sizes != {4 * MODULUS_BYTES}:
+        sizes = {numbers.p.bit_length(), numbers.q.bit_length()}
+        if numbers.public_numbers.e != EXPONENT or sizes != {4 * MODULUS_BYTES}:
             raise BadInput("a token key needs the exponent 65537, and two primes of 1024 bits")
 
     def sign(self, blinded: bytes) -> bytes:
         self.public.check_blinded(blinded)
-        message, modulus = int.from_bytes(blinded), self.public.modulus
-        # The caller chose `message` and can time us, so the key only ever meets a random number.
-        mask = 1 + secrets.randbelow(modulus - 1)
-        masked = message * gmpy2.powmod(mask, EXPONENT, modulus) % modulus
-        signature = self._root(masked) * gmpy2.invert(mask, modulus) % modulus
+        message = int.from_bytes(blinded)
+        signature = self._root(message)
         # One faulty half of the computation, if let out, would factor the modulus.
-        if gmpy2.powmod(signature, EXPONENT, modulus) != message:
+        if gmpy2.powmod(signature, EXPONENT, self.public.modulus) != message:
             raise ArithmeticError("a signature failed its own check")
         return _to_bytes(signature)
 
     def _root(self, value: int) -> int:
-        """`value` to the private exponent, by the Chinese remainder theorem."""
-        key = self._numbers
-        modulo_p = gmpy2.powmod_sec(value, key.dmp1, key.p)
-        modulo_q = gmpy2.powmod_sec(value, key.dmq1, key.q)
-        return int(modulo_q + key.q * ((modulo_p - modulo_q) * key.iqmp % key.p))
+        return int.from_bytes(self._raw.apply(_to_bytes(value)))
+
+    @functools.cached_property
+    def _raw(self) -> RawPrivateKey:
+        """Made at the first signature, so that only issuers need the system's OpenSSL."""
+        return RawPrivateKey(self._key)
 
 
 def generate_key(label: int) -> rsa.RSAPrivateKey:
