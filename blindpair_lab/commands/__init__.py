@@ -11,6 +11,7 @@ def register(app: typer.Typer) -> None:
     app.command()(models.train)
     app.command()(odds.odds)
     bench.app.command("engine")(bench.bench_engine)
+    bench.app.command("front")(bench.bench_front)
     bench.app.command("collusion")(bench.bench_collusion)
     bench.app.command("federation")(bench.bench_federation)
     bench.app.command("ledger")(bench.bench_ledger)

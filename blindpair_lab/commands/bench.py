@@ -74,6 +74,26 @@ def bench_registry(
         typer.echo(json.dumps(asyncio.run(measure(Path(folder), machines, operators))))
 
 
+def bench_front(
+    role: Annotated[str, typer.Argument(help="relay, worker, issuer or mirror.")],
+    rates: Annotated[list[int], typer.Argument(min=1, help="Polls, tokens or pages a second.")],
+    flood: Annotated[int, typer.Option(min=0, help="More, from one address and group.")] = 0,
+    batch: Annotated[int, typer.Option(min=1, max=32, help="In a call to worker or issuer.")] = 16,
+) -> None:
+    """Offer one server each rate in turn, for 10 s. Prints a line of JSON for each."""
+    from blindpair_lab.bench.front import ROLES, measure
+
+    if role not in ROLES:
+        raise BadInput(f"the role is one of: {', '.join(ROLES)}")
+
+    async def run(folder: Path) -> None:
+        async for figures in measure(folder, role, rates, flood, batch):
+            typer.echo(json.dumps(figures))
+
+    with tempfile.TemporaryDirectory() as folder:
+        asyncio.run(run(Path(folder)))
+
+
 def bench_upgrade(
     out: Annotated[Path, typer.Option(help="A new folder, for the nodes' logs.")],
     model: Annotated[str, typer.Option(help="The one to change to: a name, or a file.")],
