@@ -9,7 +9,7 @@ from http import HTTPStatus
 
 import msgspec
 
-from blindpair.net.http import Reply, Request, Route, serve, server_tls
+from blindpair.net.http import Reply, Request, Route, collect_seldom, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.protocol import launching
@@ -43,6 +43,7 @@ async def run(settings: Settings) -> None:
         serve(*split_address(settings.listen), routes, server_tls(settings.tls)),
         belong(member, settings.metrics_listen, mirror.prepare),
     ):
+        collect_seldom()
         await asyncio.Event().wait()
 
 

@@ -7,32 +7,29 @@ any other header, since it never has one.
 import asyncio
 import asyncio.sslproto
 import gc
-import logging
 import math
+import resource
 import socket
 import ssl
 import time
-from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache
 from http import HTTPStatus
-from typing import Any, cast
+from typing import cast
 
-from aiohttp import EMPTY_PAYLOAD, StreamReader, web
-from aiohttp.http import HttpProcessingError
+import httptools
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
 from blindpair.net.links import listen_on, source_of
 from blindpair.net.logs import log_bug
+from blindpair.net.queueing import FairQueue
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
 _HEADERS = {
     "Access-Control-Allow-Origin": "*",
-    "Access-Control-Expose-Headers": "Retry-After",
     "Cache-Control": "no-store",
-    "Server": "blindpair",
     "X-Content-Type-Options": "nosniff",
 }
 _PREFLIGHT_HEADERS = {
@@ -42,12 +39,18 @@ _PREFLIGHT_HEADERS = {
 }
 _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other websites.
 _HEADERS_MAX = 48
-_HEAD_MAX_BYTES = 12 * 1024  # of a request's headers, with those of the request before it
+_HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
 _UNAVAILABLE_RETRY_S = 2.0
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
 _ACCEPTS_PER_TURN = 100
 _ACCEPT_AGAIN_S = 0.1
+# A server that is behind opens its door this often, and turns away all but the first few callers.
+# With a handshake for each of those, the door takes about a tenth of its time.
+_DOOR_EVERY_S = 0.05
+_LET_IN_WHEN_BEHIND = 8
+_FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
+_LINGER_S = 1.0  # Closing on a caller that still sends would destroy the reply that says why.
 
 BURST_EVERY_S = 0.01
 _BUSY_SHARE = 0.15  # of a core; with less, a nap would gather too little to be worth its delay
@@ -55,16 +58,14 @@ _SPELL_S = 1.0
 _TURNS = 12  # a request takes several
 _OBJECTS_PER_COLLECTION = 20_000
 
-# aiohttp's own messages quote the peer's address and the bytes that it sent.
-_SILENCE = logging.Logger("aiohttp", logging.CRITICAL + 1)
 
-
-@dataclass(frozen=True, slots=True, repr=False)
+@dataclass(slots=True, repr=False)
 class Request:
     path: str
     body: bytes
     authorization: str
     accepts_gzip: bool = False
+    crowd: int = 1  # how many requests for this path the caller's address has under way
 
 
 @dataclass(frozen=True, slots=True, repr=False)
@@ -80,7 +81,8 @@ class Reply:
 
     @classmethod
     def busy(cls, reason: str, retry_after_s: float) -> "Reply":
-        hint = {"Retry-After": str(math.ceil(retry_after_s))}
+        wait = str(math.ceil(retry_after_s))
+        hint = {"Retry-After": wait, "Access-Control-Expose-Headers": "Retry-After"}
         return cls.error(HTTPStatus.SERVICE_UNAVAILABLE, reason, hint)
 
 
@@ -159,261 +161,353 @@ async def serve_on(
         await server.dismiss_all()
 
 
+_OVERLOADED = Reply.busy("the server is overloaded", _UNAVAILABLE_RETRY_S)
+_MALFORMED = Reply.error(HTTPStatus.BAD_REQUEST, "the request is malformed")
+
+
+async def _preflight(_: Request) -> Reply:
+    return Reply(b"", "text/plain", HTTPStatus.NO_CONTENT, _PREFLIGHT_HEADERS)
+
+
+_PREFLIGHT = Route("OPTIONS", "", _preflight)
+
+
 @dataclass(eq=False, slots=True, repr=False)
-class _Connection:
-    source: int  # a hash, the same for all of one caller's addresses
-    deadline_s: float
-    abort: Callable[[], None]
+class _Source:
+    """What the callers at one address have of the server."""
+
+    key: int  # a hash, the same for all of one caller's addresses
+    connections: dict["_Connection", None] = field(default_factory=dict)  # the oldest first
+    held_bytes: int = 0
+    under_way: dict[str, int] = field(default_factory=dict)  # by path
 
 
-class _Holdings:
-    """The memory that exchanges under way take, by their callers' addresses."""
-
-    def __init__(self) -> None:
-        self.total_bytes = 0
-        self._bytes: Counter[int] = Counter()
-        self._by_source: dict[int, Counter[web.RequestHandler]] = {}  # each one's oldest first
-
-    def add(self, source: int, handler: web.RequestHandler, size: int) -> None:
-        self._by_source.setdefault(source, Counter())[handler] += size
-        self._bytes[source] += size
-        self.total_bytes += size
-
-    def release(self, source: int, handler: web.RequestHandler) -> None:
-        if held := self._by_source.get(source):
-            size = held.pop(handler, 0)
-            self._bytes[source] -= size
-            self.total_bytes -= size
-            if not held:
-                del self._by_source[source], self._bytes[source]
-
-    def oldest_of_the_greediest(self) -> web.RequestHandler:
-        ((source, _),) = self._bytes.most_common(1)
-        return next(iter(self._by_source[source]))
+def _count_connections(source: _Source) -> int:
+    return len(source.connections)
 
 
-class _OneAtATime(web.RequestHandler):
-    """Drops a caller whose requests pile up unanswered. No browser, relay or proxy of ours does so.
+class _BadRequest(Exception):
+    def __init__(self, reply: Reply) -> None:
+        self.reply = reply
 
-    aiohttp would queue 32, which can hold megabytes. It has no setting for this, nor for the size
-    of all headers together. `test_http.py` fails if an upgrade moves these private names.
+
+class _Connection(asyncio.Protocol):
+    """It has one request in hand at a time. No browser, relay or proxy of ours sends more.
+
+    The `on_` methods are called by llhttp, the parser.
     """
 
-    __slots__ = ("_body", "_head_bytes")
+    def __init__(self, server: "_Server", source: _Source, caller: socket.socket) -> None:
+        self._server, self.source, self._socket = server, source, caller
+        self.deadline_s = time.monotonic() + server.limits.step_s
+        self.held_bytes = 0
+        self.is_open = True
+        self.transport: asyncio.Transport | None = None  # until the handshake is done
+        self._parser: httptools.HttpRequestParser | None = None  # while we listen to the caller
+        self._has_request = self._is_blocked = self._is_last = False
+        self._unwritten = memoryview(b"")  # of a long reply
+        # The request that is being read:
+        self._url, self._path, self._route = b"", "", _PREFLIGHT
+        self._headers: dict[bytes, bytes] = {}
+        self._body = bytearray()
+        self._header_count = self._head_bytes = 0
 
-    def __init__(self, *arguments: Any, **options: Any) -> None:
-        super().__init__(*arguments, **options)
-        self._body: StreamReader = EMPTY_PAYLOAD  # of the latest request
-        self._head_bytes = 0
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if not self.is_open:
+            self.transport.abort()
+            return
+        self.transport.set_write_buffer_limits(_PIECE_BYTES)
+        self._parser = httptools.HttpRequestParser(self)
+        self.deadline_s = time.monotonic() + self._server.limits.step_s
 
-    @property
-    def requests_waiting(self) -> int:
-        return len(self._messages)
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._parser = None
+        self._server.forget(self)
+
+    def cut_off(self) -> None:
+        """Closing would wait for a slow reader to take what is buffered."""
+        self._server.forget(self)
+        if self.transport:
+            self.transport.abort()
+        else:
+            with suppress(OSError):  # This ends the handshake, whose transport closes the socket.
+                self._socket.shutdown(socket.SHUT_RDWR)
 
     def data_received(self, data: bytes) -> None:
-        count, body_bytes = self._request_count, self._body.total_bytes
-        super().data_received(data)
-        size = len(data) - (self._body.total_bytes - body_bytes)
-        if has_begun := self._request_count > count:
-            self._body = self._messages[-1][1]
-            size -= self._body.total_bytes
-        is_too_long = self._head_bytes + size > _HEAD_MAX_BYTES
-        # We cannot tell how much of this belongs to the next request.
-        self._head_bytes = size if has_begun else self._head_bytes + size
-        if (self.requests_waiting > 1 or is_too_long) and self.transport:
-            self.transport.abort()
-        elif isinstance(self._manager, _Server):
-            self._manager.hold(self, len(data))
+        self._server.hold(self, len(data))
+        if not (self._parser and self.is_open):
+            return
+        self._head_bytes += len(data)
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            cause = error.__context__
+            self._reject(cause.reply if isinstance(cause, _BadRequest) else _MALFORMED)
+        else:
+            if self._head_bytes > _HEAD_MAX_BYTES:
+                self._reject(_MALFORMED)
+
+    def on_url(self, part: bytes) -> None:
+        self._url += part
+        if len(self._url) > _HEADER_LINE_MAX_BYTES:
+            raise _BadRequest(_MALFORMED)
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._header_count += 1
+        if self._header_count > _HEADERS_MAX or len(name) + len(value) > _HEADER_LINE_MAX_BYTES:
+            raise _BadRequest(_MALFORMED)
+        self._headers[name.lower()] = value
+
+    def on_headers_complete(self) -> None:
+        assert self._parser
+        if self._has_request:
+            raise _BadRequest(_MALFORMED)
+        self._path = self._url.partition(b"?")[0].decode("latin-1")
+        self._route = route = self._server.route(self._parser.get_method(), self._path)
+        kind = self._headers.get(b"content-type", b"").partition(b";")[0].strip().lower()
+        if route.accepts and kind != route.accepts.encode():
+            reason = f"expected {route.accepts}"
+            raise _BadRequest(Reply.error(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, reason))
+        self._check_size(int(self._headers.get(b"content-length", 0)))
+
+    def on_body(self, part: bytes) -> None:
+        self._head_bytes -= len(part)
+        self._check_size(len(self._body) + len(part))
+        self._body += part
+
+    def on_chunk_header(self) -> None:
+        """It counts as a header, or a body in chunks of one byte would cost us a call for each."""
+        self.on_header(b"", b"")
+
+    def on_message_complete(self) -> None:
+        assert self._parser
+        authorization = self._headers.get(b"authorization", b"").decode(errors="replace").strip()
+        accepts_gzip = b"gzip" in self._headers.get(b"accept-encoding", b"")
+        request = Request(self._path, bytes(self._body), authorization, accepts_gzip)
+        self._has_request, self._is_last = True, not self._parser.should_keep_alive()
+        self.deadline_s = time.monotonic() + self._server.limits.step_s
+        self._forget_request()
+        self._server.enqueue(self, self._route, request)
+
+    def _forget_request(self) -> None:
+        self._url, self._header_count, self._head_bytes = b"", 0, 0
+        self._headers.clear()
+        self._body.clear()
+
+    def _check_size(self, size: int) -> None:
+        if size > self._route.max_bytes:
+            reason = f"at most {self._route.max_bytes} bytes"
+            raise _BadRequest(Reply.error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, reason))
+
+    def _reject(self, reply: Reply) -> None:
+        assert self.transport
+        self._parser = None
+        self._forget_request()
+        if self._has_request:
+            self.cut_off()
+        else:
+            self.transport.write(_head_of(reply, is_last=True) + reply.body)
+            self.deadline_s = time.monotonic() + _LINGER_S
+
+    def send(self, reply: Reply, is_last: bool = False) -> None:
+        if not self.transport or self.transport.is_closing():
+            return
+        self._is_last |= is_last
+        self.deadline_s = time.monotonic() + self._server.limits.idle_s
+        self._unwritten = memoryview(reply.body)[_PIECE_BYTES:]
+        self.transport.write(_head_of(reply, self._is_last) + reply.body[:_PIECE_BYTES])
+        self._write_on()
+        if self._is_blocked:
+            self._server.hold(self, _WRITING_BYTES)
+
+    def pause_writing(self) -> None:
+        self._is_blocked = True
+
+    def resume_writing(self) -> None:
+        self._is_blocked = False
+        self._write_on()
+
+    def _write_on(self) -> None:
+        """A transport copies all that it cannot send, so a caller that never reads gets little."""
+        assert self.transport
+        while self._unwritten and not (self._is_blocked or self.transport.is_closing()):
+            piece, self._unwritten = self._unwritten[:_PIECE_BYTES], self._unwritten[_PIECE_BYTES:]
+            self.transport.write(piece)
+        if self._is_blocked:
+            return
+        self._has_request, self._unwritten = False, memoryview(b"")
+        if not self._url:  # or else the start of the next request is still with us
+            self._server.hold(self, -self.held_bytes)
+        if self._is_last:
+            self._parser = None
+            self.transport.close()
 
 
-class _Server(web.Server):
+def _head_of(reply: Reply, is_last: bool) -> bytes:
+    start = _start_of_head(reply.status, reply.content_type, tuple(reply.headers.items()))
+    last = b"Connection: close\r\n" if is_last else b""
+    return b"%s%sContent-Length: %d\r\n\r\n" % (start, last, len(reply.body))
+
+
+@lru_cache(maxsize=64)
+def _start_of_head(status: int, content_type: str, own: tuple[tuple[str, str], ...]) -> bytes:
+    headers = {**_HEADERS, **dict(own), "Content-Type": content_type}
+    lines = (f"{name}: {value}\r\n" for name, value in headers.items())
+    return f"HTTP/1.1 {status:d} {HTTPStatus(status).phrase}\r\n{''.join(lines)}".encode()
+
+
+class _Server:
     """Each connection has one deadline, moved as it makes progress. That catches slow headers,
     slow bodies and slow readers alike, and costs a request no timer.
 
     It accepts connections itself, so that they count before their handshake. When it is full, a
     newcomer takes the place of the oldest connection of whoever has the most. The same goes for
     memory, so no address needs a limit on that, which those who share it would feel.
+    `queueing.py` says what it does when it lacks processor time.
     """
 
     def __init__(self, routes: Sequence[Route], limits: Limits, tls: ssl.SSLContext | None) -> None:
-        super().__init__(
-            self._handle,
-            access_log=None,
-            logger=_SILENCE,
-            auto_decompress=False,
-            lingering_time=1.0,
-            max_line_size=_HEADER_LINE_MAX_BYTES,
-            max_field_size=_HEADER_LINE_MAX_BYTES,
-            max_headers=_HEADERS_MAX,
-        )
-        self.limits = limits
-        self._routes = {(route.method, route.path): route for route in routes}
-        self._tls = tls
-        self._open: dict[web.RequestHandler, _Connection] = {}
-        self._by_source: dict[int, dict[web.RequestHandler, None]] = {}  # each one's oldest first
-        self._greediest = 0  # It may have been overtaken since the last sweep.
-        self._holdings = _Holdings()
-        self._handshakes: set[asyncio.Task[None]] = set()
+        self.limits, self._tls, self._loop = limits, tls, asyncio.get_running_loop()
+        self._routes = {(route.method.encode(), route.path): route for route in routes}
+        files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._most_open = min(limits.connections, int(_FILES_FOR_CALLERS * files))
+        self._open: set[_Connection] = set()
+        self._sources: dict[int, _Source] = {}
+        self._greediest = _Source(0)  # It may have been overtaken since the last sweep.
+        self._held_bytes = 0
+        self._queue: FairQueue[tuple[_Connection, Route, Request]] = FairQueue()
+        self._refused: set[int] = set()  # the addresses that waited too long, since the last sweep
+        self._tasks: set[asyncio.Task[None]] = set()
 
     def listen(self, listener: socket.socket) -> None:
         if listener.fileno() >= 0:  # or it was closed during a pause
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
+        is_behind = self._queue.is_behind
+        places = _LET_IN_WHEN_BEHIND if is_behind else _ACCEPTS_PER_TURN
         try:
             for _ in range(_ACCEPTS_PER_TURN):
                 caller, (host, *_port) = listener.accept()
-                self._admit(caller, source_of(host))
+                key = source_of(host)
+                if places and not (is_behind and key in self._refused) and self._make_room(key):
+                    self._admit(caller, key)
+                    places -= 1
+                else:
+                    caller.close()
         except (BlockingIOError, ConnectionAbortedError):
-            return
+            pass
         except OSError:  # No descriptor is free. The caller still waits, so we would spin.
-            self._loop.remove_reader(listener)
-            self._loop.call_later(_ACCEPT_AGAIN_S, self.listen, listener)
+            self._shut_door(listener, _ACCEPT_AGAIN_S)
+            return
+        if is_behind:
+            self._shut_door(listener, _DOOR_EVERY_S)
 
-    def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
-        super().connection_made(handler, transport)
-        transport.set_write_buffer_limits(_PIECE_BYTES)
-        if connection := self._open.get(handler):
-            connection.abort = transport.abort
-            self._allow(handler, self.limits.step_s)
-        else:
-            transport.abort()
+    def _shut_door(self, listener: socket.socket, time_s: float) -> None:
+        self._loop.remove_reader(listener)
+        self._loop.call_later(time_s, self.listen, listener)
 
-    def connection_lost(
-        self, handler: web.RequestHandler, exc: BaseException | None = None
-    ) -> None:
-        super().connection_lost(handler, exc)
-        self._forget(handler)
+    def _make_room(self, key: int) -> bool:
+        has = len(self._sources[key].connections) if key in self._sources else 0
+        if len(self._open) < self._most_open:
+            return has < self.limits.per_source
+        if has >= len(self._greediest.connections) - 1:
+            return False
+        next(iter(self._greediest.connections)).cut_off()
+        return True
 
-    def hold(self, handler: web.RequestHandler, size: int) -> None:
+    def _admit(self, caller: socket.socket, key: int) -> None:
+        source = self._sources.setdefault(key, _Source(key))
+        connection = _Connection(self, source, caller)
+        self._open.add(connection)
+        source.connections[connection] = None
+        self._greediest = max(self._greediest, source, key=_count_connections)
+        self._spawn(self._shake_hands(caller, connection))
+
+    async def _shake_hands(self, caller: socket.socket, connection: _Connection) -> None:
+        try:
+            await self._loop.connect_accepted_socket(lambda: connection, caller, ssl=self._tls)
+        except OSError:
+            self.forget(connection)
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def forget(self, connection: _Connection) -> None:
+        if connection.is_open:
+            self._count(connection, -connection.held_bytes)
+            connection.is_open = False
+            self._open.remove(connection)
+            del connection.source.connections[connection]
+            if not connection.source.connections:
+                del self._sources[connection.source.key]
+
+    def hold(self, connection: _Connection, size: int) -> None:
         """Counts memory against a caller until its request has been answered."""
-        if connection := self._open.get(handler):
-            self._holdings.add(connection.source, handler, size)
-        while self._holdings.total_bytes > self.limits.held_bytes:
-            self._cut_off(self._holdings.oldest_of_the_greediest())
+        if connection.is_open:
+            self._count(connection, size)
+        while self._held_bytes > self.limits.held_bytes:
+            greediest = max(self._sources.values(), key=lambda source: source.held_bytes)
+            next(each for each in greediest.connections if each.held_bytes).cut_off()
+
+    def _count(self, connection: _Connection, size: int) -> None:
+        connection.held_bytes += size
+        connection.source.held_bytes += size
+        self._held_bytes += size
 
     async def sweep(self) -> None:
         while True:
             await asyncio.sleep(self.limits.step_s / 8)
-            now_s = self._loop.time()
-            for handler in [each for each, it in self._open.items() if it.deadline_s <= now_s]:
-                self._cut_off(handler)
-            self._greediest = max(self._by_source, key=self._held_by, default=0)
+            now_s = time.monotonic()
+            for connection in [each for each in self._open if each.deadline_s <= now_s]:
+                connection.cut_off()
+            self._greediest = max((_Source(0), *self._sources.values()), key=_count_connections)
+            self._refused.clear()
 
     async def dismiss_all(self) -> None:
-        for handler in list(self._open):
-            self._cut_off(handler)
-        await asyncio.gather(*self._handshakes)
-        await self.shutdown(timeout=0.1)
+        for connection in list(self._open):
+            connection.cut_off()
+        await asyncio.sleep(0)  # A handshake that never began would leave its socket open.
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def _admit(self, caller: socket.socket, source: int) -> None:
-        is_full = len(self._open) >= self.limits.connections
-        share = self._held_by(self._greediest) - 1 if is_full else self.limits.per_source
-        if self._held_by(source) >= share:
-            caller.close()
-            return
-        if is_full:
-            self._cut_off(next(iter(self._by_source[self._greediest])))
-        handler = _OneAtATime(self, loop=self._loop, **self._kwargs)
-        deadline_s = self._loop.time() + self.limits.step_s
-        self._open[handler] = _Connection(source, deadline_s, partial(_shut, caller))
-        self._by_source.setdefault(source, {})[handler] = None
-        self._greediest = max(self._greediest, source, key=self._held_by)
-        task = self._loop.create_task(self._shake_hands(caller, handler))
-        self._handshakes.add(task)
-        task.add_done_callback(self._handshakes.discard)
+    def route(self, method: bytes, path: str) -> Route:
+        if method == b"OPTIONS":
+            return _PREFLIGHT
+        any_segment = (method, path.rpartition("/")[0] + "/*")
+        if route := self._routes.get((method, path)) or self._routes.get(any_segment):
+            return route
+        raise _BadRequest(Reply.error(HTTPStatus.NOT_FOUND, "no such resource"))
 
-    async def _shake_hands(self, caller: socket.socket, handler: web.RequestHandler) -> None:
-        try:
-            await self._loop.connect_accepted_socket(lambda: handler, caller, ssl=self._tls)
-        except OSError:
-            self._forget(handler)
+    def enqueue(self, connection: _Connection, route: Route, request: Request) -> None:
+        if not self._queue:
+            self._loop.call_soon(self._take_turn)
+        waiting = (connection, route, request)
+        self._queue.add(connection.source.key, waiting, len(request.body), time.monotonic())
 
-    def _held_by(self, source: int) -> int:
-        return len(self._by_source.get(source, ()))
+    def _take_turn(self) -> None:
+        started, refused = self._queue.take_turn(time.monotonic())
+        for connection, route, request in started:
+            if connection.is_open:
+                self._spawn(self._handle(connection, route, request))
+        for connection, _, _ in refused:
+            self._refused.add(connection.source.key)
+            connection.send(_OVERLOADED, is_last=True)
+        if self._queue:
+            self._loop.call_soon(self._take_turn)
 
-    def _cut_off(self, handler: web.RequestHandler) -> None:
-        # Closing would wait for a slow reader to take what is buffered.
-        self._open[handler].abort()
-        self._forget(handler)
-
-    def _forget(self, handler: web.RequestHandler) -> None:
-        if connection := self._open.pop(handler, None):
-            self._holdings.release(connection.source, handler)
-            del self._by_source[connection.source][handler]
-            if not self._by_source[connection.source]:
-                del self._by_source[connection.source]
-
-    def _allow(self, handler: web.RequestHandler, time_s: float) -> None:
-        if connection := self._open.get(handler):
-            connection.deadline_s = self._loop.time() + time_s
-
-    async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
-        handler = cast(_OneAtATime, request.protocol)
-        self._allow(handler, self.limits.step_s)
-        reply = await self._reply(request)
-        self._allow(handler, self.limits.idle_s)
-        headers = {**_HEADERS, **reply.headers, "Content-Type": reply.content_type}
-        if len(reply.body) <= _PIECE_BYTES:
-            response: web.StreamResponse
-            response = web.Response(body=reply.body, status=reply.status, headers=headers)
-        else:
-            self.hold(handler, _WRITING_BYTES)
-            response = web.StreamResponse(status=reply.status, headers=headers)
-            await _write_in_pieces(request, response, reply.body)
-        # What a caller has sent beyond the request that we read is still with us.
-        is_settled = request.content.at_eof() and not handler.requests_waiting
-        if (connection := self._open.get(handler)) and is_settled:
-            self._holdings.release(connection.source, handler)
-        return response
-
-    async def _reply(self, request: web.BaseRequest) -> Reply:
-        if request.method == "OPTIONS":
-            return Reply(b"", "text/plain", HTTPStatus.NO_CONTENT, _PREFLIGHT_HEADERS)
-        path = request.rel_url.raw_path
-        any_segment = (request.method, path.rpartition("/")[0] + "/*")
-        route = self._routes.get((request.method, path)) or self._routes.get(any_segment)
-        if route is None:
-            return Reply.error(HTTPStatus.NOT_FOUND, "no such resource")
-        if route.accepts and request.content_type != route.accepts:
-            return Reply.error(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, f"expected {route.accepts}")
-        body = await _read_body(request, route.max_bytes)
-        if isinstance(body, Reply):
-            return body
-        authorization = request.headers.get("Authorization", "")
-        accepts_gzip = "gzip" in request.headers.get("Accept-Encoding", "")
-        return await answer(route, Request(path, body, authorization, accepts_gzip))
-
-
-def _shut(caller: socket.socket) -> None:
-    """Ends a handshake, whose transport then closes the socket."""
-    with suppress(OSError):
-        caller.shutdown(socket.SHUT_RDWR)
-
-
-async def _write_in_pieces(
-    request: web.BaseRequest, response: web.StreamResponse, body: bytes
-) -> None:
-    """A transport copies all that it cannot send, so a caller that never reads gets little."""
-    response.content_length = len(body)
-    with suppress(ConnectionError):
-        await response.prepare(request)
-        for start in range(0, len(body), _PIECE_BYTES):
-            await response.write(body[start : start + _PIECE_BYTES])
-            await request.writer.drain()
-
-
-async def _read_body(request: web.BaseRequest, max_bytes: int) -> bytes | Reply:
-    """The body, or the reply that says what is wrong with it."""
-    body = b""
-    try:
-        while max(len(body), request.content_length or 0) <= max_bytes:
-            if request.content.at_eof():
-                return body
-            body += await request.content.readany()
-    except (OSError, HttpProcessingError, web.RequestPayloadError):
-        return Reply.error(HTTPStatus.BAD_REQUEST, "the body is malformed")
-    return Reply.error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"at most {max_bytes} bytes")
+    async def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
+        under_way, path = connection.source.under_way, request.path
+        request.crowd = under_way[path] = under_way.get(path, 0) + 1
+        reply = await answer(route, request)
+        under_way[path] -= 1
+        if not under_way[path]:
+            del under_way[path]
+        connection.send(reply)
 
 
 async def answer(route: Route, request: Request) -> Reply:

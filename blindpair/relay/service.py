@@ -73,12 +73,17 @@ class PollBatcher:
 
 MESSAGE_MAX_BYTES = 16 * 1024
 # For each gateway, so that a frozen one cannot use up what the others need.
-IN_FLIGHT_MAX = 1024
+IN_FLIGHT_MAX = 8192
 BATCHES_FROM_IN_FLIGHT = 16  # about 100 polls a second; with fewer, most batches would hold one
 _GATEWAY_TIMEOUT_S = 5.0
 _BUSY_RETRY_S = 1.0
+# An overloaded gateway refuses whole batches, and cannot tell whose polls are the flood. We can. So
+# for a while, an address with over this many polls under way there may have only half as many.
+CURBED_ABOVE = 128
+_CURB_S = 5.0
 _UNREAD = "the gateway could not read the request"
 _NO_ANSWER = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway did not answer")
+_OVERLOADED = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway is overloaded")
 
 
 class Relay:
@@ -90,6 +95,7 @@ class Relay:
         self._in_flight_max = in_flight_max
         self._in_flight: Counter[bytes] = Counter()
         self._batcher: dict[str, PollBatcher] = {}  # by URL, while any poll is in flight there
+        self._curbs: dict[str, int] = {}  # by URL: the polls that an address may have under way
         self.models: dict[bytes, bytes] = {}  # the files that clients replay, by SHA-256
 
     def routes(self) -> list[Route]:
@@ -121,15 +127,24 @@ class Relay:
         gateway = _named_gateway(self._roster(), request.path)
         if gateway is None:
             return Reply.error(HTTPStatus.NOT_FOUND, "the roster has no such gateway")
-        if self._in_flight[gateway.key] >= self._in_flight_max:
+        is_curbed = request.crowd > self._curbs.get(gateway.url, request.crowd)
+        if is_curbed or self._in_flight[gateway.key] >= self._in_flight_max:
             raise Refused("the gateway is not keeping up", _BUSY_RETRY_S)
         self._in_flight[gateway.key] += 1
         try:
-            return await self._forward(gateway, request.body)
+            reply = await self._forward(gateway, request.body)
         finally:
             self._in_flight[gateway.key] -= 1
             if not self._in_flight[gateway.key]:
                 self._batcher.pop(gateway.url, None)
+        if reply is _OVERLOADED and request.crowd > CURBED_ABOVE:
+            self._curb(gateway.url, request.crowd // 2)
+        return reply
+
+    def _curb(self, url: str, most: int) -> None:
+        if url not in self._curbs:
+            asyncio.get_running_loop().call_later(_CURB_S, self._curbs.pop, url)
+        self._curbs[url] = min(most, self._curbs.get(url, most))
 
     async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
         is_busy = self._in_flight[gateway.key] >= BATCHES_FROM_IN_FLIGHT
@@ -143,12 +158,17 @@ class Relay:
         response = await self._batcher[url].send(sealed)
         if response is None:
             return _NO_ANSWER
+        if not response:
+            return _OVERLOADED
         if response == polls.unread(len(response)):
             return Reply.error(HTTPStatus.BAD_REQUEST, _UNREAD)
         return Reply(response, ohttp.RESPONSE_TYPE)
 
     async def _post_batch(self, url: str, sealed: list[bytes]) -> list[bytes]:
-        """It runs in a task that nobody awaits, and the roster may have expired since they came."""
+        """It runs in a task that nobody awaits, and the roster may have expired since they came.
+
+        If the gateway refuses the batch, each poll's reply is empty.
+        """
         try:
             size = self._roster().config.rules.poll_response_bytes
             batch = await self._caller.post(
@@ -159,6 +179,8 @@ class Relay:
                 max_bytes=len(sealed) * size,
             )
             replies = polls.split_batch(batch, size)
+        except Refused:
+            return [b""] * len(sealed)
         except BlindpairError:
             return []
         return replies if len(replies) == len(sealed) else []
@@ -175,7 +197,9 @@ class Relay:
         except Rejected as error:
             is_too_large = error.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
             return Reply.error(error.status if is_too_large else HTTPStatus.BAD_REQUEST, _UNREAD)
-        except (Refused, Unavailable):
+        except Refused:
+            return _OVERLOADED
+        except Unavailable:
             return _NO_ANSWER
         return Reply(response, ohttp.RESPONSE_TYPE)
 

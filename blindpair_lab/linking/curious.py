@@ -64,14 +64,16 @@ def watch_callers(notes: Notes) -> None:
     """In the process of an issuer, a relay or a mirror."""
     handle, first_polls_s = http._Server._handle, dict[str, float]()
 
-    async def timing(server: http._Server, request: Any) -> object:
-        address = request.remote
+    async def timing(
+        server: http._Server, connection: Any, route: http.Route, request: http.Request
+    ) -> None:
+        address = connection.transport.get_extra_info("peername")[0]
         if request.path.startswith(RELAY_PREFIX) and address != LOOPBACK:  # which is cover's
             since_s = clock.unix_s() - first_polls_s.setdefault(address, clock.unix_s())
             if since_s > FIRST_MARK_AFTER_S:
                 await asyncio.sleep(rest_of_mark_s(address, clock.unix_s()))
         notes.append(_CALLS, f"{clock.unix_s()} {address}")
-        return await handle(server, request)
+        await handle(server, connection, route, request)
 
     mock.patch.object(http._Server, "_handle", timing).start()
 

@@ -42,7 +42,7 @@ class Taps:
 
     def put_on(self, role: str) -> None:
         if role in ("issuer", "relay"):  # A gateway's callers are relays.
-            after(http._Server, "connection_made", self._was_called)
+            after(http._Connection, "connection_made", self._was_called)
         after(Issuer, "_draw", lambda _, request, *__: self._saw("code", request.authorization))
         after(Issuer, "_sell", self._sold)
         after(Relay, "_forward", lambda _, gateway, sealed, reply: self._saw("poll", sealed))
@@ -51,7 +51,7 @@ class Taps:
         after(Host, "admit", self._admitted)
         after(Host, "receive", self._received)
 
-    def _was_called(self, _: object, handler: object, transport: Any, __: object) -> None:
+    def _was_called(self, _: object, transport: Any, __: object) -> None:
         self._saw("address", transport.get_extra_info("peername")[0])
 
     def _sold(self, _: Issuer, code: str, group: str, key: object, epoch: int, *rest: Any) -> None:

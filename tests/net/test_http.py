@@ -81,7 +81,7 @@ async def test_bad_requests_get_a_clear_status_and_leave_no_trace(
     caplog: pytest.LogCaptureFixture,
     capfd: pytest.CaptureFixture[str],
 ) -> None:
-    caplog.set_level(logging.DEBUG, "aiohttp")
+    caplog.set_level(logging.DEBUG)
     assert (await exchange(port, request_bytes))[0] == expected
     assert await post(port) == b"hello"
     assert (caplog.text, *capfd.readouterr()) == ("", "", "")
@@ -197,7 +197,7 @@ async def test_one_address_has_a_limit_of_its_own() -> None:
 
 
 async def test_a_caller_whose_requests_pile_up_is_dropped(port: int) -> None:
-    """Each may hold 12 kB of headers, and aiohttp would keep 32 for a caller that never reads."""
+    """Each may hold 12 kB of headers, which we would keep for a caller that never reads."""
     request = b"GET /large HTTP/1.1\r\nHost: x\r\n\r\n"
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     with contextlib.closing(writer):

@@ -12,7 +12,7 @@ from blindpair.base.errors import Refused
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.files import Files
-from blindpair.net.http import serve
+from blindpair.net.http import Request, answer, serve
 from blindpair.protocol import ohttp
 from blindpair.protocol.config import MOST_REPLAYED_BYTES, Role
 from blindpair.protocol.roster import (
@@ -26,7 +26,7 @@ from blindpair.protocol.roster import (
     open_roster,
 )
 from blindpair.relay import node
-from blindpair.relay.service import Relay
+from blindpair.relay.service import CURBED_ABOVE, Relay
 from tests.support import relays
 from tests.support.federation import Federation
 from tests.support.web import PATIENCE_S, exchange, raw_post, raw_reply, recorder
@@ -116,6 +116,19 @@ async def test_a_frozen_gateway_uses_up_only_its_own_share() -> None:
             assert await status_of_poll(port, healthy) == 200
             assert sorted(await asyncio.gather(*polls)) == [502, 502, 503]
     assert len(stuck) == 2
+
+
+async def test_an_overloaded_gateway_is_spared_the_address_that_floods_it() -> None:
+    federation = Federation()
+    async with recorder(raw_reply(503, b"", "Retry-After: 2")) as (port, seen), Caller() as caller:
+        path = ohttp.relay_path(add_gateway(federation, port))
+        roster = federation.roster()
+        route, *_ = Relay(caller, lambda: roster).routes()
+        statuses = [
+            (await answer(route, Request(path, b"x", "", crowd=crowd))).status
+            for crowd in (CURBED_ABOVE, 1000, 501, 500, 1)
+        ]
+    assert (statuses, len(seen)) == ([502, 502, 503, 502, 502], 4)
 
 
 @pytest.mark.parametrize("is_replayed", [True, False])
