@@ -24,6 +24,9 @@ MAX_POSITIONS = MOST_PROMPT_BYTES + CONTEXT_TOKENS
 MAX_STEPS = 2 * MAX_POSITIONS
 """A position of the prompt is in two steps at most, and any other in one."""
 
+MAX_LOT_TOKENS = 9
+"""The most output tokens that share one check. None of them leaves a host before the last."""
+
 DRAW_BYTES = 3  # each holds one piece of a draw, under a mask of its own
 
 

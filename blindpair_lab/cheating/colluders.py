@@ -144,7 +144,8 @@ class _ForgingHost(CheatingHost):
         positions = attempt.engine.intake(attempt.assignment.job).positions
         length = history_length(attempt.engine.model.layers, positions)
         tokens = attempt._memory[: length * 3 * INPUT_TOKENS].reshape(-1, 3, INPUT_TOKENS)
-        _, share, mac = tokens[attempt.waiting[0].step.start % length]
+        under_way = attempt.prepare()
+        _, share, mac = tokens[(under_way.dealt.step.start + len(under_way.sent)) % length]
         error = np.array([self._random.getrandbits(_ERROR_BITS) for _ in share], np.uint64)
         share += error
         mac += error * np.uint64(mac_key)
