@@ -30,6 +30,7 @@ from blindpair.mpc.check import Conflict
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import Chunk, SignedDigest
 from blindpair.mpc.job import Side
+from blindpair.mpc.kernel.script import Words
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES
 from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.schedule import Engine, engine_for
@@ -141,7 +142,17 @@ class Frame(Message):
     dropped: Annotated[tuple[Bytes32, ...], Meta(max_length=MAX_SEATS)]
 
 
-decode_frame: Decoder[Frame] = Decoder(Frame, PartnerFault)
+BARE = b"\0 words:"
+"""Most frames have only words, and are sent as this and then the words. No message begins so."""
+
+_ONLY_WORDS = Frame(b"", (), None, (), ())
+_decode_full: Decoder[Frame] = Decoder(Frame, PartnerFault)
+
+
+def decode_frame(data: bytes) -> Frame:
+    if data.startswith(BARE):
+        return Frame(data[len(BARE) :], (), None, (), ())
+    return _decode_full(data)
 
 
 class Round(enum.IntEnum):
@@ -173,7 +184,8 @@ class Host:
         self._drops: list[bytes] = []
         self._leaving: set[bytes] = set()  # both hosts know that these are given up
         self._woken = self._is_broken = False
-        self._sent: Frame | None = None
+        self._sent: Frame | None = None  # in this exchange; of a bare one, only its size is kept
+        self._words_bytes = 0
         self._running: list[Cohort] = []
         self._ran: list[Outcome] = []  # their checks wait for the next pass
         self._checking: list[Outcome] = []
@@ -232,8 +244,13 @@ class Host:
         is_busy = self._running or self._checking
         if self._sent or not (is_busy or self._offers or self._drops or self._woken):
             return None
+        words = b"".join(map(Cohort.frame, self._running))
+        self._words_bytes = len(words)
+        if not (self._checking or self._offers or self._drops):
+            self._sent = _ONLY_WORDS
+            return BARE + words
         self._sent = Frame(
-            b"".join([cohort.frame() for cohort in self._running]),
+            words,
             tuple([self._note(outcome) for outcome in self._checking]),
             self._sign() if self._checking and self._round is Round.COMMITMENTS else None,
             tuple(self._offers),
@@ -247,6 +264,8 @@ class Host:
         if self._round is Round.OPENINGS:
             for outcome in self._checking:
                 _ = outcome.round_hashes
+        if not self._unprepared:
+            return
         for _ in range(min(len(self._unprepared), len(self) // _IDLES_A_PASS + 1)):
             if self._is_ready(attempt := self._unprepared.pop()):
                 attempt.prepare()
@@ -256,12 +275,28 @@ class Host:
         if (mine := self._sent) is None or self._is_broken:
             raise ValueError("send this exchange's frame first, and nothing after a fault")
         self._is_broken = True  # until the exchange is complete
-        if len(data) > len(mine.words) + _MOST_BESIDES_WORDS:
+        events: list[Event]
+        is_bare = data.startswith(BARE) and len(data) == len(BARE) + self._words_bytes
+        if is_bare and mine is _ONLY_WORDS:
+            events, words, start = [], data, len(BARE)
+        else:
+            theirs = self._decode(data, mine)
+            events, words, start = self._read_notes(mine, theirs), theirs.words, 0
+        self._advance(words, start)
+        self.begun = () if self._running or self._checking else self._begin_pass()
+        self._sent, self._woken, self._is_broken = None, False, False
+        return events
+
+    def _decode(self, data: bytes, mine: Frame) -> Frame:
+        if len(data) > self._words_bytes + _MOST_BESIDES_WORDS:
             raise PartnerFault("the partner's frame is too long for this exchange")
         theirs = decode_frame(data)
-        if _sizes(theirs) != _sizes(mine):
+        if len(theirs.words) != self._words_bytes or _note_sizes(theirs) != _note_sizes(mine):
             raise PartnerFault("the partner's frame does not fit this exchange")
-        # Most exchanges carry only words. We skip the rest, since caches are cold after a sleep.
+        return theirs
+
+    def _read_notes(self, mine: Frame, theirs: Frame) -> list[Event]:
+        """All that the two frames hold besides words."""
         self._leaving.update(mine.dropped, theirs.dropped)
         events = self._check(theirs) if self._checking else []
         if mine.offered or theirs.offered:
@@ -269,9 +304,6 @@ class Host:
         # What has been signed is opened first, or a liar could sign and walk away.
         if self._leaving and not (self._checking and self._round is Round.OPENINGS):
             events += self._remove_leavers()
-        self._advance(theirs.words)
-        self.begun = () if self._running or self._checking else self._begin_pass()
-        self._sent, self._woken, self._is_broken = None, False, False
         return events
 
     # A pass.
@@ -292,15 +324,14 @@ class Host:
     def _is_ready(self, attempt: Attempt) -> bool:
         return attempt.chunks_spent < self._agreement.chunks_agreed(attempt.manifest)
 
-    def _advance(self, words: bytes) -> None:
-        running, offset = [], 0
+    def _advance(self, words: bytes, start: int) -> None:
+        running = []
         for cohort in self._running:
-            shape, size = cohort.outgoing.shape, cohort.outgoing.size
-            theirs = np.frombuffer(words, np.uint64, size, offset).reshape(shape)
+            theirs: Words = np.ndarray(cohort.outgoing.shape, np.uint64, words, start)
             self._ran += cohort.advance(theirs)
             if not cohort.is_over:
                 running.append(cohort)
-            offset += 8 * size
+            start += theirs.nbytes
         self._running = running
 
     # The checks.
@@ -450,5 +481,5 @@ def _release(outcome: Outcome) -> list[Event]:
     return released
 
 
-def _sizes(frame: Frame) -> tuple[int, ...]:
-    return len(frame.words), *map(len, frame.notes)
+def _note_sizes(frame: Frame) -> list[int]:
+    return list(map(len, frame.notes))

@@ -41,10 +41,12 @@ FRAMES_PER_S = 3000  # a host at full load sends its gateways about a quarter of
 
 _HEADER_BYTES = 4
 _LINGER_S = 2.0
+_QUIET_S = 3600.0
 _RECORD_BYTES = 2**14  # the most that TLS puts in one
 _WRAPPING_BYTES = 22  # the least that TLS adds to a record
 _PACKET_BYTES = 1200  # nearly any path carries this much in one
 _RECORDS_A_TURN = 128  # then other links get theirs
+_FRAMES_A_TURN = 8
 _TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
 _BEHIND_BYTES = 2**16
 _SO_MAX_PACING_RATE = 47  # Python has no name for it
@@ -62,6 +64,9 @@ class Traffic:
 
 
 traffic = Traffic()
+
+Taker = Callable[[bytes], float]
+"""Deals with a frame, and says for how many seconds its link is then to be left unread."""
 
 
 class Link:
@@ -86,7 +91,8 @@ class Link:
 
         self.read_bytes = 0  # so far, in whole frames or not
         self._held = bytearray()
-        self._wanted_bytes = self._ahead_bytes = 0
+        self._max_bytes = 0  # of the frame that is waited for
+        self._on_frame: Callable[[], None] = _nothing
         self._low_water_bytes = 1
         self._may_be_amid_record = False
         self._arrival: asyncio.Future[None] | None = None
@@ -137,19 +143,49 @@ class Link:
         self, timeout_s: float = IDLE_TIMEOUT_S, max_bytes: int = MAX_FRAME_BYTES
     ) -> bytes:
         """The next frame. Cancelling this loses nothing, since a frame is taken only when whole."""
-        deadline_s = self._loop.time() + timeout_s
-        self._ahead_bytes = max_bytes if self._slots else 0
-        await self._fill(_HEADER_BYTES, deadline_s)
-        size = int.from_bytes(self._held[:_HEADER_BYTES])
-        if size > max_bytes:
-            raise self._fail(PeerFault("the frame is too large"))
-        await self._fill(_HEADER_BYTES + size, deadline_s)
-        started_s = time.monotonic()
-        frame = bytes(memoryview(self._held)[_HEADER_BYTES : _HEADER_BYTES + size])
-        del self._held[: _HEADER_BYTES + size]
-        self.reading_s += time.monotonic() - started_s
-        traffic.count(size)
-        return frame
+        self._max_bytes = max_bytes
+        if self._missing_bytes() > 0:
+            await self._listen(self._wake, timeout_s)
+        return self._take_frame()
+
+    async def hand_over(self, take: Taker, max_bytes: int) -> float:
+        """Calls `take` with each frame, until that asks for a pause or other links are owed a turn.
+        Returns the pause. The caller must judge silence.
+
+        The calls come straight from the socket's reader. To wake a task for each frame would cost
+        a host as much as an exchange's arithmetic (journal/a-short-path-for-exchanges.md).
+        """
+        if self._slots:  # whose instants are for moving bytes, and for no other work
+            return await self._hand_over_in_task(take, max_bytes)
+        pause: asyncio.Future[float] = self._loop.create_future()
+
+        def take_frames() -> None:
+            try:
+                for _ in range(_FRAMES_A_TURN):
+                    if pause_s := take(self._take_frame()):
+                        break
+                    if not self._held or self._missing_bytes() > 0:
+                        return
+                pause.set_result(pause_s)
+            except Exception as error:
+                pause.set_exception(error)
+            self._wake()
+
+        self._max_bytes = max_bytes
+        if self._missing_bytes() <= 0:
+            take_frames()
+        if not pause.done():
+            await self._listen(take_frames, _QUIET_S)
+        if not pause.done() and self._is_closing:
+            raise self._fail(Unavailable("the peer left"))
+        return pause.result() if pause.done() else 0.0
+
+    async def _hand_over_in_task(self, take: Taker, max_bytes: int) -> float:
+        """Frames that are held are received without yielding, so a flood would starve others."""
+        for _ in range(_FRAMES_A_TURN):
+            if pause_s := take(await self.receive(_QUIET_S, max_bytes)):
+                break
+        return pause_s
 
     async def call(self, request: object, decode: Decoder[T], timeout_s: float) -> T:
         """Send a message and return the reply."""
@@ -189,18 +225,39 @@ class Link:
 
     # Reading
 
-    async def _fill(self, size: int, deadline_s: float) -> None:
-        if len(self._held) < size and not self._is_closing:
-            self._wanted_bytes, self._arrival = size, self._loop.create_future()
-            self._expect_the_rest()
-            self._when_readable(self._read)
-            alarm = self._loop.call_at(deadline_s, self._wake)
-            try:
-                await self._arrival
-            finally:
-                alarm.cancel()
-        if len(self._held) < size:
+    def _missing_bytes(self) -> int:
+        """Of the next frame, as far as we can tell. One that is too large is not waited for."""
+        if (held := len(self._held)) < _HEADER_BYTES:
+            return _HEADER_BYTES - held
+        size = int.from_bytes(self._held[:_HEADER_BYTES])
+        return _HEADER_BYTES + size - held if size <= self._max_bytes else 0
+
+    def _take_frame(self) -> bytes:
+        end = _HEADER_BYTES + int.from_bytes(self._held[:_HEADER_BYTES])
+        if len(self._held) >= _HEADER_BYTES and end > _HEADER_BYTES + self._max_bytes:
+            raise self._fail(PeerFault("the frame is too large"))
+        if len(self._held) < end:
             raise self._fail(Unavailable("the peer fell silent or left"))
+        started_s = time.monotonic()
+        frame = bytes(memoryview(self._held)[_HEADER_BYTES:end])
+        del self._held[:end]
+        self.reading_s += time.monotonic() - started_s
+        traffic.count(len(frame))
+        return frame
+
+    async def _listen(self, on_frame: Callable[[], None], timeout_s: float) -> None:
+        """Reads until somebody wakes us. `on_frame` is called whenever a whole one is held."""
+        if self._is_closing:
+            return
+        self._on_frame, self._arrival = on_frame, self._loop.create_future()
+        self._expect_the_rest()
+        self._when_readable(self._read)
+        alarm = self._loop.call_later(timeout_s, self._wake)
+        try:
+            await self._arrival
+        finally:
+            alarm.cancel()
+            self._on_frame = _nothing
 
     def _wake(self) -> None:
         if self._arrival and not self._arrival.done():
@@ -218,7 +275,8 @@ class Link:
         if self._arrival is None or self._arrival.done():
             self._watcher.remove_reader(self._descriptor)
             return
-        started_s = time.monotonic()
+        started_s, is_whole = time.monotonic(), False
+        ahead_bytes = self._max_bytes if self._slots else 0
         try:
             for _ in range(_RECORDS_A_TURN):
                 if not (record := self._connection.read(_RECORD_BYTES)):
@@ -226,16 +284,17 @@ class Link:
                 self._held += record
                 self.read_bytes += len(record)
                 self._may_be_amid_record = False
-                if len(self._held) >= max(self._wanted_bytes, self._ahead_bytes):
+                is_whole = self._missing_bytes() <= 0
+                if is_whole and len(self._held) >= ahead_bytes:
                     break
         except _MUST_WAIT:
             self._may_be_amid_record = True
         except OSError:
             self._abort()
         self.reading_s += time.monotonic() - started_s
-        if len(self._held) >= self._wanted_bytes:
-            self._wake()
-        else:
+        if is_whole:
+            self._on_frame()
+        if self._held or self._low_water_bytes > 1:
             self._expect_the_rest()
 
     def _expect_the_rest(self) -> None:
@@ -245,7 +304,7 @@ class Link:
         still be on its way: OpenSSL may already hold nearly a whole record that we have not seen.
         """
         unseen = _RECORD_BYTES if self._may_be_amid_record else 0
-        size = self._wanted_bytes - len(self._held) - unseen
+        size = self._missing_bytes() - unseen
         on_the_wire = size + math.ceil(size / _RECORD_BYTES) * _WRAPPING_BYTES
         low_water_bytes = min(on_the_wire, _TURN_BYTES) if size > _PACKET_BYTES else 1
         if low_water_bytes != self._low_water_bytes and not self._slots:
@@ -322,6 +381,10 @@ class Link:
     def _fail(self, error: BlindpairError) -> BlindpairError:
         self._abort()
         return error
+
+
+def _nothing() -> None:
+    pass
 
 
 class RateLimit:

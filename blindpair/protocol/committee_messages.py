@@ -26,7 +26,10 @@ class Pong(Message, tag="pong"):
 
 
 class Frame(Message, tag="frame"):
-    """One exchange of the engine, for all of the pair's requests."""
+    """One exchange of the engine, for all of the pair's requests.
+
+    One that has only words goes in no message: see `BARE` in mpc/host.py.
+    """
 
     data: bytes
 

@@ -81,8 +81,8 @@ class Submission:
 class Outbox(Protocol):
     """No call waits, fails, or calls back."""
 
-    def send(self, channel: Channel, message: Message) -> None:
-        """Does nothing if the channel is down."""
+    def send(self, channel: Channel, message: Message | bytes) -> None:
+        """Does nothing if the channel is down. Bytes go as they are."""
 
     def close(self, channel: Channel) -> None:
         """Nothing more is delivered from this link, not even its loss."""

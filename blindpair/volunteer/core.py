@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
 from blindpair.model.model import Model
+from blindpair.mpc.host import BARE
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import committee_messages, dispatch
 from blindpair.protocol.assignment import check_committee, places_in_line
@@ -26,6 +27,7 @@ from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
 from blindpair.volunteer.channels import (
+    PARTNERS,
     Channel,
     Clock,
     Context,
@@ -159,9 +161,13 @@ class Volunteer:
 
     def receive(self, channel: Channel, data: bytes) -> None:
         try:
-            message = _DECODERS[channel.peer](data)
-            self._watch.hear(channel, message)
-            self._route(channel, message)
+            if channel.peer in PARTNERS and data.startswith(BARE):
+                self.note_life(channel)
+                self._hosting.receive_frame(channel, data)
+            else:
+                message = _DECODERS[channel.peer](data)
+                self._watch.hear(channel, message)
+                self._route(channel, message)
         except Exception as error:
             self._cut_for(error, channel)
         self._send_frames()
@@ -208,7 +214,7 @@ class Volunteer:
     def _route(self, channel: Channel, message: object) -> None:
         match message:
             case Frame():
-                self._hosting.receive_frame(channel, message)
+                self._hosting.receive_frame(channel, message.data)
             case Want() | Stop() if channel.peer is Peer.FED_HOST:
                 self._dealing.receive(channel, message)
             case Ready() | Preprocessing() | Stop():

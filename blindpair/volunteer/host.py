@@ -3,6 +3,7 @@
 from blindpair.base.errors import DealerFault
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.host import (
+    BARE,
     Aborted,
     ChunksDiffer,
     Disputed,
@@ -158,14 +159,14 @@ class Hosting:
     def send_frame(self, partner: Channel) -> None:
         """Send this exchange's frame, if there is one and it has not gone yet."""
         if partner in self._context.watch and (frame := self.engines[partner].send()):
-            self._context.outbox.send(partner, Frame(frame))
+            self._context.outbox.send(partner, frame if frame.startswith(BARE) else Frame(frame))
 
-    def receive_frame(self, partner: Channel, frame: Frame) -> None:
+    def receive_frame(self, partner: Channel, frame: bytes) -> None:
         """Raises `PartnerFault`, after which that engine is of no more use."""
         engine = self._engine(partner)
         engine.wake()
         self.send_frame(partner)
-        events = engine.receive(frame.data)
+        events = engine.receive(frame)
         self.send_frame(partner)  # before all else, since the partner is waiting for it
         engine.idle()
         for manifest in engine.begun:

@@ -7,7 +7,6 @@ scheduler.
 
 import asyncio
 import contextlib
-import itertools
 import random
 import time
 from collections import defaultdict
@@ -34,13 +33,11 @@ T = TypeVar("T")
 
 _FIRST_REDIAL_S = 0.1
 _LAST_REDIAL_S = 1.0
-_MESSAGES_A_TURN = 8
 _HELLO_BYTES = 16
 _HELLO_TIMEOUT_S = 10.0
 # TCP retransmits about 7 s and 14 s into a cut. Giving up between the two would only lose the work
 # that goes on meanwhile, with no chance to learn that the cut has healed.
 _GATEWAY_CUT_OFF_S = 15.0
-_QUIET_S = 3600.0  # the core judges silence; a gateway with no work has nothing to say
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
 _SMALL_FRAME_BYTES = 2**14
 _MAX_BYTES = {
@@ -71,11 +68,14 @@ class Switchboard:
     def is_drained(self) -> bool:
         return self.core.is_drained and not self._evidence
 
-    def send(self, channel: Channel, message: Message) -> None:
+    def send(self, channel: Channel, message: Message | bytes) -> None:
         if link := self._links.get(channel):
-            self._throttle.note_sent(len(data := encode(message)))
-            with contextlib.suppress(Unavailable):  # its reader will tell the core
-                link.post(data, backlog_bytes=max(_MAX_BYTES[channel.peer], MAX_FRAME_BYTES))
+            data = message if isinstance(message, bytes) else encode(message)
+            self._throttle.note_sent(len(data))
+            try:  # noqa: SIM105 (`suppress` is three calls more in each exchange)
+                link.post(data, max(_MAX_BYTES[channel.peer], MAX_FRAME_BYTES))
+            except Unavailable:
+                pass  # its reader will tell the core
 
     def close(self, channel: Channel) -> None:
         if link := self._links.pop(channel, None):
@@ -171,20 +171,19 @@ class Switchboard:
 
     async def _read(self, channel: Channel, link: Link) -> None:
         received = _RECEIVED.labels(channel.peer.name.lower())
-        for count in itertools.count(1):
-            data = await link.receive(_QUIET_S, _MAX_BYTES[channel.peer])
+
+        def take(data: bytes) -> float:
             if self._links.get(channel) is not link:
-                return
+                raise Unavailable("the link has been closed or replaced")
             received.inc(len(data))
             started_at_s = time.monotonic()
             self._hand_over(channel, data)
             took_s = link.reading_s + time.monotonic() - started_at_s
             link.reading_s = 0.0
-            rest_s = self._throttle.rest_after_reading(channel.peer, len(data), took_s)
-            del data  # otherwise every dealer's link would keep its last megabyte
-            # Buffered messages are read without yielding, so a flood would starve other links.
-            if rest_s or count % _MESSAGES_A_TURN == 0:
-                await asyncio.sleep(rest_s)
+            return self._throttle.rest_after_reading(channel.peer, len(data), took_s)
+
+        while True:
+            await asyncio.sleep(await link.hand_over(take, _MAX_BYTES[channel.peer]))
 
     def _hand_over(self, channel: Channel, data: bytes) -> None:
         self.core.receive(channel, data)

@@ -18,6 +18,7 @@ from blindpair.judge.node import Node as Judge
 from blindpair.ledger import connection
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Attempt
+from blindpair.mpc.host import BARE
 from blindpair.net.folder import Folder
 from blindpair.net.judges import JudgeCall
 from blindpair.net.links import Link
@@ -111,7 +112,7 @@ class NodeTaps(_Taps):
         if is_chunk(frame):
             frame = self._without_words(link, frame)
         has_asker = time.monotonic() < self._had_asker_at_s + _ASKER_LINGERS_S
-        if has_asker or not head.startswith(_FRAME):
+        if has_asker or not (head.startswith(_FRAME) or frame[: len(BARE)] == BARE):
             self._traffic.write(Sent(link.peer, bytes(frame)))
 
     def _without_words(self, link: Link, frame: Buffer) -> bytes:

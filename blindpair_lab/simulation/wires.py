@@ -241,6 +241,10 @@ class Link(links.Link):
             raise PeerFault("the frame is too large")
         return self._inbox.popleft()
 
+    async def hand_over(self, take: links.Taker, max_bytes: int) -> float:
+        """There is no socket, and so no reader to call `take` from."""
+        return await self._hand_over_in_task(take, max_bytes)
+
     async def _wait(self, timeout_s: float) -> None:
         self._arrival = self._process.create_future()
         timer = self._process.call_later(timeout_s, self._wake)

@@ -42,7 +42,7 @@ class Machine:
         self.submissions: list[Submission] = []
         self.complaints: list[Complaint] = []
         self.conflicts: list[ConflictNotice] = []
-        self.sent: list[tuple[Channel, Message]] = []
+        self.sent: list[tuple[Channel, Message | bytes]] = []
         equipment = Equipment(
             rig.federation.signers[key],
             rig.sealing_secrets[key],
@@ -57,10 +57,10 @@ class Machine:
         self.core = Volunteer(equipment, rig.directory, self)
         self.core.read_directory()
 
-    def send(self, channel: Channel, message: Message) -> None:
+    def send(self, channel: Channel, message: Message | bytes) -> None:
         self.sent.append((channel, message))
         if end := self.ends.get(channel):
-            end.outbox.append(encode(message))
+            end.outbox.append(message if isinstance(message, bytes) else encode(message))
 
     def close(self, channel: Channel) -> None:
         if end := self.ends.pop(channel, None):
