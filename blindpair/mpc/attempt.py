@@ -14,7 +14,7 @@ from blindpair.mpc import check, mac_check, seeds, transcript
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import SignedDigest, chunk_digest
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Brought, Part, Region, Words
+from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Brought, Part, Region
 from blindpair.mpc.pcg import BASE_BYTES, HostExpander
 from blindpair.mpc.schedule import Engine, Step, cut_rows, inputs_by_position
 from blindpair.mpc.wires import LOGS, RANDOM
@@ -313,36 +313,44 @@ class Cohort:
         script = parts[0][0].script
         self._run = attempts[0].engine.kernel.start_parts(script, parts)
         self._run.advance()
-        self._openings = deque(script.openings)
-
-    @property
-    def is_over(self) -> bool:
-        return not self._openings
-
-    @property
-    def outgoing(self) -> Words:
-        """This exchange's words: (rows, words)."""
-        return self._run.made[Region.SENT][:, self._openings[0]]
+        self.openings = deque(script.openings)  # this exchange's, and those to come
+        # Bytes, since NumPy's code leaves the caches while a host waits for its partner.
+        self._sent = self._run.made[Region.SENT].data.cast("B")
+        self._received = self._run.made[Region.RECEIVED].data.cast("B")
+        self._row_bytes = len(self._sent) // end
+        self._row_starts = range(0, len(self._sent), self._row_bytes)
 
     def frame(self) -> bytes:
-        """An attempt that is over keeps its place to the end of the turn, but sends only zeros."""
-        outgoing = self.outgoing
-        for member in self.members:
-            if member.attempt.is_over:
-                outgoing[member.rows] = 0
-        return outgoing.tobytes()
+        """This exchange's words, row after row.
 
-    def advance(self, theirs: Words) -> list[Outcome]:
-        """Take the partner's answer to `outgoing`. Returns the steps that have ended with it."""
-        received = self._run.made[Region.RECEIVED]
-        received[:, self._openings.popleft()] = theirs
+        An attempt that is over keeps its place to the end of the turn, but sends only zeros.
+        """
+        start, stop, rows = 8 * self.openings[0].start, 8 * self.openings[0].stop, []
+        for attempt, _, own in self.members:
+            for at in self._row_starts[own]:
+                if attempt.is_over:
+                    self._sent[at + start : at + stop] = bytes(stop - start)
+                rows.append(self._sent[at + start : at + stop])
+        return b"".join(rows)
+
+    def advance(self, theirs: bytes, read: int = 0) -> int:
+        """Takes the partner's answer to `frame`, which follows the first `read` bytes of `theirs`.
+        Returns how many have been read by its end.
+        """
+        opening = self.openings.popleft()
+        start, stop = 8 * opening.start, 8 * opening.stop
+        for at in self._row_starts:  # each of which takes only a slice of just its own length
+            self._received[at + start : at + stop] = theirs[read : (read := read + stop - start)]
         self._run.advance()
-        if self._openings:
-            return []
-        sent, ended = self._run.made[Region.SENT], []
+        return read
+
+    def end_turn(self) -> list[Outcome]:
+        """Once no opening is left. Returns the steps that have ended with it."""
+        ended = []
         for attempt, under_way, rows in self.members:
-            under_way.sent.append(sent[rows].tobytes())
-            under_way.received.append(received[rows].tobytes())
+            own = slice(rows.start * self._row_bytes, rows.stop * self._row_bytes)
+            under_way.sent.append(bytes(self._sent[own]))
+            under_way.received.append(bytes(self._received[own]))
             if len(under_way.sent) == under_way.dealt.step.turns:
                 ended.append(attempt.end_step(under_way))
         return ended

@@ -17,7 +17,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Annotated
 
-import numpy as np
 from msgspec import Meta
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
@@ -30,7 +29,6 @@ from blindpair.mpc.check import Conflict
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import Chunk, SignedDigest
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel.script import Words
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES
 from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.schedule import Engine, engine_for
@@ -192,6 +190,7 @@ class Host:
         self._round = Round.COINS
         self._signed: dict[Side, tuple[list[check.Statement], bytes]] = {}  # of `_checking`
         self._unprepared: list[Attempt] = []
+        self.exchanges = 0  # completed, by either path
         self.begun: Sequence[bytes] = ()  # by the last exchange: only these can want more chunks
 
     def __len__(self) -> int:
@@ -283,9 +282,27 @@ class Host:
             theirs = self._decode(data, mine)
             events, words, start = self._read_notes(mine, theirs), theirs.words, 0
         self._advance(words, start)
+        self.exchanges += 1
         self.begun = () if self._running or self._checking else self._begin_pass()
         self._sent, self._woken, self._is_broken = None, False, False
         return events
+
+    def answer(self, data: bytes) -> bytes | None:
+        """The short path: `receive` and then `send`, where that takes nothing but the kernel.
+
+        So it gives no event, and never ends a pass. None means that it has done nothing.
+        """
+        if self._sent is not _ONLY_WORDS or len(self._running) != 1 or self._is_broken:
+            return None
+        cohort = self._running[0]
+        if len(cohort.openings) == 1 or self._offers or self._drops or self._unprepared:
+            return None
+        if len(data) != len(BARE) + self._words_bytes or not data.startswith(BARE):
+            return None
+        cohort.advance(data, len(BARE))
+        self.exchanges += 1
+        self._words_bytes = len(words := cohort.frame())
+        return BARE + words
 
     def _decode(self, data: bytes, mine: Frame) -> Frame:
         if len(data) > self._words_bytes + _MOST_BESIDES_WORDS:
@@ -327,11 +344,11 @@ class Host:
     def _advance(self, words: bytes, start: int) -> None:
         running = []
         for cohort in self._running:
-            theirs: Words = np.ndarray(cohort.outgoing.shape, np.uint64, words, start)
-            self._ran += cohort.advance(theirs)
-            if not cohort.is_over:
+            start = cohort.advance(words, start)
+            if cohort.openings:
                 running.append(cohort)
-            start += theirs.nbytes
+            else:
+                self._ran += cohort.end_turn()
         self._running = running
 
     # The checks.

@@ -151,7 +151,8 @@ def _run_step(engine: Engine, attempt: Attempt, received: bytes) -> Outcome:
     for theirs in turns:
         cohort = Cohort([attempt])
         for opening in script.openings:
-            outcomes = cohort.advance(theirs[:, opening])
+            cohort.advance(theirs[:, opening].tobytes())
+        outcomes = cohort.end_turn()
     return outcomes[0]
 
 
@@ -186,10 +187,12 @@ def warm_up(model: Model) -> None:
     list(rerun(model, job, blank, blank, bytes(masked_input_bytes(job)), blank))
 
 
-def _run_together(hosts: list[Attempt]) -> Iterator[Outcome]:
-    """One turn. Yields host A's outcome, if that ends a step."""
+def _run_together(hosts: list[Attempt]) -> list[Outcome]:
+    """One turn. Gives host A's outcome, if that ends a step."""
     of_a, of_b = (Cohort([attempt]) for attempt in hosts)
-    while not of_a.is_over:
-        from_a, from_b = of_a.outgoing, of_b.outgoing
+    while of_a.openings:
+        from_a, from_b = of_a.frame(), of_b.frame()
+        of_a.advance(from_b)
         of_b.advance(from_a)
-        yield from of_a.advance(from_b)
+    of_b.end_turn()
+    return of_a.end_turn()

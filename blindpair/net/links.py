@@ -68,6 +68,9 @@ traffic = Traffic()
 Taker = Callable[[bytes], float]
 """Deals with a frame, and says for how many seconds its link is then to be left unread."""
 
+Answerer = Callable[[bytes], bytes | None]
+"""Gives the reply to a frame, or else does nothing with it. It never raises."""
+
 
 class Link:
     """Any task may send. One task at a time may receive.
@@ -82,6 +85,9 @@ class Link:
     reading_s = 0.0
     """The time that has gone on decrypting and copying what it brought. Its reader may reset it."""
 
+    answered_bytes = answers_bytes = 0
+    """Of the frames that an `Answerer` dealt with, and of its replies. Likewise."""
+
     def __init__(self, connection: ssl.SSLSocket, peer: bytes, slots: SlotScheduler | None) -> None:
         self.peer = peer
         self._connection, self._descriptor = connection, connection.fileno()
@@ -93,6 +99,7 @@ class Link:
         self._held = bytearray()
         self._max_bytes = 0  # of the frame that is waited for
         self._on_frame: Callable[[], None] = _nothing
+        self._answer: Answerer | None = None
         self._low_water_bytes = 1
         self._may_be_amid_record = False
         self._arrival: asyncio.Future[None] | None = None
@@ -116,12 +123,18 @@ class Link:
             raise self._fail(Unavailable("the peer does not keep up"))
         header, body = len(frame).to_bytes(_HEADER_BYTES), bytes(frame)
         size = _HEADER_BYTES + len(body)
-        # A large frame's header goes alone, so that the peer learns at once how much to wait for.
-        self._unsent += map(
-            memoryview, [header + body] if size <= _RECORD_BYTES else [header, body]
-        )
-        self._unsent_bytes += size
         traffic.count(size)
+        # A large frame's header goes alone, so that the peer learns at once how much to wait for.
+        parts = [header + body] if size <= _RECORD_BYTES else [header, body]
+        if len(parts) == 1 and not (self._unsent or self._slots):  # it need not queue
+            try:
+                if not (size := size - self._connection.write(parts[0])):
+                    return
+                parts = [parts[0][-size:]]
+            except OSError:
+                pass  # `_write` will meet that too, and knows what it means
+        self._unsent += map(memoryview, parts)
+        self._unsent_bytes += size
         if self._slots:
             self._watch_for_room()
         elif not self._is_writing:
@@ -148,12 +161,13 @@ class Link:
             await self._listen(self._wake, timeout_s)
         return self._take_frame()
 
-    async def hand_over(self, take: Taker, max_bytes: int) -> float:
+    async def hand_over(self, take: Taker, max_bytes: int, answer: Answerer | None = None) -> float:
         """Calls `take` with each frame, until that asks for a pause or other links are owed a turn.
         Returns the pause. The caller must judge silence.
 
-        The calls come straight from the socket's reader. To wake a task for each frame would cost
-        a host as much as an exchange's arithmetic (journal/a-short-path-for-exchanges.md).
+        The calls come straight from the socket's reader. A frame that is one whole record is first
+        offered to `answer`. Between two exchanges a host's caches go cold, and each Python call
+        then costs it microseconds (journal/a-short-path-for-exchanges.md).
         """
         if self._slots:  # whose instants are for moving bytes, and for no other work
             return await self._hand_over_in_task(take, max_bytes)
@@ -175,7 +189,7 @@ class Link:
         if self._missing_bytes() <= 0:
             take_frames()
         if not pause.done():
-            await self._listen(take_frames, _QUIET_S)
+            await self._listen(take_frames, _QUIET_S, answer)
         if not pause.done() and self._is_closing:
             raise self._fail(Unavailable("the peer left"))
         return pause.result() if pause.done() else 0.0
@@ -245,11 +259,13 @@ class Link:
         traffic.count(len(frame))
         return frame
 
-    async def _listen(self, on_frame: Callable[[], None], timeout_s: float) -> None:
+    async def _listen(
+        self, on_frame: Callable[[], None], timeout_s: float, answer: Answerer | None = None
+    ) -> None:
         """Reads until somebody wakes us. `on_frame` is called whenever a whole one is held."""
         if self._is_closing:
             return
-        self._on_frame, self._arrival = on_frame, self._loop.create_future()
+        self._on_frame, self._answer, self._arrival = on_frame, answer, self._loop.create_future()
         self._expect_the_rest()
         self._when_readable(self._read)
         alarm = self._loop.call_later(timeout_s, self._wake)
@@ -281,9 +297,11 @@ class Link:
             for _ in range(_RECORDS_A_TURN):
                 if not (record := self._connection.read(_RECORD_BYTES)):
                     raise ConnectionError
-                self._held += record
                 self.read_bytes += len(record)
                 self._may_be_amid_record = False
+                if self._answer and not self._held and self._answers(record, self._answer):
+                    return
+                self._held += record
                 is_whole = self._missing_bytes() <= 0
                 if is_whole and len(self._held) >= ahead_bytes:
                     break
@@ -296,6 +314,21 @@ class Link:
             self._on_frame()
         if self._held or self._low_water_bytes > 1:
             self._expect_the_rest()
+
+    def _answers(self, record: bytes, answer: Answerer) -> bool:
+        size = len(record) - _HEADER_BYTES
+        if int.from_bytes(record[:_HEADER_BYTES]) != size or size > self._max_bytes:
+            return False
+        if (reply := answer(record[_HEADER_BYTES:])) is None:
+            return False
+        self.answered_bytes += size
+        self.answers_bytes += len(reply)
+        try:  # noqa: SIM105 (`suppress` is three calls more)
+            self.post(reply)
+        except Unavailable:
+            pass  # we will meet the end as we read on
+        traffic.count(size)
+        return True
 
     def _expect_the_rest(self) -> None:
         """Have the kernel wake us once it is all there, and not for every packet.

@@ -172,6 +172,15 @@ class Volunteer:
             self._cut_for(error, channel)
         self._send_frames()
 
+    def answer(self, partner: Channel, data: bytes) -> bytes | None:
+        """Our next frame, if the engine has one for this at once. If not, `receive` must get it."""
+        try:
+            engine = self._hosting.engines.get(partner)
+            return None if engine is None else engine.answer(data)
+        except Exception as error:
+            self._cut_for(error, partner)
+            return None
+
     def note_life(self, channel: Channel) -> None:
         """Part of a message has come, which counts for as much as a ping."""
         self._watch.hear(channel, None)

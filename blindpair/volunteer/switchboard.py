@@ -24,7 +24,7 @@ from blindpair.net.slots import SlotScheduler
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.volunteer.channels import DIALLED, TICK_S, Channel, Peer, Submission
+from blindpair.volunteer.channels import DIALLED, PARTNERS, TICK_S, Channel, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
 from blindpair.volunteer.evidence import EvidenceSender
 from blindpair.volunteer.limits import DealingShare, Throttle
@@ -175,15 +175,21 @@ class Switchboard:
         def take(data: bytes) -> float:
             if self._links.get(channel) is not link:
                 raise Unavailable("the link has been closed or replaced")
-            received.inc(len(data))
+            # The short path keeps no accounts. But each token's last exchange comes this way.
+            size_bytes = len(data) + link.answered_bytes
+            received.inc(size_bytes)
+            self._throttle.note_sent(link.answers_bytes)
+            link.answered_bytes = link.answers_bytes = 0
             started_at_s = time.monotonic()
             self._hand_over(channel, data)
             took_s = link.reading_s + time.monotonic() - started_at_s
             link.reading_s = 0.0
-            return self._throttle.rest_after_reading(channel.peer, len(data), took_s)
+            return self._throttle.rest_after_reading(channel.peer, size_bytes, took_s)
 
+        answer = partial(self.core.answer, channel) if channel.peer in PARTNERS else None
         while True:
-            await asyncio.sleep(await link.hand_over(take, _MAX_BYTES[channel.peer]))
+            pause_s = await link.hand_over(take, _MAX_BYTES[channel.peer], answer)
+            await asyncio.sleep(pause_s)
 
     def _hand_over(self, channel: Channel, data: bytes) -> None:
         self.core.receive(channel, data)

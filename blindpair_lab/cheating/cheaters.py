@@ -28,6 +28,7 @@ from blindpair.mpc.host import (
     decode_frame,
 )
 from blindpair.mpc.job import Job, Side
+from blindpair.mpc.kernel.script import Region, Words
 from blindpair.mpc.replay import Record
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
@@ -92,6 +93,9 @@ class CheatingHost(Host):
         frame = super().send()
         return frame and self._alter_frame(frame)
 
+    def answer(self, data: bytes) -> bytes | None:
+        return None if self._plots else super().answer(data)
+
     def receive(self, data: bytes) -> list[Event]:
         events = super().receive(data)
         events = [self._hide_conflict(event) for event in events]
@@ -142,7 +146,7 @@ class CheatingHost(Host):
             if is_unopened := self._strikes(manifest, Trick.UNOPENED):
                 self._unopened.add(manifest)
             if is_unopened or self._strikes(manifest, Trick.OPENING):
-                cohort.outgoing[row, :1] ^= 1  # in place, so it is signed for too
+                outgoing(cohort)[row, :1] ^= 1  # in place, so it is signed for too
 
     def _alter_checks(self) -> None:
         for outcome in self._checking if self._round is Round.COMMITMENTS else ():
@@ -217,6 +221,11 @@ def framing_client(on_lie: Callable[[], None] = lambda: None) -> Iterator[None]:
 
     with mock.patch.object(client.Attempt, "read", misread):
         yield
+
+
+def outgoing(cohort: Cohort) -> Words:
+    """This exchange's words, (rows, words). Whatever is changed there is sent, and signed for."""
+    return cohort._run.made[Region.SENT][:, cohort.openings[0]]
 
 
 def token_of(member: Member) -> int:

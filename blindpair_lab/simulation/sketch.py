@@ -107,7 +107,7 @@ class _Host(Host):
     ) -> None:
         self._stride, self._likeness, self._is_forged = stride, likeness, is_forged
         self._runs: dict[bytes, _Run] = {}
-        self._drops = []
+        self._drops, self.exchanges = [], 0
         self._mine: _Frame | None = None
         self._due_at_s, self._is_woken = 0.0, False
 
@@ -147,12 +147,16 @@ class _Host(Host):
         self._mine, self._drops = _Frame(fed, self._drops), []
         return encode(self._mine)
 
+    def answer(self, data: bytes) -> None:
+        """Every exchange here releases tokens."""
+
     def idle(self) -> None:
         pass
 
     def receive(self, data: bytes) -> list[Event]:
         mine, theirs = self._mine, _decode_frame(data)
         assert mine
+        self.exchanges += 1
         now_s, self._mine, self._is_woken = time.monotonic(), None, False
         began_at_s = min(now_s, max(self._due_at_s, now_s - self._likeness.catch_up_s))
         self._due_at_s = began_at_s + self._likeness.exchange_s

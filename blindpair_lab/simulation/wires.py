@@ -241,9 +241,20 @@ class Link(links.Link):
             raise PeerFault("the frame is too large")
         return self._inbox.popleft()
 
-    async def hand_over(self, take: links.Taker, max_bytes: int) -> float:
-        """There is no socket, and so no reader to call `take` from."""
-        return await self._hand_over_in_task(take, max_bytes)
+    async def hand_over(
+        self, take: links.Taker, max_bytes: int, answer: links.Answerer | None = None
+    ) -> float:
+        """There is no socket, and so no reader to make the calls from."""
+
+        def answer_or_take(frame: bytes) -> float:
+            if answer is None or (reply := answer(frame)) is None:
+                return take(frame)
+            self.answered_bytes += len(frame)
+            self.answers_bytes += len(reply)
+            self.post(reply)
+            return 0.0
+
+        return await self._hand_over_in_task(answer_or_take, max_bytes)
 
     async def _wait(self, timeout_s: float) -> None:
         self._arrival = self._process.create_future()

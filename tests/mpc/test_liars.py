@@ -21,7 +21,7 @@ from blindpair.mpc.schedule import engine_for
 from blindpair.mpc.transcript import first_astray
 from blindpair.mpc.wires import Borrows, Field, Masked, Pending, Shared
 from blindpair_lab.bench.committee import Committee, Request
-from blindpair_lab.cheating.cheaters import flipped, miscount
+from blindpair_lab.cheating.cheaters import flipped, miscount, outgoing
 from tests.support import engine
 from tests.support.engine import (
     FIRST_TOKEN_EXCHANGE,
@@ -153,12 +153,12 @@ def test_a_liar_can_foretell_whether_it_is_caught(side: Side, at_scale: AtScale)
         request = committee.ask(*ask, master=master)
         run_until(committee, FIRST_TOKEN_EXCHANGE - rng.randrange(EXCHANGES_PER_TOKEN))
         (cohort,) = committee.hosts[side]._running
-        word, error = rng.randrange(cohort.outgoing.size), 1 << rng.randrange(64)
+        word, error = rng.randrange(outgoing(cohort).size), 1 << rng.randrange(64)
 
         view = request.assignments[side]
         preprocessing = list(deal(TINY, view.job, master, view.manifest))
         altered = np.frombuffer(received[-1], np.uint64).copy()
-        altered[cohort._openings[0].start + word] ^= np.uint64(error)
+        altered[cohort.openings[0].start + word] ^= np.uint64(error)
         either = received, [*received[:-1], altered.tobytes()]
         is_read = len({_made_of(view, side, preprocessing, frames) for frames in either}) == 2
 
@@ -213,7 +213,7 @@ class Brawl:
     def _lie(self) -> None:
         for cohort in self.liar._running[: self.rng.randint(1, 2)][-1:]:
             member = self.rng.choice(cohort.members)
-            words = cohort.outgoing[member.rows]
+            words = outgoing(cohort)[member.rows]
             words.flat[self.rng.randrange(words.size)] ^= np.uint64(self.rng.getrandbits(64))
             self.asked[member.attempt.manifest].is_touched = True
 
@@ -285,7 +285,7 @@ def test_a_failed_request_changes_no_word_of_its_neighbours(side: Side) -> None:
         run_until(committee, FIRST_TOKEN_EXCHANGE - 5)
         victim = committee.hosts[side]._running[0].members[1].attempt.manifest
         while is_lying and victim in committee.hosts[side]._attempts:
-            committee.hosts[side]._running[0].outgoing[1] ^= np.uint64(2**64 - 1)
+            outgoing(committee.hosts[side]._running[0])[1] ^= np.uint64(2**64 - 1)
             committee.exchange()
         committee.run()
         assert sorted(len(it.answer()) for it in requests) == [0 if is_lying else 3, 3, 3]

@@ -14,6 +14,7 @@ from blindpair.mpc.kernel.plain import Kernel
 from blindpair.mpc.kernel.script import Words
 from blindpair.mpc.schedule import engine_for
 from blindpair_lab.bench.committee import Committee
+from blindpair_lab.cheating.cheaters import outgoing
 from tests.support import engine, models
 from tests.support.engine import ROWS_OF_A_LOT, TINY, run_to_token, run_until
 from tests.support.traps import Remove
@@ -68,7 +69,7 @@ def test_a_lie_in_any_exchange_stops_the_whole_lot_and_convicts_only_the_liar(
         engine.lie(committee, side, 0, 1, believed=lie == "one bit, believed")
         while committee.exchange():
             for cohort in committee.hosts[side]._running if lie == "junk from then on" else ():
-                cohort.outgoing[:] = rng.integers(2**64, size=cohort.outgoing.shape, dtype="u8")
+                outgoing(cohort)[:] = rng.integers(2**64, size=outgoing(cohort).shape, dtype="u8")
         ending = request.endings[side.other]
         assert isinstance(ending, Disputed)
         keys = [signer.public for signer in committee.host_signers]

@@ -21,6 +21,7 @@ from blindpair.mpc.kernel.script import Region, Words
 from blindpair.mpc.recording import Cells
 from blindpair.mpc.wires import Borrows, Masked, Opened, Shared
 from blindpair_lab.bench.committee import Committee, Request
+from blindpair_lab.cheating.cheaters import outgoing
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, run_until
 from tests.support.gates import NOTES, note
@@ -109,7 +110,7 @@ def observe(prompt: str, side: Side, master: bytes, lie: str | None) -> View:
             view.checks += b"".join(note[: len(note) // 8 * 8] for note in frame.notes)
             for cohort in host._running:
                 cohorts[cohort] = None
-                rows = np.frombuffer(frame.words, np.uint64).reshape(cohort.outgoing.shape)
+                rows = np.frombuffer(frame.words, np.uint64).reshape(outgoing(cohort).shape)
                 view.received += map(_without_copies, rows)
         return data
 

@@ -43,7 +43,7 @@ from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
 from blindpair.mpc.replay import BadEvidence, Evidence
 from blindpair.protocol import envelopes
 from blindpair_lab.bench.committee import Committee, Request
-from blindpair_lab.cheating.cheaters import flipped, miscount
+from blindpair_lab.cheating.cheaters import flipped, miscount, outgoing
 from tests.support import engine
 from tests.support.engine import (
     FIRST_OPENING,
@@ -219,7 +219,7 @@ def test_giving_the_judge_another_check(at: int, defended: bool, remove: Remove)
 @pytest.mark.parametrize("failure", ["a false coin", "a false word", "a withheld opening"])
 def test_watching_a_failed_request_run_on(failure: str, defended: bool, remove: Remove) -> None:
     """By now the liar may have found the MAC key, by a search on the honest host's digest."""
-    remove(Cohort, "frame", lambda cohort: cohort.outgoing.tobytes())
+    remove(Cohort, "frame", lambda cohort: outgoing(cohort).tobytes())
     committee, request = _at_the_last_opening(tokens=3)
     if failure == "a false word":
         engine.lie(committee, Side.B, 0, 1)
@@ -286,8 +286,8 @@ def test_the_victim_of_false_paths_replays_clean_on_every_processor(
     records = engine.records(committee, request)
     for exchange in range(FIRST_TOKEN_EXCHANGE + 1, FIRST_TOKEN_EXCHANGE + 1 + EXCHANGES_PER_TOKEN):
         run_until(committee, exchange)
-        outgoing = committee.hosts[side]._running[0].outgoing
-        outgoing[:] = rng.integers(2**64, size=outgoing.shape, dtype=np.uint64)
+        words = outgoing(committee.hosts[side]._running[0])
+        words[:] = rng.integers(2**64, size=words.shape, dtype=np.uint64)
     committee.run()
     assert isinstance(request.endings[side.other], Disputed)
     monkeypatch.setattr(schedule.engine_for(TINY), "kernel", native.NativeKernel(path))

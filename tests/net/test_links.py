@@ -71,6 +71,56 @@ async def test_frames_keep_their_order_past_a_slow_reader_and_a_cancelled_receiv
                 assert (await link.receive() if hasty.cancelled() else hasty.result()) == frame
 
 
+async def test_each_frame_is_answered_or_taken_once_and_in_order() -> None:
+    sizes = random.Random(1).choices([0, 2, 3, 2**14 - 4, 2**14 - 2, 70_000], k=200)
+    frames, seen, replies = [os.urandom(size) for size in sizes], list[bytes](), list[bytes]()
+    due = [frame[::-1] for frame in frames if len(frame) in (0, 2, 2**14 - 4)]
+
+    async def pour(link: Link) -> None:
+        for frame in frames:
+            link.post(frame)
+        replies.extend([await link.receive() for _ in due])
+
+    def take(frame: bytes) -> float:
+        seen.append(frame)
+        return float(len(frame) == 3)
+
+    def answer(frame: bytes) -> bytes | None:
+        if len(frame) % 2:
+            return None
+        seen.append(frame)
+        return frame[::-1]
+
+    pauses_s = 0.0
+    async with serving(pour) as address:
+        with await dial(address) as link, contextlib.suppress(Unavailable):
+            while True:
+                pauses_s += await link.hand_over(take, MAX_FRAME_BYTES, answer)
+    assert (seen, replies, pauses_s) == (frames, due, sizes.count(3))
+    assert link.answered_bytes == link.answers_bytes == sum(map(len, due))
+
+
+async def test_a_record_full_of_frames_is_handed_over_in_turns_and_within_the_limit() -> None:
+    taken = list[bytes]()
+
+    async def flood(link: Link) -> None:
+        link._connection.write(b"\0\0\0\1x" * 100 + b"\0\0\0\2xx")
+        await ignore(link)
+
+    def take(frame: bytes) -> float:
+        taken.append(frame)
+        return 0.0
+
+    async with serving(flood) as address:
+        with await dial(address) as link:
+            for count in range(0, 100, links_module._FRAMES_A_TURN)[1:]:
+                await link.hand_over(take, 1, lambda frame: frame)
+                assert len(taken) == count
+            with pytest.raises(PeerFault):
+                await link.hand_over(take, 1, lambda frame: frame)
+    assert taken == [b"x"] * 100
+
+
 async def test_a_paced_link_is_no_faster_than_it_was_told() -> None:
     async with serving(echo) as address:
         with await dial(address) as link:

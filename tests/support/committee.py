@@ -90,6 +90,8 @@ class LiveCommittee:
         task = self.tasks[key]
         if node := self.nodes.get(key):  # a process that is killed says no farewells
             node._switchboard.send = lambda channel, message: None  # type: ignore[method-assign]
+            for link in node._switchboard._links.values():
+                vars(link)["post"] = lambda *_, **__: None
         while task.cancel():
             await asyncio.wait([task], timeout=0.01)
         assert task.cancelled()

@@ -20,7 +20,7 @@ from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.replay import Evidence, Record, Replay, step_sizes
 from blindpair.mpc.schedule import Engine
 from blindpair_lab.bench.committee import Committee, Request
-from blindpair_lab.cheating.cheaters import token_of
+from blindpair_lab.cheating.cheaters import outgoing, token_of
 
 TINY = catalogue.load("tiny")
 
@@ -87,12 +87,12 @@ def lie(committee: Committee, side: Side, word: int, error: int, believed: bool 
     borrow, or a false top bit, both hosts see the same wrong value.
     """
     (cohort,) = committee.hosts[side]._running
-    place = divmod(word % cohort.outgoing.size, cohort.outgoing.shape[1])
-    cohort.outgoing[place] ^= np.uint64(error)
+    place = divmod(word % outgoing(cohort).size, outgoing(cohort).shape[1])
+    outgoing(cohort)[place] ^= np.uint64(error)
     if not believed:
         return
     run = cohort._run
-    received = run.made[Region.RECEIVED][:, cohort._openings[0]]
+    received = run.made[Region.RECEIVED][:, cohort.openings[0]]
 
     def advance_once() -> None:
         del vars(run)["advance"]

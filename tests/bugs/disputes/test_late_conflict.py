@@ -84,7 +84,7 @@ def test_a_host_that_keeps_its_dealer_waiting_opens_no_view_for_free() -> None:
     cheat, host = Cheat(rig), rig.member(Seat.HOST_B)
     send = host.send
 
-    def never_dismiss(channel: Channel, message: Message) -> None:
+    def never_dismiss(channel: Channel, message: Message | bytes) -> None:
         if not isinstance(message, Stop):
             send(channel, message)
 
