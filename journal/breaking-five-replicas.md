@@ -43,6 +43,11 @@ The two sound databases cannot outvote it alone. Each joiner was sent the rotten
 We guessed that the restarts after a minute would end it. But it needs no total stop, and nothing restarts a leader that still commits: `test_a_rotten_leader_does_not_keep_two_joiners_out` showed a new join every two seconds, until its time ran out.
 Now a leader passes the lead on if more databases agree against its own than with it. A sound copy then needs two matches, since one bad disk is known, and the three outvote the rotten one. That test took 10 to 17 s in four runs.
 
+`storm 200 500` then passed 19 of its 20 ledgers, seed 502 among them. Before this review, `storm 200` had passed all 200 rounds, with 115,718 charges.
+Seed 514 stopped: a join died between giving up its vote and taking the new one, and two of the four voters left had full disks. Taking the new vote first would not help, since six voters need four, and only three can run. The ledger goes on once either disk has room.
+
+One test of this review failed on a quick machine. It had a replica miss 5,300 entries, so that the leader, which keeps 5,000, must send its database. But etcd had 512 more in flight, and a cut that healed within five seconds delivered them. Every such test now misses 6,000.
+
 ## Writers with their own certificates
 
 We found no record that passes the gate without its holder's ticket, and no way to have a key shed from an uncrowded ledger. Two things remain:

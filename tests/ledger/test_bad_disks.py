@@ -17,7 +17,7 @@ from blindpair.ledger.replica.recovery import Flaw
 from blindpair.ledger.store import Store
 from tests.support.ledger import PATIENCE_S, patched
 from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
-from tests.support.ledger_storm import MORTAL, UNSEATED, die_joining
+from tests.support.ledger_storm import MAY_DIE_JOINING, MORTAL, UNSEATED, die_joining
 from tests.support.one_write import (
     MAY_BE_FULL,
     OFTEN_SNAPSHOTS,
@@ -94,6 +94,19 @@ async def stop_while_c_has_no_vote(rig: Rig) -> None:
     assert await die_joining(rig, C, UNSEATED, PATIENCE_S)
     await save(rig)
     rig.ledger.kill(*set(rig.ledger.everyone) - {C})
+
+
+async def test_two_full_disks_beside_a_dead_join_lose_nothing(tmp_path: Path) -> None:
+    """Only two of etcd's four voters can run, so it waits until either has room."""
+    async with rigged(tmp_path, patched(MAY_DIE_JOINING, MAY_BE_FULL)) as rig:
+        await stop_while_c_has_no_vote(rig)
+        for index in (A, B):
+            rig.disk(index).root.with_name("full").touch()
+        rig.ledger.start(*rig.ledger.everyone)
+        await logged(rig, D, "Furthest")
+        await assert_nobody_answers(rig)
+        rig.disk(A).root.with_name("full").unlink()
+        await assert_sound(rig, A, C, D, E)
 
 
 @pytest.mark.parametrize("seats", [3, 5])

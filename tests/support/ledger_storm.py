@@ -21,7 +21,7 @@ from tests.support.ledger import patched
 from tests.support.ledger_faults import EVERYONE, Rig, progress
 
 # A file named after one of a join's steps makes the replica die as it gets there.
-MORTAL = patched("""
+MAY_DIE_JOINING = """
 import os, pathlib
 def mortal(owner, name):
     step = getattr(owner, name)
@@ -33,7 +33,8 @@ def mortal(owner, name):
     setattr(owner, name, die_or_go_on)
 mortal(supervisor.Supervisor, "_take_seat")
 mortal(seating.Seating, "take_seat"), mortal(seating.Seating, "_promote")
-""")
+"""
+MORTAL = patched(MAY_DIE_JOINING)
 # It still has its own data; it has given that up; it has given up its vote too.
 COPYING, COPIED, UNSEATED = "_take_seat", "take_seat", "_promote"
 DAMAGES = ("wiped", "rewound", "log bit", "database bit", "full")
