@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import sys
 import tempfile
 from pathlib import Path
 from typing import Annotated
@@ -16,6 +17,7 @@ from blindpair_lab.commands.seeds import WorkloadSeed, announce_seed
 app = typer.Typer(no_args_is_help=True, help="Benchmarks.")
 
 _FORGERIES_AT_ONCE = 12
+_FEWEST_STAND_INS = 30
 
 
 def bench_engine(
@@ -119,8 +121,13 @@ def bench_upgrade(
 
 def bench_federation(
     out: Annotated[Path, typer.Option(help="A new folder, for the reports and the nodes' logs.")],
-    volunteers: Annotated[int, typer.Option(min=30, max=8000)] = 2500,
-    rate: Annotated[float, typer.Option(help="Questions a second.")] = 100,
+    real: Annotated[bool, typer.Option(help="With real volunteers, not stand-ins.")] = False,
+    volunteers: Annotated[
+        int | None, typer.Option(min=4, max=8000, help="2,500 stand-ins, or what suits the cores.")
+    ] = None,
+    rate: Annotated[
+        float | None, typer.Option(help="Questions a second: 100, or 4 with --real.")
+    ] = None,
     seconds: Annotated[float, typer.Option(help="How long they keep coming.")] = 180,
     churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.05,
     # With seven workers a gateway carried 100 questions a second, and without any it carries about
@@ -128,17 +135,39 @@ def bench_federation(
     # See journal/a-gateway-of-many-cores.md.
     workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
     seed: WorkloadSeed = None,
+    cheaters: Annotated[float, typer.Option(help="With --real: their share.")] = 0.03,
+    round_trip_ms: Annotated[float, typer.Option(min=0, help="With --real.")] = 20,
+    program: Annotated[
+        Path | None,
+        typer.Option(exists=True, dir_okay=False, help="With --real: another release's blindpair."),
+    ] = None,
 ) -> None:
-    """Load a real federation with stand-ins that compute nothing. Prints the steady figures."""
-    from blindpair_lab.bench.federation import measure
+    """Load a whole federation with 600 + 300 tokens a question. Prints the steady figures."""
+    from blindpair_lab.bench import federation, real_federation
     from blindpair_lab.fleet.verdict import STEADY_FILE
+    from blindpair_lab.local.plan import usual_volunteers
     from blindpair_lab.workloads.traffic import Traffic
 
-    traffic = Traffic(rate, seconds, churn, 0, volunteers, burst_share=0.05, lengths=(600, 300))
-    report, _ = asyncio.run(measure(out.resolve(), traffic, workers, announce_seed(seed)))
+    count = volunteers or (usual_volunteers(round_trip_ms) if real else 2500)
+    if not real and (program or count < _FEWEST_STAND_INS):
+        raise BadInput(f"--program, or fewer than {_FEWEST_STAND_INS} volunteers, needs --real")
+    rate = (4 if real else 100) if rate is None else rate
+    shares = churn, cheaters if real else 0
+    traffic = Traffic(rate, seconds, *shares, count, burst_share=0.05, lengths=(600, 300))
+    out, seed = out.resolve(), announce_seed(seed)
+    if real:
+        command = [str(program.absolute())] if program else [sys.executable, "-m", "blindpair"]
+        options = [f"--volunteers={count}", f"--round-trip-ms={round_trip_ms}"]
+        options += [f"--workers={workers}"] if workers else []
+        figures = asyncio.run(real_federation.measure(out, traffic, seed, command, options))
+        (out / STEADY_FILE).write_text(json.dumps(figures) + "\n")
+        violations, page = figures["violations"], out / "trial" / "report.html"
+    else:
+        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
+        violations, page = report.violations, out / "report.html"
     typer.echo((out / STEADY_FILE).read_text(), nl=False)
-    if report.violations:
-        raise BlindpairError(f"promises were broken; see {out / 'report.html'}")
+    if violations:
+        raise BlindpairError(f"promises were broken; see {page}")
 
 
 def bench_collusion(

@@ -1,0 +1,123 @@
+"""A trial with real volunteers, and what each role's processes cost once the load is steady.
+
+The trial is another process, and is watched only from outside. So any release's program can be
+measured in the same way, on the same workload.
+"""
+
+import asyncio
+import contextlib
+import json
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from blindpair.base.errors import BadInput, BlindpairError
+from blindpair_lab.bench.metered import Row
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.processes import Process
+from blindpair_lab.trial.asker import DRAW_AHEAD_S
+from blindpair_lab.workloads.traffic import Traffic, generate
+from blindpair_lab.workloads.workload import render
+
+FILLING_S = 45.0
+"""By then the first answers have ended, so that as many end as begin."""
+
+_SAMPLE_EVERY_S = 5.0  # a killed node takes at most this much of its time with it
+_LABS_OWN = ("wire", "crowd")  # the delayed links, and the askers' devices
+_WITH_CHILDREN = ("ledger", "gateway", "relay", "issuer")  # looking for them is slow
+_FIGURES = (
+    *("cores", "volunteers", "asks", "finished", "failed", "refused", "wrong"),
+    *("finish_p50_s", "finish_p99_s", "first_token_p99_s", "mb_per_answer", "core_s_per_answer"),
+    *("corruptions", "cheaters_evicted", "honest_evicted", "violations"),
+)
+
+
+async def measure(
+    folder: Path, traffic: Traffic, seed: int, program: Sequence[str], options: Sequence[str]
+) -> Row:
+    """`program` runs some release's `blindpair`, and `options` are for its `trial`."""
+    if traffic.seconds <= FILLING_S:
+        raise BadInput(f"the load is steady only after {FILLING_S:g} s, so it must last longer")
+    layout, workload = Layout(folder / "trial"), folder / "workload.jsonl"
+    if layout.root.exists():
+        raise BadInput(f"{folder} holds an earlier run")
+    layout.root.parent.mkdir(parents=True, exist_ok=True)
+    workload.write_bytes(b"".join(map(render, generate(traffic, seed).events)))
+    command = [*program, "trial", str(workload), f"--out={layout.root}", *options]
+    core_s = await _run(command, layout, traffic.seconds - FILLING_S)
+    return summarise(layout.root, core_s, FILLING_S, traffic.seconds)
+
+
+def summarise(trial: Path, core_s: dict[str, float], from_s: float, until_s: float) -> Row:
+    """`core_s` is what each role used between those times of the trial."""
+    if not (trial / "report.json").exists():
+        raise BlindpairError("the trial broke off")
+    report = json.loads((trial / "report.json").read_bytes())
+    records = map(json.loads, (trial / "history.jsonl").read_bytes().splitlines())
+    answers = sum(_share_within(record, from_s, until_s) for record in records)
+    if not answers:
+        raise BlindpairError(f"nothing was answered in the steady window; see {trial}")
+    nodes = {role: used / answers for role, used in core_s.items() if role not in _LABS_OWN}
+    return {name: report[name] for name in _FIGURES} | {
+        "steady_answers_per_s": round(answers / (until_s - from_s), 2),
+        "steady_core_s_per_answer": round(sum(nodes.values()), 3),
+        "by_role": {role: round(used, 3) for role, used in sorted(nodes.items())},
+        "labs_own": {role: round(core_s.get(role, 0) / answers, 3) for role in _LABS_OWN},
+    }
+
+
+def _share_within(record: dict[str, Any], from_s: float, until_s: float) -> float:
+    """Of a finished answer's text. Whole answers end in waves, so their count would be coarser."""
+    if record["outcome"] != "finished":
+        return 0.0
+    within = sum(len(each["text"]) for each in record["pieces"] if from_s <= each["at"] < until_s)
+    return within / sum(len(each["text"]) for each in record["pieces"])
+
+
+async def _run(command: list[str], layout: Layout, steady_s: float) -> dict[str, float]:
+    trial = await asyncio.create_subprocess_exec(
+        *command, stdout=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.PIPE
+    )
+    launcher, metering = Process.of(trial.pid), None
+    assert trial.stderr
+    try:
+        async for line in trial.stderr:
+            sys.stderr.write(line.decode(errors="replace"))
+            if line.startswith(b"Playing"):
+                metering = asyncio.create_task(_meter(launcher, layout, steady_s))
+        return metering.result() if metering and metering.done() else {}
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            trial.terminate()
+        await trial.wait()
+
+
+async def _meter(launcher: Process, layout: Layout, steady_s: float) -> dict[str, float]:
+    await asyncio.sleep(DRAW_AHEAD_S + FILLING_S)
+    until_s = time.monotonic() + steady_s
+    first = last = dict(_core_s(launcher, layout))
+    while (left_s := until_s - time.monotonic()) > 0:
+        await asyncio.sleep(min(left_s, _SAMPLE_EVERY_S))
+        last = last | dict(_core_s(launcher, layout))
+    used: dict[str, float] = defaultdict(float)
+    for (role, process), core_s in last.items():
+        used[role] += core_s - first.get((role, process), 0)
+    return used
+
+
+def _core_s(launcher: Process, layout: Layout) -> Iterator[tuple[tuple[str, Process], float]]:
+    """Of each living process so far, with its role."""
+    for node in layout.census().nodes:
+        children = node.process.descendants() if node.role in _WITH_CHILDREN else []
+        for process in (node.process, *children):
+            if (core_s := process.core_s()) and process.alive:
+                yield (node.role, process), core_s
+    for process in launcher.descendants():
+        with contextlib.suppress(OSError):
+            command = Path(f"/proc/{process.pid}/cmdline").read_text()
+            for role in _LABS_OWN:
+                if f".{role} import main" in command:
+                    yield (role, process), process.core_s()
