@@ -330,7 +330,8 @@ class Recorder:
         self._noted.append(_Noted(self._stage, operation, operands, parameters))
 
     def script(self, openings: Sequence[slice] = ()) -> Script:
-        noted = _needed(self._noted)
+        # Cells refer back to us. Kept here, all their arrays would wait for the garbage collector.
+        noted, self._noted = _needed(self._noted), []
         self._place_temporaries(noted)
         stages: list[list[Instruction]] = [[] for _ in range(self._stage + 1)]
         for stage, operation, operands, parameters in noted:

@@ -37,7 +37,7 @@ from blindpair.volunteer.channels import (
     Request,
     Watch,
 )
-from blindpair.volunteer.dealer import Dealing
+from blindpair.volunteer.dealer import Dealing, Order
 from blindpair.volunteer.disputes import Complaints, Disputes
 from blindpair.volunteer.host import Hosting
 
@@ -185,14 +185,16 @@ class Volunteer:
         """Part of a message has come, which counts for as much as a ping."""
         self._watch.hear(channel, None)
 
-    def owes_preprocessing(self, host: Channel) -> bool:
-        return self._dealing.next_turn(host) is not None
+    def next_order(self, host: Channel) -> Order | None:
+        """The chunk that is due to that host, if any. The shell asks when the link has room, and
+        must compute and deliver it before it asks for that host's next.
+        """
+        return self._dealing.next_order(host)
 
-    def deal(self, host: Channel) -> Preprocessing | None:
-        """The next chunk for that host. The shell asks when the link has room."""
-        if request := self._dealing.next_turn(host):
-            with self._confined_to_request(request):
-                return self._dealing.deal(request)
+    def deliver(self, order: Order) -> Preprocessing | None:
+        """What to send for an order that has been computed."""
+        with self._confined_to_request(order.deal.request):
+            return self._dealing.deliver(order)
         return None
 
     def tick(self) -> None:

@@ -23,6 +23,21 @@ class Deal:
         return self.sent < self.limit and not self.is_complete
 
 
+@dataclass(repr=False)
+class Order:
+    """The next chunk of one deal. Only `compute` is slow, and any thread may call that."""
+
+    deal: Deal
+    chunk: Chunk | None = None  # which it stays if the deal has no more
+    bug: Exception | None = None
+
+    def compute(self) -> None:
+        try:
+            self.chunk = next(self.deal.chunks, None)
+        except Exception as bug:
+            self.bug = bug
+
+
 class Dealing:
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -50,19 +65,23 @@ class Dealing:
                 deal.request, Outcome.FINISHED if message.is_finished else Outcome.ABANDONED
             )
 
-    def next_turn(self, host: Channel) -> Request | None:
+    def next_order(self, host: Channel) -> Order | None:
         owed = (deal for deal in self._deals.values() if deal.host == host and deal.is_owed)
-        return next((deal.request for deal in owed), None)
+        return next(map(Order, owed), None)
 
-    def deal(self, request: Request) -> Preprocessing | None:
-        """Compute one chunk, and send the request to the back of the line."""
-        deal = self._deals[request.id] = self._deals.pop(request.id)
-        chunk = next(deal.chunks, None)
-        deal.sent, deal.is_complete = deal.sent + 1, chunk is None
-        if chunk is None:
+    def deliver(self, order: Order) -> Preprocessing | None:
+        """Count its chunk as sent, and send the request to the back of the line."""
+        deal, manifest = order.deal, order.deal.request.id
+        if order.bug:
+            raise order.bug
+        if self._deals.get(manifest) is not deal:
+            return None  # it ended while the chunk was computed
+        self._deals[manifest] = self._deals.pop(manifest)
+        deal.sent, deal.is_complete = deal.sent + 1, order.chunk is None
+        if order.chunk is None:
             return None
         self._context.watch.spare_ping(deal.host)
-        return Preprocessing(request.id, chunk)
+        return Preprocessing(manifest, order.chunk)
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
         for deal in [deal for deal in self._deals.values() if deal.host == channel]:

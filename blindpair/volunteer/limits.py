@@ -3,6 +3,7 @@
 Seats alone would not: one request runs as fast as its partner and its dealers let it.
 """
 
+import math
 from collections.abc import Callable
 
 from blindpair.volunteer.channels import PARTNERS, Peer
@@ -51,7 +52,7 @@ class Throttle:
     ) -> None:
         self._processor_s, self._used_s = processor_s, processor_s()
         self._monotonic, self._metered_at_s = monotonic, monotonic()
-        self._is_metered = cores < 1  # one process uses one core at most
+        self._is_metered = cores < math.inf
         self._processor = Budget(cores, monotonic)
         self._cores, self._download_bytes_per_s = cores, download_mbit_s * _BYTES_PER_MBIT
         self._download = Budget(self._download_bytes_per_s, monotonic)
@@ -101,24 +102,3 @@ class Throttle:
             self._processor.spend(self._used_s - before_s, over_s)
             self._processor.forgive_beyond(_LONGEST_PROCESSOR_REST_S)
         return self._processor.debt_s()
-
-
-_LONGEST_RUN_S = 0.02
-
-
-class DealingShare:
-    """Dealing earns as much processor time as everything else takes.
-
-    So a light exchange waits for one chunk at most, and a heavy batch cannot starve the dealing.
-    """
-
-    def __init__(self) -> None:
-        self._earned_s = 0.0
-        self._ended_at_s = 0.0
-
-    def rest_after(self, started_at_s: float, ended_at_s: float) -> float | None:
-        """The times are of the processor, around one chunk. None means go straight on."""
-        earned_s = min(self._earned_s + started_at_s - self._ended_at_s, _LONGEST_RUN_S)
-        left_s = earned_s - (ended_at_s - started_at_s)
-        self._earned_s, self._ended_at_s = max(left_s, 0.0), ended_at_s
-        return None if left_s > 0 else -left_s

@@ -23,6 +23,7 @@ from blindpair.volunteer.core import Equipment
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.preparing import Pacer
 from blindpair.volunteer.switchboard import Switchboard
+from blindpair.volunteer.threads import Threads
 
 _OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
 _TRIM_EVERY_S = 5.0
@@ -43,10 +44,14 @@ class Settings(MemberSettings, kw_only=True):
     seats: int = 0  # requests to host at once, and to deal for; it overrides the limits above
     tokens: int = 0  # with `seats`: in all the answers hosted at once, so short ones count less
 
+    @property
+    def usable_cores(self) -> float:
+        return min(self.cores, len(os.sched_getaffinity(0)))
+
     def capacity(self, model: Model | None = None) -> Capacity:
         if self.seats > 0:
             return Capacity(self.seats, self.seats, self.tokens)
-        limits = (self.cores, self.memory_mb, self.download_mbit_s, self.upload_mbit_s)
+        limits = (self.usable_cores, self.memory_mb, self.download_mbit_s, self.upload_mbit_s)
         return capacity_for(*limits, dearness(model) if model else 1)
 
     def throttle(self) -> Throttle:
@@ -74,7 +79,9 @@ class Node:
             time.time,
             os.urandom,
         )
-        self._switchboard = Switchboard(member, equipment, settings.throttle())
+        throttle = settings.throttle()
+        self._threads = Threads(settings.usable_cores, throttle)
+        self._switchboard = Switchboard(member, equipment, throttle, self._threads)
         self.core = self._switchboard.core
         self.was_reached = False  # by a registry, at our address
 
@@ -92,6 +99,7 @@ class Node:
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(gc.unfreeze)  # or this node and its seeds would outlive a pause
+            stack.enter_context(self._threads.running())
             if listen := self._settings.listen:
                 serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)
                 await stack.enter_async_context(serving)

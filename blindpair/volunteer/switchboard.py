@@ -10,9 +10,7 @@ import contextlib
 import random
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from functools import partial
-from typing import TypeVar
+from collections.abc import Iterator
 
 from prometheus_client import Counter
 
@@ -26,10 +24,10 @@ from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import Complaint, ConflictNotice
 from blindpair.volunteer.channels import DIALLED, PARTNERS, TICK_S, Channel, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
+from blindpair.volunteer.dealer import Order
 from blindpair.volunteer.evidence import EvidenceSender
-from blindpair.volunteer.limits import DealingShare, Throttle
-
-T = TypeVar("T")
+from blindpair.volunteer.limits import Throttle
+from blindpair.volunteer.threads import Threads
 
 _FIRST_REDIAL_S = 0.1
 _LAST_REDIAL_S = 1.0
@@ -52,16 +50,16 @@ _RECEIVED = Counter("volunteer_received_bytes", "Bytes of messages, by their sen
 
 
 class Switchboard:
-    def __init__(self, member: Member, equipment: Equipment, throttle: Throttle) -> None:
+    def __init__(
+        self, member: Member, equipment: Equipment, throttle: Throttle, threads: Threads
+    ) -> None:
         self.core = Volunteer(equipment, member.follower.directory, self)
-        self._member, self._throttle = member, throttle
+        self._member, self._throttle, self._threads = member, throttle, threads
         self.slots = SlotScheduler()
         self._links: dict[Channel, Link] = {}
         self._dialling: set[Channel] = set()
         self._news = asyncio.Event()  # the core may want other links now
         self._demand: defaultdict[Channel, asyncio.Event] = defaultdict(asyncio.Event)
-        self._dealing_turn = asyncio.Lock()
-        self._share = DealingShare()
         self._evidence = EvidenceSender(member, self._show)
 
     @property
@@ -204,13 +202,14 @@ class Switchboard:
             while True:
                 await self._demand[host].wait()
                 self._demand[host].clear()
-                while self.core.owes_preprocessing(host):
-                    await self._feed_chunk(host, link)
+                while order := self.core.next_order(host):
+                    await self._fill(order, link)
         finally:
             self._demand.pop(host, None)
 
-    async def _feed_chunk(self, host: Channel, link: Link) -> None:
-        if preprocessing := await self._deal(partial(self.core.deal, host)):
+    async def _fill(self, order: Order, link: Link) -> None:
+        await self._threads.deal(order.compute)
+        if preprocessing := self.core.deliver(order):
             await self._send_in_bulk(link, encode(preprocessing))
 
     async def _send_in_bulk(self, link: Link, data: bytes) -> None:
@@ -218,17 +217,6 @@ class Switchboard:
         link.pace(self._throttle.upload_bytes_per_s)  # otherwise our frames would queue behind it
         await link.send(data)
 
-    async def _deal(self, compute: Callable[[], T]) -> T:
-        async with self._dealing_turn:
-            if pause_s := self._throttle.rest_before_dealing():
-                await asyncio.sleep(pause_s)
-            started_at_s = time.thread_time()
-            preprocessing = compute()
-            rest_s = self._share.rest_after(started_at_s, time.thread_time())
-            if rest_s is not None:
-                await asyncio.sleep(rest_s if self.core.hosting() else 0)
-        return preprocessing
-
     async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:
-        while (exhibit := await self._deal(lambda: next(exhibits, None))) is not None:
+        while (exhibit := await self._threads.deal(lambda: next(exhibits, None))) is not None:
             await self._send_in_bulk(judge, exhibit)

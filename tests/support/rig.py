@@ -12,6 +12,7 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.codec import Message, encode
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.committee_messages import Preprocessing
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
@@ -81,6 +82,12 @@ class Machine:
         self.ends[channel] = end
         self.core.connect(channel)
 
+    def deal(self, host: Channel) -> Preprocessing | None:
+        if order := self.core.next_order(host):
+            order.compute()
+            return self.core.deliver(order)
+        return None
+
     def work(self) -> None:
         for channel, end in list(self.ends.items()):
             while end.inbox and self.ends.get(channel) is end:
@@ -89,7 +96,7 @@ class Machine:
             if (
                 channel.peer is Peer.FED_HOST
                 and self.deals
-                and (preprocessing := self.core.deal(channel))
+                and (preprocessing := self.deal(channel))
             ):
                 self.send(channel, preprocessing)
 

@@ -24,7 +24,6 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import PROMISE_S, seats_for
 from blindpair.volunteer.channels import Channel, Engine, Peer
 from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
-from blindpair.volunteer.limits import DealingShare
 from tests.support.rig import SEATS, Rig
 
 LONG = 200
@@ -139,7 +138,7 @@ def test_a_dealer_that_trickles_cannot_make_one_host_complain_of_the_other(rig: 
     rig.wait(1)
     for _ in range(8):
         host = Channel(Peer.FED_HOST, rig.member(Seat.HOST_B).key)
-        if preprocessing := dealer.core.deal(host):
+        if preprocessing := dealer.deal(host):
             dealer.send(host, preprocessing)
         rig.wait(PREPROCESSING_S + STARTING_S - 1)
     rig.wait(30)
@@ -149,8 +148,7 @@ def test_a_dealer_that_trickles_cannot_make_one_host_complain_of_the_other(rig: 
 
 def test_a_dealer_whose_first_message_is_garbage_is_complained_of(rig: Rig) -> None:
     host, dealer = rig.member(Seat.HOST_A), rig.member(Seat.DEALER_A)
-    dealer.core.owes_preprocessing = lambda host: False  # type: ignore[method-assign]
-    dealer.core.deal = lambda host: None  # type: ignore[method-assign]
+    dealer.deals = False
     rig.ask()
     rig.until(lambda: Channel(Peer.DEALER, dealer.key) in host.ends)
     rig.wait(1)
@@ -351,13 +349,6 @@ def test_nothing_that_a_peer_sends_raises_or_is_taken_for_our_bug(peer: Peer, da
         patch.setattr("blindpair.volunteer.core.log_bug", pytest.fail)
         machine.core.connect(channel)
         machine.core.receive(channel, data)
-
-
-def test_dealing_gets_as_long_as_the_hosting_took_and_then_rests() -> None:
-    share = DealingShare()
-    assert share.rest_after(0.000, 0.004) == pytest.approx(0.004)
-    rests = [share.rest_after(at_s, at_s + 0.004) for at_s in (0.014, 0.018, 0.022)]
-    assert rests == [None, None, pytest.approx(0.002)]
 
 
 def test_a_busy_volunteer_sends_a_gateway_one_bundle_a_second(

@@ -4,13 +4,14 @@ import ctypes
 import math
 import struct
 from collections.abc import Callable, Sequence
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from blindpair.base.pauses import pause
+from blindpair.base.sharing import run_all, shares
 from blindpair.mpc.kernel.plain import Kernel, Run
 from blindpair.mpc.kernel.script import (
     AXES,
@@ -39,6 +40,8 @@ _BUILT = Path(__file__).with_name("_kernel.abi3.so")
 _MOST_TREE_BITS = 12
 _DEEPEST_START = 6  # the C marks a start with one bit of a word
 _KEY_BYTES = 16
+# About 0.2 ms of work each, which is a few times what it costs to hand it to another thread.
+_LEAST_SHARED_BLOCKS, _LEAST_SHARED_REQUESTS = 100, 6
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # from malloc.h
 _CONSTANT = len(Region)  # a region that starts at address zero
 _SHARED_BY_ROWS = (Region.MEMORY, Region.SCRATCH)
@@ -93,16 +96,19 @@ class NativeKernel(Kernel):
         out: Words,
     ) -> None:
         blocks, level = len(starts), _level(starts)
-        self._c["pcg_expand"](
-            _checked(key),
-            _span(first, blocks, level),
-            address(offset_share, (2,)),
-            address(base, (BASE_NODES, 2)),
-            address(starts, (blocks, 2**level, TWINS, 2)),
-            address(levels, (blocks, BLOCK_LEVELS - level, TWINS, 2)),
-            address(flips, (blocks * BLOCK_BYTES,), _OCTET),
-            address(out, (blocks * BLOCK_OUTPUTS, 2)),
-        )
+        state = address(offset_share, (2,)), address(base, (BASE_NODES, 2))
+        by_block = [
+            (address(starts, (blocks, 2**level, TWINS, 2)), starts.nbytes),
+            (address(levels, (blocks, BLOCK_LEVELS - level, TWINS, 2)), levels.nbytes),
+            (address(flips, (blocks * BLOCK_BYTES,), _OCTET), flips.nbytes),
+            (address(out, (blocks * BLOCK_OUTPUTS, 2)), out.nbytes),
+        ]
+        calls = []
+        for share in filter(None, shares(blocks, _LEAST_SHARED_BLOCKS)):
+            span = _span(first + share.start, len(share), level)
+            arrays = [at + size // blocks * share.start for at, size in by_block]
+            calls.append(partial(self._c["pcg_expand"], _checked(key), span, *state, *arrays))
+        run_all(calls)
 
     def deal_levels(self, key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
         blocks, level = len(starts), _level(starts)
