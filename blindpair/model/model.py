@@ -107,9 +107,10 @@ class LaterLayer(Layer):
     def terms(self) -> NDArray[np.int32]:
         """(width, source's top, outputs), whose outputs are keys, values and GELU's inputs."""
         matrix = np.hstack([self.key_matrix, self.value_matrix, self.up_matrix])
-        products = self.normed[:, None] * matrix[:, None, :]
-        rounded: Integers = (products + 2 ** (TERM_BITS - 1)) >> TERM_BITS
-        return rounded.astype(np.int32)
+        terms = np.empty((len(matrix), len(self.normed), matrix.shape[1]), np.int32)
+        for own, row in zip(terms, matrix, strict=True):  # all at once takes six times the memory
+            own[:] = (self.normed[:, None] * row + 2 ** (TERM_BITS - 1)) >> TERM_BITS
+        return terms
 
 
 @dataclass(frozen=True, eq=False, repr=False)

@@ -177,7 +177,7 @@ class Attempt:
         return self._under_way is not None
 
     def add_chunk(self, preprocessing: bytes, corrections: bytes, of_chunk: bytes) -> None:
-        for_both = memoryview(bytearray(preprocessing))  # the kernel finds writable arrays sooner
+        for_both = memoryview(preprocessing)
         for_b = memoryview(corrections if self.side is Side.B else b"")
         steps = self.chunks[self.chunks_fed]
         base_bytes, mac_bytes = self._correction_bytes()

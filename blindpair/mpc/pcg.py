@@ -57,6 +57,8 @@ _FIRST_BLOCKS = _RENEWAL_BLOCKS * TWINS
 _NODE_BYTES = 16
 _NODE = np.dtype((np.void, _NODE_BYTES))  # NumPy copies these far faster than pairs of words
 BASE_BYTES = BASE_NODES // TWINS * _NODE_BYTES
+STATE_BYTES = _RENEWAL_BLOCKS * BLOCK_OUTPUTS * _NODE_BYTES  # a round's base and starts
+FIRST_RENEWAL_BYTES = 5 * STATE_BYTES // 2  # besides that: both twins' outputs, and the first base
 
 
 class Run(NamedTuple):
@@ -195,7 +197,7 @@ class DealerExpander:
                     shown = self._of_a.expand(run.first, levels[:count], their_flips, shown)
             corrections += [levels, flips]
         self._consumed += blocks
-        return b"".join([part.tobytes() for part in corrections])
+        return b"".join([np.ascontiguousarray(part).data for part in corrections])
 
     def _renew(self, run: Run, levels: Words, samples: Octets) -> Octets:
         noise = _noise(self._master, run.round + 1)

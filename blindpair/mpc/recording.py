@@ -8,11 +8,16 @@ import math
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.lib.stride_tricks import as_strided
 
+from blindpair.base.hashing import digest
 from blindpair.base.pauses import pause
+from blindpair.mpc.kernel.native import aligned
 from blindpair.mpc.kernel.plain import OPERATIONS
 from blindpair.mpc.kernel.script import AXES, Instruction, Operation, Region, Script, View, Words
 
@@ -258,6 +263,27 @@ class BitStream:
         return self._recorder.span(self._region, start, -(-self._bits // 64)), first_bit
 
 
+class Constants:
+    """Keeps one copy of each table, since a model's scripts all fold its weights alike."""
+
+    def __init__(self) -> None:
+        self._tables: dict[bytes, np.ndarray] = {}  # by their digests
+        self.size_bytes = 0
+
+    def shared(self, words: Words) -> Words:
+        """The same view, of the copy that is kept."""
+        low, high = byte_bounds(words)
+        corner = np.flip(words[None], [1 + n for n, step in enumerate(words.strides) if step < 0])
+        spanned = as_strided(corner, ((high - low) // words.itemsize,), (words.itemsize,))
+        if (name := digest("constant", spanned.view(np.uint8).data)) not in self._tables:
+            table = aligned(len(spanned))
+            table[:] = spanned
+            self._tables[name] = table  # only now, since another thread may be recording too
+            self.size_bytes += table.nbytes
+        start = words.ctypes.data - low
+        return np.ndarray(words.shape, words.dtype, self._tables[name], start, words.strides)
+
+
 class _Noted(NamedTuple):
     stage: int
     operation: Operation
@@ -329,14 +355,15 @@ class Recorder:
         pause()
         self._noted.append(_Noted(self._stage, operation, operands, parameters))
 
-    def script(self, openings: Sequence[slice] = ()) -> Script:
+    def script(self, openings: Sequence[slice] = (), constants: Constants | None = None) -> Script:
+        view = partial(_view, constants or Constants())
         # Cells refer back to us. Kept here, all their arrays would wait for the garbage collector.
         noted, self._noted = _needed(self._noted), []
         self._place_temporaries(noted)
         stages: list[list[Instruction]] = [[] for _ in range(self._stage + 1)]
         for stage, operation, operands, parameters in noted:
             pause()
-            stages[stage].append(Instruction(operation, tuple(map(_view, operands)), parameters))
+            stages[stage].append(Instruction(operation, tuple(map(view, operands)), parameters))
         words = {region: self._words[region] for region in Region}
         return Script(tuple(map(tuple, stages)), tuple(openings), words)
 
@@ -400,8 +427,8 @@ def _loops(views: Sequence[np.ndarray], is_reduction: bool) -> Iterator[list[np.
         yield [view[outer] for view in merged]
 
 
-def _view(cells: Cells) -> View | Words:
+def _view(constants: Constants, cells: Cells) -> View | Words:
     if not (block := cells.block):
-        return cells.places
+        return constants.shared(cells.places)
     strides = tuple(stride // cells.places.itemsize for stride in cells.places.strides)
     return View(block.region, block.start + int(cells.places.flat[0]), cells.shape, strides)

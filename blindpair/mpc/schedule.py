@@ -20,7 +20,7 @@ from blindpair.mpc.job import DRAW_BYTES, MAX_LOT_TOKENS, Job, check_job
 from blindpair.mpc.kernel.native import NativeKernel
 from blindpair.mpc.kernel.plain import Kernel
 from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Script, Words
-from blindpair.mpc.recording import Recorder
+from blindpair.mpc.recording import Constants, Recorder
 from blindpair.mpc.wires import Masked, Party, Secrets
 
 CHUNK_BYTES = 2**18
@@ -30,6 +30,8 @@ SLOT_MULTIPLE = 64
 """Dense attention grows by this many slots at a time, so that nearby positions share a form."""
 
 _WORD_BITS = 64
+_BYTES_PER_FILE_BYTE = 9  # the file, and a word for each of its numbers
+_INSTRUCTION_BYTES = 3000  # as Python's objects, and as the kernel's
 
 
 class Step(NamedTuple):
@@ -66,9 +68,17 @@ class Engine:
         self.model = model
         self.kernel: Kernel = NativeKernel()
         self._circuit = Circuit(model)
+        self._constants, self._instructions = Constants(), 0
         self.chunks = lru_cache(maxsize=256)(self._cut)
         self.dealer_script = cache(partial(self._record, DealerGates))
         self.host_script = cache(lambda side, form: self._record(partial(HostGates, side), form))
+
+    @property
+    def size_bytes(self) -> int:
+        """The memory of the model, and of the scripts that have been recorded so far."""
+        terms = sum(layer.terms.nbytes for layer in self.model.later)
+        scripts = self._constants.size_bytes + self._instructions * _INSTRUCTION_BYTES
+        return _BYTES_PER_FILE_BYTE * len(self.model.file) + terms + scripts
 
     def samples(self, form: Form) -> bool:
         return len(form.slots) == len(self.model.layers)
@@ -135,7 +145,9 @@ class Engine:
         party.finish()
         for nodes in (Region.ROOT_NODES, Region.TABLE_NODES):
             recorder.pad(nodes, 2 * _WORD_BITS)  # a dealer's bits for them fill whole words
-        return recorder.script(party.openings)
+        script = recorder.script(party.openings, self._constants)
+        self._instructions += sum(map(len, script.stages))
+        return script
 
 
 engine_for = cache(Engine)

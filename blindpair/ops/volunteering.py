@@ -256,12 +256,13 @@ def _with_work(usage: Usage, earlier: Usage, node: Node) -> Usage:
 
 def _introduction(node: Node, settings: Settings, quota: Quota) -> str:
     machine, capacity = node.member.enrolment.machine, settings.capacity()
+    cores = settings.usable_cores
     cap = f"{quota.monthly_gb:g} GB a month" if quota.monthly_gb else "none (see --monthly-gb)"
     return (
         f"Joining {node.member.config.name!r} as {machine.operator}, "
         f"with machine {machine.key.hex()[:8]}.\n"
         "It will work on scrambled numbers. It never sees a question, an answer or who asked.\n"
-        f"Limits: {min(settings.cores, 1):g} core, {settings.memory_mb} MB of memory, "
+        f"Limits: {cores:g} core{'s' * (cores > 1)}, {settings.memory_mb} MB of memory, "
         f"{settings.download_mbit_s:g} Mbit/s down and {settings.upload_mbit_s:g} up.\n"
         f"That is room to host {capacity.hosting} at once, and to deal for {capacity.dealing}.\n"
         f"Hours: {quota.hours}. Data cap: {cap}.\n"

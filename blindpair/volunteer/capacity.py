@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from fractions import Fraction
+from functools import partial
 from itertools import chain
 
 from blindpair.base.errors import BadInput
@@ -13,11 +14,12 @@ from blindpair.model.model import Model
 from blindpair.mpc.job import Job
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
-from blindpair.protocol.envelopes import NONCE_BYTES, Seat
+from blindpair.protocol.envelopes import NONCE_BYTES, Seat, Terms
 from blindpair.volunteer.channels import TICK_S, Channel, Context, Peer, Request
+from blindpair.volunteer.memory import Memory
 
 USUAL_ANSWER_TOKENS = 300
-_USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
+USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
 
 _MOST_SPARE_SEATS = 24
 PREPARING_SHARE = 1 / 3  # of the processor while a model is prepared, and so of the seats
@@ -27,8 +29,9 @@ PREPARING_SHARE = 1 / 3  # of the processor while a model is prepared, and so of
 _REQUESTS_PER_CORE = 48
 _PREPROCESSING_MBIT_S = 1.0  # 8.2 MB in 65 s
 _FRAMES_MBIT_S = 0.4  # 3.1 MB each way
-_IDLE_MB = 100
-_SEAT_MB = 23  # one request hosted, one dealt for, and the record of one that has ended
+# These two only size the offer. What keeps the limit is the count in `memory.py`.
+_IDLE_MB = 135
+_SEAT_MB = 45  # a request hosted and one dealt for, a third more for retries, and two old records
 
 
 @dataclass(frozen=True)
@@ -53,17 +56,15 @@ def dearness(model: Model) -> float:
     about as its preprocessing does, which every machine can count alike.
     """
     engines = engine_for(model), engine_for(catalogue.load("tiny"))
-    size, usual = (sum(step.size for step in chain(*each.chunks(_USUAL_JOB))) for each in engines)
+    size, usual = (sum(step.size for step in chain(*each.chunks(USUAL_JOB))) for each in engines)
     return max(1.0, size / usual)
 
 
 def capacity_for(
     cores: float, memory_mb: int, download_mbit_s: float, upload_mbit_s: float, dearer: float = 1
 ) -> Capacity:
-    # One process uses one core. To lend more, an operator runs more volunteers.
-    by_processor = min(cores, 1.0) * _REQUESTS_PER_CORE / dearer
-    seats = (memory_mb - _IDLE_MB) / _SEAT_MB / dearer
-    by_memory = max(seats / 2, seats - _MOST_SPARE_SEATS)
+    by_processor = cores * _REQUESTS_PER_CORE / dearer
+    by_memory = (memory_mb - _IDLE_MB) / _SEAT_MB / dearer
     # Each seat receives one request's preprocessing and frames, and sends as much.
     by_line = min(download_mbit_s, upload_mbit_s) / (_PREPROCESSING_MBIT_S + _FRAMES_MBIT_S)
     count = int(min(by_processor, by_memory, by_line / dearer))
@@ -128,6 +129,7 @@ class Advertiser:
         self._directory, self._nonces, self._requests = context.directory, nonces, requests
         self._most = capacity
         self.by_model: dict[bytes, Capacity] = {}  # where it is less than the most
+        self.memory: Memory | None = None
         self.preparations = 0  # of models, under way
         self._sent: dict[Channel, tuple[AdvertisedCapacity, float]] = {}
         self._closes_at_s = math.inf
@@ -147,7 +149,7 @@ class Advertiser:
         """Advertise nothing more. What the gateways have already promised is still taken."""
         self._closes_at_s = self._clock.now_s() + PROMISE_S
 
-    def has_room_for(self, seat: Seat) -> bool:
+    def has_room_for(self, seat: Seat, terms: Terms) -> bool:
         """Each request weighs by its own model, since those under way keep theirs."""
         alike = (each for each in self._requests if each.seat.is_host == seat.is_host)
         taken = Fraction(0)
@@ -155,7 +157,8 @@ class Advertiser:
             capacity = self.by_model.get(model, self._most)
             seats = seats_for(capacity.hosting if seat.is_host else capacity.dealing)
             taken += Fraction(count, seats)
-        return taken < 1 and not self.is_closed
+        fits = self._fitting(terms.model, terms.job, is_host=seat.is_host) > 0
+        return taken < 1 and fits and not self.is_closed
 
     def forget(self, gateway: Channel) -> None:
         self._sent.pop(gateway, None)
@@ -178,6 +181,20 @@ class Advertiser:
         own = self.by_model.get(request.terms.model, self._most)
         return self.capacity.hosting / own.hosting if own.hosting else 1.0
 
+    def _fitting(self, model: bytes, job: Job, *, is_host: bool) -> float:
+        """How many more such requests the memory has room for.
+
+        Hosting and dealing share it, so neither's spare seats may take what the other has offered.
+        """
+        if not self.memory:
+            return math.inf
+        capacity = self.by_model.get(model, self._most)
+        taken = Counter(request.seat.is_host for request in self._requests)
+        free = Counter({True: capacity.hosting, False: capacity.dealing}) - taken
+        offered = min(free[is_host], self.memory.fitting(model, job, is_host=is_host))
+        spare = self.memory.fitting(model, job, is_host=is_host, beside=free[not is_host])
+        return max(offered, spare)
+
     def _advertise(self, gateway: Channel) -> AdvertisedCapacity:
         if self._closes_at_s < math.inf:
             return AdvertisedCapacity(self._nonces.current, 0, 0, is_leaving=True)
@@ -193,16 +210,19 @@ class Advertiser:
             else:
                 dealt_load += self._weight(request)
 
-        def offer(capacity: int, used: Counter[Channel], load: float) -> int:
+        def offer(
+            capacity: int, used: Counter[Channel], load: float, fitting: float = math.inf
+        ) -> int:
             if self.preparations:
                 capacity = capacity - int(capacity * PREPARING_SHARE)
             # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
-            return max(0, used[gateway] + math.ceil((capacity - round(load)) / sharers))
+            return max(0, used[gateway] + math.ceil(min(capacity - round(load), fitting) / sharers))
 
+        fitting = partial(self._fitting, self._directory.config.rules.model_digest, USUAL_JOB)
         return AdvertisedCapacity(
             self._nonces.current,
-            offer(self.capacity.hosting, hosted, hosted_load),
-            offer(self.capacity.dealing, dealt, dealt_load),
+            offer(self.capacity.hosting, hosted, hosted_load, fitting(is_host=True)),
+            offer(self.capacity.dealing, dealt, dealt_load, fitting(is_host=False)),
             self._watch.round_trip_ms(),
             tokens=offer(most, tokens, tokens.total()) if (most := self.capacity.tokens) else None,
         )

@@ -40,6 +40,7 @@ from blindpair.volunteer.channels import (
 from blindpair.volunteer.dealer import Dealing, Order
 from blindpair.volunteer.disputes import Complaints, Disputes
 from blindpair.volunteer.host import Hosting
+from blindpair.volunteer.memory import Lent, Memory
 
 FEW_REQUESTS = 8
 """With more, news waits for the next advert. Gateways could not bear more from a busy network."""
@@ -82,6 +83,7 @@ class Equipment:
     monotonic: Callable[[], float]
     unix_time: Callable[[], float]
     random_bytes: Callable[[int], bytes]
+    lent: Lent | None = None  # with none, as in a trial, only the seats bound its memory
 
 
 class Volunteer:
@@ -101,6 +103,9 @@ class Volunteer:
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context)
         self._advertiser = Advertiser(context, capacity, self._nonces, self._requests.values())
+        if equipment.lent:
+            held = equipment.models, self._requests.values(), self._disputes.recorded
+            self._advertiser.memory = Memory(equipment.lent, *held)
         self._standing: set[Channel] = set()
         self._linger_until_s: dict[Channel, float] = {}
         self.finished: Counter[Seat] = Counter()
@@ -278,7 +283,7 @@ class Volunteer:
             return Outcome.DECLINED
         if not self._nonces.use(terms.nonces[seat], manifest):
             return Outcome.STALE
-        return None if self._advertiser.has_room_for(seat) else Outcome.FULL
+        return None if self._advertiser.has_room_for(seat, terms) else Outcome.FULL
 
     def _end(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:
         if request.id not in self._requests:

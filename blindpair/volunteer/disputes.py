@@ -103,6 +103,10 @@ class Disputes:
         """Whether it is still running or not."""
         return self._parts[manifest].request if manifest in self._parts else None
 
+    def recorded(self) -> list[Request]:
+        """Those that have ended, and whose records are still kept."""
+        return [part.request for part in self._with_records()]
+
     def take_contradiction(self, host: Channel, contradiction: Contradiction) -> None:
         """Raises `PeerFault` unless a dealer has provably lied. Nothing less opens the master."""
         part = self._parts.get(contradiction.manifest)
@@ -185,10 +189,13 @@ class Disputes:
                 Submission(manifest, opening, exhibits, gateway, is_objection)
             )
 
+    def _with_records(self) -> list[_Hosted]:
+        ended = (self._parts[manifest] for manifest in self._hosted_until_s)
+        return [part for part in ended if isinstance(part, _Hosted) and part.record]
+
     def _drop_records(self) -> None:
         """There is room for one a seat. The first that were disputed stay, and then the newest."""
-        ended = (self._parts[manifest] for manifest in self._hosted_until_s)
-        parts = [part for part in ended if isinstance(part, _Hosted) and part.record]
+        parts = self._with_records()
         disputed = [part for part in parts if part.is_disputed]
         others = [part for part in reversed(parts) if not part.is_disputed]
         for part in (disputed + others)[self._seats :]:

@@ -9,24 +9,27 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.pauses import pausing
 from blindpair.model.model import Model
+from blindpair.mpc.kernel.native import keep_freed_memory
 from blindpair.mpc.replay import warm_up
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Config, Role, model_to_run
-from blindpair.volunteer.capacity import Capacity, capacity_for, dearness
+from blindpair.volunteer.capacity import USUAL_JOB, Capacity, capacity_for, dearness
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
 from blindpair.volunteer.limits import Throttle
+from blindpair.volunteer.memory import Lent, require_room
 from blindpair.volunteer.preparing import Pacer
 from blindpair.volunteer.switchboard import Switchboard
-from blindpair.volunteer.threads import Threads
+from blindpair.volunteer.threads import MOST_CORES, Threads
 
 _OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
-_TRIM_EVERY_S = 5.0
+_TRIM_AT_SHARE = 0.85
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close
 _WARMING_UP = threading.Lock()  # after a restart, two configurations may be prepared for at once
 
@@ -46,7 +49,12 @@ class Settings(MemberSettings, kw_only=True):
 
     @property
     def usable_cores(self) -> float:
-        return min(self.cores, len(os.sched_getaffinity(0)))
+        return min(self.cores, len(os.sched_getaffinity(0)), MOST_CORES)
+
+    def lent(self) -> Lent | None:
+        return (
+            None if self.seats > 0 else Lent(self.memory_mb * 10**6, math.ceil(self.usable_cores))
+        )
 
     def capacity(self, model: Model | None = None) -> Capacity:
         if self.seats > 0:
@@ -78,6 +86,7 @@ class Node:
             time.monotonic,
             time.time,
             os.urandom,
+            settings.lent(),
         )
         throttle = settings.throttle()
         self._threads = Threads(settings.usable_cores, throttle)
@@ -91,6 +100,7 @@ class Node:
 
     async def run(self) -> None:
         """Serve until cancelled, then drain. A second cancellation stops it at once."""
+        keep_freed_memory()  # before any thread starts
         # Whatever keeps us from preparing now must not keep us from hearing of amendments.
         with contextlib.suppress(BadInput, ModelFault):
             model_to_run(self.member.config.rules, self.member.folder.path)
@@ -127,6 +137,8 @@ class Node:
             pacer = Pacer(self._settings.cores, can_wait, has_earlier_work, unwanted.is_set)
             with _WARMING_UP, _without_collecting(), pausing(pacer.rest):
                 warm_up(model)
+                if lent := self._settings.lent():
+                    require_room(lent, model, USUAL_JOB)
                 return self._settings.capacity(model)
 
         try:
@@ -143,14 +155,16 @@ class Node:
 
     async def _trim_heap(self) -> None:
         """The GNU C library keeps freed preprocessing for itself, unless it is told to give it
-        back.
+        back. Those pages are dear to take again, so we tell it only when the load has halved, or
+        when the gaps between what is in use bring us near the limit.
         """
-        trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
-        most_requests = 0
+        trim, lent = getattr(ctypes.CDLL(None), "malloc_trim", None), self._settings.lent()
+        most_requests = 1  # the blank one that warmed the engine up
         while trim:
-            await asyncio.sleep(_TRIM_EVERY_S)
+            await asyncio.sleep(TICK_S)
             most_requests = max(most_requests, requests := self.core.open_requests)
-            if requests <= most_requests // 2:  # pages that are given back are dear to take again
+            is_near_limit = lent and _resident_bytes() > _TRIM_AT_SHARE * lent.memory_bytes
+            if is_near_limit or 2 * requests < most_requests:
                 trim(0)
                 most_requests = requests
 
@@ -162,6 +176,10 @@ class Node:
                 while not self._switchboard.is_drained:  # noqa: ASYNC110 (the core has no events)
                     await asyncio.sleep(TICK_S)
         await asyncio.sleep(_FAREWELL_S)
+
+
+def _resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_bytes().split()[1]) * os.sysconf("SC_PAGE_SIZE")
 
 
 @contextlib.contextmanager

@@ -16,6 +16,9 @@ from blindpair.volunteer.limits import Throttle
 
 T = TypeVar("T")
 
+MOST_CORES = 4
+"""About a quarter of the work needs the interpreter's lock, so further cores would stand idle."""
+
 
 class Threads:
     def __init__(self, cores: float, throttle: Throttle) -> None:

@@ -21,6 +21,7 @@ from blindpair.protocol.notices import Complaint, ConflictNotice
 from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.channels import TICK_S, Channel, Engine, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
+from blindpair.volunteer.memory import Lent
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation, operator_of
 
@@ -37,7 +38,7 @@ class End:
 
 
 class Machine:
-    def __init__(self, rig: "Rig", key: bytes, engine: Engine) -> None:
+    def __init__(self, rig: "Rig", key: bytes, engine: Engine, lent: Lent | None = None) -> None:
         self.key, self.is_frozen, self.deals = key, False, True
         self.ends: dict[Channel, End] = {}
         self.submissions: list[Submission] = []
@@ -54,6 +55,7 @@ class Machine:
             lambda: rig.now_s,
             lambda: rig.now_s,
             os.urandom,
+            lent,
         )
         self.core = Volunteer(equipment, rig.directory, self)
         self.core.read_directory()
@@ -158,9 +160,9 @@ class Rig:
         for channel in list(machine.ends):
             machine.close(channel)
 
-    def restart(self, key: bytes, engine: Engine | None = None) -> None:
+    def restart(self, key: bytes, engine: Engine | None = None, lent: Lent | None = None) -> None:
         self.kill(key)
-        self.machines[key] = Machine(self, key, engine or Engine())
+        self.machines[key] = Machine(self, key, engine or Engine(), lent)
         self.wait(TICK_S)
 
     def wait(self, time_s: float) -> None:

@@ -77,14 +77,15 @@ def test_each_limit_bounds_the_capacity() -> None:
     ample = capacity_for(1, 1500, 1000, 1000)
     assert capacity_for(0.25, 1500, 1000, 1000).hosting < ample.hosting
     assert capacity_for(1, 300, 1000, 1000).hosting < ample.hosting
-    assert capacity_for(1, 1500, 50, 1000).hosting < ample.hosting
+    assert capacity_for(1, 1500, 40, 1000).hosting < ample.hosting
+    assert capacity_for(2, 9000, 1000, 1000).hosting == 2 * capacity_for(1, 9000, 500, 500).hosting
     assert capacity_for(1, 1500, 1000, 20).dealing == 14
     with pytest.raises(BadInput):
         capacity_for(1, 100, 1000, 1000)
 
 
 def test_a_dealer_takes_no_more_than_its_line_can_start_in_time() -> None:
-    assert [capacity_for(1, 1500, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 36]
+    assert [capacity_for(1, 1500, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 30]
     with pytest.raises(BadInput):
         capacity_for(1, 1000, 500, 1.3)
 

@@ -42,7 +42,7 @@ _DEEPEST_START = 6  # the C marks a start with one bit of a word
 _KEY_BYTES = 16
 # About 0.2 ms of work each, which is a few times what it costs to hand it to another thread.
 _LEAST_SHARED_BLOCKS, _LEAST_SHARED_REQUESTS = 100, 6
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # from malloc.h
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # from malloc.h
 _CONSTANT = len(Region)  # a region that starts at address zero
 _SHARED_BY_ROWS = (Region.MEMORY, Region.SCRATCH)
 _WORD, _OCTET = np.dtype(np.uint64), np.dtype(np.uint8)
@@ -72,7 +72,7 @@ class NativeKernel(Kernel):
         self._c = {name: library[f"{name}_{self.path}"] for name in _ARGUMENTS}
         for name, function in self._c.items():  # a size is passed just as an address is
             function.restype, function.argtypes = None, [ctypes.c_void_p] * _ARGUMENTS[name]
-        _keep_freed_memory()
+        keep_freed_memory()
 
     def start_parts(self, script: Script, parts: Sequence[Part]) -> Run:
         return _Run(self._c["run"], _encode(script), parts)
@@ -129,13 +129,14 @@ class NativeKernel(Kernel):
         return bits
 
 
-def _keep_freed_memory() -> None:
+def keep_freed_memory() -> None:
     """Arrays of megabytes come and go with every lot. The GNU C library would hand each back to the
     system, and fault it in again. A volunteer gives memory back itself, when its load falls.
     """
     if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
         set_option(_M_MMAP_THRESHOLD, 2**25)
         set_option(_M_TRIM_THRESHOLD, 2**28)
+        set_option(_M_ARENA_MAX, 1)  # so that what one thread frees, any other can take
 
 
 def _level(starts: Words) -> int:
@@ -171,30 +172,38 @@ class _Run(Run):
     ) -> None:
         script, apart, given = encoded.script, encoded.row_bytes, parts[0][0].regions.keys()
         total = sum([len(rows) for _, rows in parts])
+        by_thread = shares(len(parts), _LEAST_SHARED_REQUESTS)
         shapes = {
-            region: (1 if region is Region.SCRATCH else total, count)
+            region: (len(by_thread) if region is Region.SCRATCH else total, count)
             for region, count in script.words.items()
             if region not in given
         }
         self.made, starts = _allocate(shapes)
-        table: list[int] = []
-        for brought, rows in parts:
-            if brought.script is not script or brought.regions.keys() != given:
-                raise ValueError("all requests must bring the same regions, for this script")
-            if not 0 <= rows.start <= len(brought.regions[Region.INPUT]) - len(rows):
-                raise ValueError("the request has not brought these rows")
-            for region, first in _addresses(brought).items():
-                starts[region] = first + rows.start * apart[region]
-            table += [len(rows), *starts]
-            for region in shapes:
-                starts[region] += len(rows) * apart[region]
+        self._arguments = []
+        for share in by_thread:
+            table: list[int] = []
+            for brought, rows in parts[share.start : share.stop]:
+                if brought.script is not script or brought.regions.keys() != given:
+                    raise ValueError("all requests must bring the same regions, for this script")
+                if not 0 <= rows.start <= len(brought.regions[Region.INPUT]) - len(rows):
+                    raise ValueError("the request has not brought these rows")
+                for region, first in _addresses(brought).items():
+                    starts[region] = first + rows.start * apart[region]
+                table += [len(rows), *starts]
+                for region in shapes:
+                    starts[region] += len(rows) * apart[region]
+            requests = struct.pack(f"{len(table)}Q", *table)
+            self._arguments.append((requests, len(share), encoded.packed_bytes))
+            starts[Region.SCRATCH] += 8 * script.words[Region.SCRATCH]  # each thread has its own
         self._run, self._encoded = run, iter(encoded.stages)
-        self._arguments = struct.pack(f"{len(table)}Q", *table), len(parts), encoded.packed_bytes
         self._alive = encoded, parts
 
     def advance(self) -> None:
         stage = next(self._encoded)
-        self._run(stage, len(stage), *self._arguments)
+        if len(self._arguments) == 1:
+            self._run(stage, len(stage), *self._arguments[0])
+        else:
+            run_all([partial(self._run, stage, len(stage), *each) for each in self._arguments])
 
 
 def _addresses(brought: Brought) -> dict[Region, int]:

@@ -27,7 +27,9 @@ def join(
     invitation: Annotated[
         Path | None, typer.Argument(help="From your group. Needed only the first time.")
     ] = None,
-    cores: Annotated[float | None, typer.Option(min=0.05, help="At most 1, the default.")] = None,
+    cores: Annotated[
+        float | None, typer.Option(min=0.05, help="By default 1. It can use 4.")
+    ] = None,
     memory_mb: Annotated[int | None, typer.Option(help="By default 1500.")] = None,
     download_mbit_s: Annotated[float | None, typer.Option(help="By default 500.")] = None,
     upload_mbit_s: Annotated[float | None, typer.Option(help="By default 100.")] = None,

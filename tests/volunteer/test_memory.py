@@ -1,4 +1,4 @@
-"""A volunteer keeps to `--memory-mb`. It is only reckoned, at 23 MB a seat, and never measured.
+"""A volunteer keeps to `--memory-mb`.
 
 Four volunteers in processes of their own, with the test as an honest gateway.
 """
@@ -20,7 +20,6 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.capacity import seats_for
 from tests.support.committee import LiveCommittee
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import eventually
 
 PROGRAM = """
@@ -41,9 +40,8 @@ def peak_mb(process: subprocess.Popen[bytes]) -> float:
 
 @pytest.mark.parametrize(
     ("memory_mb", "length", "has_retries"),
-    [(200, 300, False), (200, 300, True), (600, 300, True)],
+    [(200, 300, False), (200, 300, True), (300, 960, True), (600, 300, True)],
 )
-@known_bug("D13", r"assert [\d.]+ <= [26]00")
 def test_a_full_volunteer_keeps_to_its_memory(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, memory_mb: int, length: int, has_retries: bool
 ) -> None:
@@ -65,6 +63,8 @@ def test_a_full_volunteer_keeps_to_its_memory(
                     for seat in Seat:
                         live.tell(asking.committee.members[seat], asking.run(seat))
                 await eventually(lambda: all(each.has_ended() for each in askings), 100)  # noqa: B023
+                answered = sum(each.is_answered() for each in askings)
+                assert answered >= 2 * capacity, "it kept to its memory by refusing what it offered"
 
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     commands = (

@@ -1,0 +1,75 @@
+"""What a volunteer takes and offers follows the memory that its requests and records hold."""
+
+import pytest
+
+from blindpair.base.errors import BadInput
+from blindpair.mpc.footprint import PREPARING_BYTES, footprint
+from blindpair.mpc.schedule import Engine, engine_for
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
+from blindpair.protocol.envelopes import Seat
+from blindpair.volunteer.capacity import USUAL_JOB, capacity_for, seats_for
+from blindpair.volunteer.channels import TICK_S
+from blindpair.volunteer.memory import PROGRAM_BYTES, Lent, require_room
+from tests.support.asking import MODEL
+from tests.support.rig import SEATS, Rig
+
+SCRIPT_BYTES = 30 * 10**6
+
+
+@pytest.fixture(autouse=True)
+def _fixed_scripts(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Other tests share the engine, and may have recorded more."""
+    monkeypatch.setattr(Engine, "size_bytes", SCRIPT_BYTES)
+
+
+def _just_enough_for(hosted: int) -> Lent:
+    usual = footprint(engine_for(MODEL), USUAL_JOB)
+    idle = PROGRAM_BYTES + SCRIPT_BYTES + PREPARING_BYTES + usual.passing
+    return Lent(idle + hosted * usual.hosted, dealing_threads=1)
+
+
+def _rig(hosted: int) -> Rig:
+    rig = Rig()
+    rig.restart(rig.member(Seat.HOST_A).key, lent=_just_enough_for(hosted))
+    return rig
+
+
+def _offered(rig: Rig) -> int:
+    rig.wait(ADVERTISE_EVERY_S)
+    return rig.adverts[rig.gateways[0], rig.member(Seat.HOST_A).key].hosting
+
+
+def test_a_long_answer_takes_more_room_than_a_usual_one() -> None:
+    rig = _rig(hosted=2)
+    assert seats_for(SEATS) > 2
+    for _ in range(2):
+        rig.release(asking := rig.seal(length=900), Seat.HOST_A)
+    rig.wait(TICK_S)
+    assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
+    assert _offered(rig) == len(rig.member(Seat.HOST_A).core.hosting()) == 1
+
+
+def test_a_record_takes_room_until_it_is_forgotten() -> None:
+    rig = _rig(hosted=1)
+    assert _offered(rig) == 1
+    asking = rig.ask()
+    rig.until(asking.has_ended)
+    assert asking.is_answered()
+    assert _offered(rig) == 0
+    rig.until(lambda: not rig.member(Seat.HOST_A).core._disputes.request(asking.id), 600)
+    assert _offered(rig) == 1
+
+
+def test_a_model_that_leaves_no_room_is_declined() -> None:
+    enough = _just_enough_for(1)
+    require_room(enough, MODEL, USUAL_JOB)
+    with pytest.raises(BadInput, match="--memory-mb"):
+        require_room(Lent(enough.memory_bytes - 1, 1), MODEL, USUAL_JOB)
+
+
+@pytest.mark.parametrize("memory_mb", [200, 600, 1500, 8000])
+def test_the_seats_that_the_roster_is_told_of_fit_with_some_to_spare(memory_mb: int) -> None:
+    usual = footprint(engine_for(MODEL), USUAL_JOB)
+    seats = capacity_for(4, memory_mb, 1000, 1000).hosting
+    idle = _just_enough_for(0).memory_bytes + seats_for(seats) * usual.record
+    assert (memory_mb * 10**6 - idle) // (usual.hosted + usual.dealt) >= 1.3 * seats
