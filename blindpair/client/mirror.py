@@ -36,6 +36,9 @@ _MOST_PERIOD_S = 15.0
 _MACHINES_PER_S = 100
 _LEAST_GAP_S = 1.0
 _FETCH_TIMEOUT_S = 5.0
+# A relay that stalls its download holds up the other for so long. A large roster takes about as
+# long at a megabit a second.
+_HEAD_START_S = 2.0
 _MODEL_TIMEOUT_S = 60.0  # the largest, at half a megabit a second
 _MODEL_PATIENCE_S = 10.0  # of a question, which must still be refused or sent in time
 _THE_MODEL = "the model that answers are checked by"
@@ -70,6 +73,7 @@ class Mirror:
         self._outdated: Outdated | None = None
         self._roster: Roster | None = None
         self._relays: defaultdict[str, _Relay] = defaultdict(_Relay)  # by group
+        self._downloaded: asyncio.Event | None = None  # set when the latest download ends
         self._model_digest, self._model_file = b"", b""
         self._fetching_model = asyncio.Lock()
 
@@ -161,6 +165,7 @@ class Mirror:
                     url + MODEL_PREFIX + digest.hex(),
                     timeout_s=_MODEL_TIMEOUT_S,
                     max_bytes=MOST_REPLAYED_BYTES,
+                    gzip=True,
                 )
                 if hashlib.sha256(file).digest() == digest:
                     return file
@@ -191,9 +196,8 @@ class Mirror:
     async def _fetch_from(self, url: str) -> int | None:
         """The epoch that the relay serves, unless it fails or is behind."""
         try:
-            if not await self._amend_from(url):
-                data = await self._get(url + MIRROR_PATH)
-                self._adopt(open_roster(self.config, data, time.time()))
+            if not await self._amend_from(url) and not await self._share_download(url):
+                await self._download_from(url)
         except BlindpairError as error:
             if isinstance(error, Outdated):
                 self._outdated = error
@@ -201,18 +205,39 @@ class Mirror:
         return self.roster.epoch
 
     async def _amend_from(self, url: str) -> bool:
-        """Whether the mirror's epoch is ours. Then its certificate is all that we lack."""
+        """Whether the mirror's listing is ours. Then its certificate is all that we lack."""
         if self._roster is None:
             return False
         certificate = decode_certificate(await self._get(url + CERTIFICATE_PATH))
-        if certificate.version.epoch != self._roster.epoch:
+        theirs, ours = certificate.version, self._roster.signed.certificate.version
+        if theirs.epoch > ours.epoch:
             return False
+        if (theirs.epoch, theirs.listing_digest) != (ours.epoch, ours.listing_digest):
+            raise Unavailable("the mirror is behind, or has another listing")
         self._roster.check_fresh(time.time())
         self._roster.amend(certificate)
         return True
 
+    async def _share_download(self, url: str) -> bool:
+        """Whether a download that is under way from another relay brings this one's listing."""
+        if self._downloaded is None or self._downloaded.is_set():
+            return False
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._downloaded.wait(), _HEAD_START_S)
+        return await self._amend_from(url)
+
+    async def _download_from(self, url: str) -> None:
+        self._downloaded = has_ended = asyncio.Event()
+        try:
+            data = await self._get(url + MIRROR_PATH)
+            self._adopt(open_roster(self.config, data, time.time()))
+        finally:
+            has_ended.set()
+
     async def _get(self, url: str) -> bytes:
-        return await self._caller.get(url, timeout_s=_FETCH_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES)
+        return await self._caller.get(
+            url, timeout_s=_FETCH_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES, gzip=True
+        )
 
     def _adopt(self, roster: Roster) -> None:
         if self._roster is None or roster.epoch > self._roster.epoch:

@@ -1,8 +1,6 @@
 """A page mirror. It is not trusted: launchers check what it serves, and registries watch it."""
 
 import asyncio
-import functools
-import gzip
 import hashlib
 import time
 from http import HTTPStatus
@@ -59,7 +57,8 @@ class _Mirror:
     async def page(self, request: Request) -> Reply:
         if not (roster := self._endorsed_roster()):
             return _NO_PAGE
-        return _reply_with(self._pages[roster.listing.publication.page_hash], request.accepts_gzip)
+        page = self._pages[roster.listing.publication.page_hash]
+        return Reply(page, _TEXT, headers=_PAGE_HEADERS).compressed_for(request)
 
     async def proof(self, _: Request) -> Reply:
         if not (roster := self._endorsed_roster()) or not roster.signed.chain:
@@ -79,10 +78,3 @@ class _Mirror:
 
     def _endorsements(self) -> tuple[launching.Endorsement, ...]:
         return sum(self._member.follower.endorsements.values(), ())
-
-
-@functools.lru_cache(maxsize=4)
-def _reply_with(page: bytes, is_compressed: bool) -> Reply:
-    if not is_compressed:
-        return Reply(page, _TEXT, headers=_PAGE_HEADERS)
-    return Reply(gzip.compress(page), _TEXT, headers={**_PAGE_HEADERS, "Content-Encoding": "gzip"})

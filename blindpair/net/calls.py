@@ -5,9 +5,11 @@ that would tell one caller from another. Every reply is bounded in time and in s
 """
 
 import asyncio
+import contextlib
 import functools
 import re
 import ssl
+import zlib
 from http import HTTPStatus
 from typing import Self
 
@@ -19,6 +21,7 @@ from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 # Below a server's idle limit, so that we never send on a connection that it is closing.
 _KEEP_ALIVE_S = 20.0
 _QUEUED_REPLIES_MAX = 4  # informational replies may come before the real one
+_GZIP_FORMAT = 16 + zlib.MAX_WBITS
 _REASON_MAX_BYTES = 200
 _RETRY_AFTER_MAX_S = 3600
 # A URL comes from another machine. It may hold no password, and nothing that needs escaping.
@@ -53,8 +56,10 @@ class Caller:
             await self._session.close()
             self._session = None
 
-    async def get(self, url: str, *, timeout_s: float, max_bytes: int) -> bytes:
-        return await self._call("GET", url, {}, None, timeout_s, max_bytes)
+    async def get(self, url: str, *, timeout_s: float, max_bytes: int, gzip: bool = False) -> bytes:
+        """With `gzip` the server may compress. `max_bytes` then also bounds what that yields."""
+        headers = {"Accept-Encoding": "gzip"} if gzip else {}
+        return await self._call("GET", url, headers, None, timeout_s, max_bytes)
 
     async def post(
         self,
@@ -93,6 +98,8 @@ class Caller:
             raise Unavailable("the server could not be reached") from None
         if response.status != HTTPStatus.OK:
             raise _failure(response, content)
+        if "Accept-Encoding" in headers and response.headers.get("Content-Encoding") == "gzip":
+            content = _inflate(content, max_bytes)
         if len(content) > max_bytes:
             raise Unavailable("the server's reply is too large")
         return content
@@ -130,6 +137,16 @@ async def _read(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:
         return await response.content.readexactly(max_bytes + 1)
     except asyncio.IncompleteReadError as ended:
         return ended.partial
+
+
+def _inflate(compressed: bytes, max_bytes: int) -> bytes:
+    """The whole, or one byte more than `max_bytes` of it."""
+    inflater = zlib.decompressobj(_GZIP_FORMAT)
+    with contextlib.suppress(zlib.error):
+        content = inflater.decompress(compressed, max_bytes + 1)
+        if inflater.eof or len(content) > max_bytes:
+            return content
+    raise Unavailable("the server's reply is malformed")
 
 
 def _failure(response: aiohttp.ClientResponse, content: bytes) -> BlindpairError:

@@ -7,6 +7,7 @@ any other header, since it never has one.
 import asyncio
 import asyncio.sslproto
 import gc
+import gzip
 import math
 import resource
 import socket
@@ -84,6 +85,18 @@ class Reply:
         wait = str(math.ceil(retry_after_s))
         hint = {"Retry-After": wait, "Access-Control-Expose-Headers": "Retry-After"}
         return cls.error(HTTPStatus.SERVICE_UNAVAILABLE, reason, hint)
+
+    def compressed_for(self, request: Request) -> "Reply":
+        """Only for a public file that many fetch. A secret's compressed size could betray it."""
+        if not request.accepts_gzip:
+            return self
+        headers = {**self.headers, "Content-Encoding": "gzip"}
+        return Reply(_compress(self.body), self.content_type, self.status, headers)
+
+
+@lru_cache(maxsize=4)
+def _compress(body: bytes) -> bytes:
+    return gzip.compress(body, compresslevel=6, mtime=0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -378,6 +391,7 @@ class _Server:
         self._held_bytes = 0
         self._queue: FairQueue[tuple[_Connection, Route, Request]] = FairQueue()
         self._refused: set[int] = set()  # the addresses that waited too long, since the last sweep
+        self._wary_until_s = 0.0
         self._tasks: set[asyncio.Task[None]] = set()
 
     def listen(self, listener: socket.socket) -> None:
@@ -385,7 +399,8 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        is_behind = self._queue.is_behind
+        # A lull after a refusal does not count, or all who wait at the door would rush in.
+        is_behind = self._queue.is_behind or time.monotonic() < self._wary_until_s
         places = _LET_IN_WHEN_BEHIND if is_behind else _ACCEPTS_PER_TURN
         try:
             for _ in range(_ACCEPTS_PER_TURN):
@@ -496,6 +511,7 @@ class _Server:
                 self._spawn(self._handle(connection, route, request))
         for connection, _, _ in refused:
             self._refused.add(connection.source.key)
+            self._wary_until_s = time.monotonic() + _UNAVAILABLE_RETRY_S
             connection.send(_OVERLOADED, is_last=True)
         if self._queue:
             self._loop.call_soon(self._take_turn)

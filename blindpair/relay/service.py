@@ -81,6 +81,7 @@ _BUSY_RETRY_S = 1.0
 # for a while, an address with over this many polls under way there may have only half as many.
 CURBED_ABOVE = 128
 _CURB_S = 5.0
+_BYTES = "application/octet-stream"
 _UNREAD = "the gateway could not read the request"
 _NO_ANSWER = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway did not answer")
 _OVERLOADED = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway is overloaded")
@@ -107,17 +108,17 @@ class Relay:
             Route("GET", MODEL_PREFIX + "*", self._model),
         ]
 
-    async def _mirror(self, _: Request) -> Reply:
+    async def _mirror(self, request: Request) -> Reply:
         """A download shows that a client is online, which only a relay is meant to know."""
-        return Reply(_encoded(self._roster().signed), "application/octet-stream")
+        return Reply(_encoded(self._roster().signed), _BYTES).compressed_for(request)
 
     async def _certificate(self, _: Request) -> Reply:
-        return Reply(_encoded(self._roster().signed.certificate), "application/octet-stream")
+        return Reply(_encoded(self._roster().signed.certificate), _BYTES)
 
     async def _model(self, request: Request) -> Reply:
         name = request.path.removeprefix(MODEL_PREFIX)
         if file := next((it for digest, it in self.models.items() if digest.hex() == name), None):
-            return Reply(file, "application/octet-stream")
+            return Reply(file, _BYTES).compressed_for(request)
         rules = self._roster().config.rules
         if rules.is_replayed and name == rules.model_digest.hex():
             raise Unavailable("this relay has yet to fetch the model")

@@ -21,6 +21,7 @@ from blindpair.protocol.roster import Roster
 from blindpair_lab.trial.accounts import padded
 from blindpair_lab.trial.checker import DEADLINE_S
 from blindpair_lab.trial.history import Attempt, Outcome, Piece, Record, Stop
+from blindpair_lab.trial.metering import MeteredCaller
 from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import spell
 from blindpair_lab.trial.thief import Thief, attempt_in
@@ -58,10 +59,21 @@ class Asker:
         self._ask, self._person, self._origin_s = ask, person, origin_s
         self.done = asyncio.Event()
 
-    async def play(self, mirror: Mirror, replay_by: ReplayBy, *, loads_page: bool = False) -> None:
-        """Like any client, it polls on after it is done, until the boundary or until cancelled."""
+    async def play(
+        self,
+        mirror: Mirror,
+        replay_by: ReplayBy,
+        downloads: MeteredCaller,
+        *,
+        loads_page: bool = False,
+    ) -> None:
+        """Like any client, it polls on after it is done, until the boundary or until cancelled.
+
+        `downloads` is the caller of the mirror, which all askers of this process share.
+        """
         await self._sleep_until(self.record.sent_at - DRAW_AHEAD_S)
-        async with Caller(self._person.address) as caller:
+        not_ours = downloads.total_bytes - downloads.first_bytes
+        async with MeteredCaller(self._person.address) as caller:
             wallet = _OneToken(self._person.code, caller, batch=1)
             async with Client(mirror, wallet, caller, replay_by=replay_by) as client:
                 try:
@@ -72,6 +84,7 @@ class Asker:
                     await self._converse(client, wallet, thief)
                 finally:
                     self._take_stock(wallet)
+                    self.record.client_bytes = caller.total_bytes + downloads.total_bytes - not_ours
                     self.done.set()
 
     async def _load_page(self, caller: Caller, roster: Roster) -> None:

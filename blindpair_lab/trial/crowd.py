@@ -11,7 +11,6 @@ from blindpair.base.errors import Unavailable
 from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
-from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.http import collect_seldom
 from blindpair.ops.roles import allow_many_files
@@ -22,6 +21,7 @@ from blindpair_lab.local import helper
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.trial.asker import Asker
 from blindpair_lab.trial.history import Record
+from blindpair_lab.trial.metering import MeteredCaller
 from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import reference_answer
 from blindpair_lab.workloads.workload import Ask
@@ -63,6 +63,7 @@ class _Crowd:
         self._stack = stack
         self._mirror: Mirror
         self._replay_by: replays.ReplayBy
+        self._downloads = MeteredCaller()
         self._is_audited = False
         self._playing: list[asyncio.Task[None]] = []
 
@@ -84,12 +85,13 @@ class _Crowd:
         self._replay_by = request.replay_by or self._stack.enter_context(replays.Worker())
         settings = client_settings.load(request.client_file)
         config = decode_config(read_file(settings.config))
-        caller = await self._stack.enter_async_context(Caller())
+        caller = await self._stack.enter_async_context(self._downloads)
         # On a fleet, the clock does not wait for the first roster.
         for _ in range(_ROSTER_TRIES):
             with contextlib.suppress(Unavailable):
                 following = follow(config, caller)
                 self._mirror = await self._stack.enter_async_context(following)
+                await caller.note_arrival(self._mirror.config)
                 return
             await asyncio.sleep(1)
         raise Unavailable("the federation signed no roster")
@@ -99,7 +101,9 @@ class _Crowd:
         for number, (at, ask) in play.asks.items():
             ASK.set(number)
             askers.append(asker := Asker(number, at, ask, play.people[number], play.origin_s))
-            playing = asker.play(self._mirror, self._replay_by, loads_page=self._is_audited)
+            playing = asker.play(
+                self._mirror, self._replay_by, self._downloads, loads_page=self._is_audited
+            )
             self._playing.append(task := asyncio.create_task(playing))
             # One that dies before it has begun is a dropped ask, and must not hang the trial.
             task.add_done_callback(lambda _, done=asker.done: done.set())  # type: ignore[misc]

@@ -72,6 +72,7 @@ class Record(msgspec.Struct):
     was_told_of_parts: bool = False
     token: str | None = None
     tokens_taken: int = 0  # out of the wallet, less those that were put back
+    client_bytes: int = 0  # of HTTP bodies until it ended, with a roster and a model of its own
     stops: list[Stop] = []
     attempts: list[Attempt] = []
     replays: list[Replay] = []

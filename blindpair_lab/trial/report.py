@@ -37,6 +37,7 @@ class Setback(msgspec.Struct):
 class Career(msgspec.Struct):
     """Of a cheater that never signs its lies. The time runs from its first lie to its last work."""
 
+    client_mb_per_answer: float | None  # from a client's arrival until its ask has ended
     corruptions: int
     worked_s: float
     was_suspended: bool
@@ -166,6 +167,7 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
         ledger_wait_max_s=percentile(ledger_waits_s, 100) or 0.0,
         core_s_per_answer=_ratio(cost.core_s, answers),
         mb_per_answer=_ratio(cost.sent_bytes / 1e6, answers),
+        client_mb_per_answer=_ratio(sum(each.client_bytes for each in records) / 1e6, answers),
         corruptions=sum(len(each.corruptions) for each in volunteers),
         forgeries=len({lie.manifest for each in volunteers for lie in each.forgeries}),
         tamperings=history.tamperings,

@@ -21,6 +21,9 @@ const LEAST_PERIOD_S = 3;
 const MOST_PERIOD_S = 15;
 const MACHINES_PER_S = 100;
 const FETCH_TIMEOUT_S = 15; // a large roster, over a phone's link
+// A relay that stalls its download holds up the other for so long. A large roster takes about as
+// long at half a megabit a second.
+const HEAD_START_S = 4;
 const RELAYS_HEARD = 2;
 const RELAYS_TRIED_MAX = 5;
 const LATENESS_S = 1; // of a timer
@@ -32,6 +35,7 @@ export class Mirror {
   config: Config;
   #outdated: Outdated | null = null;
   #roster: Roster | null = null;
+  #listing: Promise<number> | null = null; // its download, while one is under way
   // Both by group:
   readonly #downloads = new Map<string, Promise<boolean>>();
   readonly #served = new Map<string, { epoch: number | null; atS: number }>();
@@ -104,22 +108,42 @@ export class Mirror {
   /** The epoch that the relay serves, unless it fails or is behind. */
   async #fetchFrom(url: string): Promise<number | null> {
     try {
-      const epoch = await this.#amendFrom(url);
+      let epoch = await this.#amendFrom(url);
+      if (epoch === null && this.#listing) {
+        // Another relay's download is under way, and may well bring this one's listing.
+        const patience = new Promise((resolve) => setTimeout(resolve, HEAD_START_S * 1000));
+        await Promise.race([this.#listing.catch(() => null), patience]);
+        epoch = await this.#amendFrom(url);
+      }
       if (epoch !== null) return epoch;
-      const roster = openRoster(this.config, await call(url + MIRROR_PATH, LIMITS), wallNowS());
-      this.#adopt(roster);
-      return roster.epoch;
+      this.#listing = this.#downloadFrom(url);
+      return await this.#listing;
     } catch (error) {
       if (expected(error) instanceof Outdated) this.#outdated = error as Outdated;
       return null;
     }
   }
 
-  /** The mirror's epoch, if that is ours. Then its certificate is all that we lack. */
+  async #downloadFrom(url: string): Promise<number> {
+    try {
+      const data = await call(url + MIRROR_PATH, LIMITS);
+      const roster = openRoster(this.config, data, wallNowS());
+      this.#adopt(roster);
+      return roster.epoch;
+    } finally {
+      this.#listing = null;
+    }
+  }
+
+  /** The mirror's epoch, if its listing is ours. Then its certificate is all that we lack. */
   async #amendFrom(url: string): Promise<number | null> {
     if (!this.#roster) return null;
     const certificate = decode(Certificate, await call(url + CERTIFICATE_PATH, LIMITS));
-    if (certificate.version.epoch !== this.#roster.epoch) return null;
+    const [theirs, ours] = [certificate.version, this.#roster.certificate.version];
+    if (theirs.epoch > ours.epoch) return null;
+    if (theirs.epoch !== ours.epoch || theirs.listingDigest !== ours.listingDigest) {
+      throw new Unavailable("the mirror is behind, or has another listing");
+    }
     this.#roster.checkFresh(wallNowS());
     this.#roster.amend(certificate);
     return this.#roster.epoch;
