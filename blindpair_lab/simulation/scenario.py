@@ -30,6 +30,7 @@ from blindpair_lab.trial import checker
 from blindpair_lab.trial.asker import Asker
 from blindpair_lab.trial.exclusion import EXCLUSION_S
 from blindpair_lab.trial.history import Books, Conduct, History, Record
+from blindpair_lab.trial.metering import MeteredCaller
 from blindpair_lab.trial.people import Person, address_of
 from blindpair_lab.trial.report import retries_of
 from blindpair_lab.trial.violations import Kind, Violation
@@ -154,7 +155,9 @@ class Scenario:
         async with (
             Caller() as caller,
             follow(world.config, caller) as mirror,
-            background(asker.play(mirror, replays.here if is_real else sketch.replay)),
+            background(
+                asker.play(mirror, replays.here if is_real else sketch.replay, MeteredCaller())
+            ),
         ):
             await asker.done.wait()
             await asyncio.sleep(_LAST_POLLS_S)

@@ -88,6 +88,7 @@ def _figures(report: Report) -> str:
         "Ledger writes, an answer": _amount(report.ledger_writes_per_answer),
         "Processor, an answer": _amount(report.core_s_per_answer, "core-s"),
         "Traffic, an answer": _amount(report.mb_per_answer, "MB"),
+        "A client's traffic, an answer": _amount(report.client_mb_per_answer, "MB"),
         "Retries": report.retries,
         "Corruptions / evicted": f"{report.corruptions} / {report.cheaters_evicted}",
         "Forged / stopped by the device": f"{report.forgeries} / {report.stopped_by_device}",

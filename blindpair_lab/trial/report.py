@@ -37,7 +37,6 @@ class Setback(msgspec.Struct):
 class Career(msgspec.Struct):
     """Of a cheater that never signs its lies. The time runs from its first lie to its last work."""
 
-    client_mb_per_answer: float | None  # from a client's arrival until its ask has ended
     corruptions: int
     worked_s: float
     was_suspended: bool
@@ -83,6 +82,7 @@ class Report(msgspec.Struct, kw_only=True):
     ledger_wait_max_s: float
     core_s_per_answer: float | None
     mb_per_answer: float | None
+    client_mb_per_answer: float | None  # from a client's arrival until its ask has ended
     corruptions: int
     forgeries: int
     tamperings: int
