@@ -44,10 +44,11 @@ _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
 _UNAVAILABLE_RETRY_S = 2.0
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
-_ACCEPTS_PER_TURN = 100
+_ADDRESSES_PER_TURN = 64
+_ACCEPTS_PER_TURN = 1024  # More, so that one address cannot fill the kernel's queue by itself.
 _ACCEPT_AGAIN_S = 0.1
-# A server that is behind opens its door this often, and turns away all but the first few callers.
-# With a handshake for each of those, the door takes about a tenth of its time.
+# A server that is behind opens its door this often, to the few callers whose addresses have the
+# fewest connections. Even with a handshake for each, the door takes about a tenth of its time.
 _DOOR_EVERY_S = 0.05
 _LET_IN_WHEN_BEHIND = 8
 _FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
@@ -390,7 +391,6 @@ class _Server:
         self._greediest = _Source(0)  # It may have been overtaken since the last sweep.
         self._held_bytes = 0
         self._queue: FairQueue[tuple[_Connection, Route, Request]] = FairQueue()
-        self._refused: set[int] = set()  # the addresses that waited too long, since the last sweep
         self._wary_until_s = 0.0
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -401,30 +401,33 @@ class _Server:
     def _accept(self, listener: socket.socket) -> None:
         # A lull after a refusal does not count, or all who wait at the door would rush in.
         is_behind = self._queue.is_behind or time.monotonic() < self._wary_until_s
-        places = _LET_IN_WHEN_BEHIND if is_behind else _ACCEPTS_PER_TURN
+        shut_s = _DOOR_EVERY_S if is_behind else 0
+        callers: list[tuple[socket.socket, int]] = []
+        keys = set[int]()
         try:
-            for _ in range(_ACCEPTS_PER_TURN):
+            while len(keys) < _ADDRESSES_PER_TURN and len(callers) < _ACCEPTS_PER_TURN:
                 caller, (host, *_port) = listener.accept()
-                key = source_of(host)
-                if places and not (is_behind and key in self._refused) and self._make_room(key):
-                    self._admit(caller, key)
-                    places -= 1
-                else:
-                    caller.close()
+                keys.add(key := source_of(host))
+                callers.append((caller, key))
         except (BlockingIOError, ConnectionAbortedError):
             pass
         except OSError:  # No descriptor is free. The caller still waits, so we would spin.
-            self._shut_door(listener, _ACCEPT_AGAIN_S)
-            return
-        if is_behind:
-            self._shut_door(listener, _DOOR_EVERY_S)
+            shut_s = _ACCEPT_AGAIN_S
+        callers.sort(key=lambda each: self._connections_of(each[1]))
+        for place, (caller, key) in enumerate(callers):
+            if (place < _LET_IN_WHEN_BEHIND or not is_behind) and self._make_room(key):
+                self._admit(caller, key)
+            else:
+                caller.close()
+        if shut_s:
+            self._loop.remove_reader(listener)
+            self._loop.call_later(shut_s, self.listen, listener)
 
-    def _shut_door(self, listener: socket.socket, time_s: float) -> None:
-        self._loop.remove_reader(listener)
-        self._loop.call_later(time_s, self.listen, listener)
+    def _connections_of(self, key: int) -> int:
+        return len(self._sources[key].connections) if key in self._sources else 0
 
     def _make_room(self, key: int) -> bool:
-        has = len(self._sources[key].connections) if key in self._sources else 0
+        has = self._connections_of(key)
         if len(self._open) < self._most_open:
             return has < self.limits.per_source
         if has >= len(self._greediest.connections) - 1:
@@ -480,7 +483,6 @@ class _Server:
             for connection in [each for each in self._open if each.deadline_s <= now_s]:
                 connection.cut_off()
             self._greediest = max((_Source(0), *self._sources.values()), key=_count_connections)
-            self._refused.clear()
 
     async def dismiss_all(self) -> None:
         for connection in list(self._open):
@@ -510,7 +512,6 @@ class _Server:
             if connection.is_open:
                 self._spawn(self._handle(connection, route, request))
         for connection, _, _ in refused:
-            self._refused.add(connection.source.key)
             self._wary_until_s = time.monotonic() + _UNAVAILABLE_RETRY_S
             connection.send(_OVERLOADED, is_last=True)
         if self._queue:

@@ -253,10 +253,17 @@ def pack_poll(rules: Rules, poll: SignedPoll | None) -> bytes:
 
 
 def unpack_poll(plaintext: bytes) -> SignedPoll | None:
+    if plaintext == _idle_poll(len(plaintext)):  # as most are
+        return None
     request = bhttp.decode_request(plaintext)
     if request.method != "POST" or request.path not in [f"/poll/{each}" for each in PROTOCOLS]:
         raise ClientFault("the request is not a poll of a protocol that this release speaks")
     return _decode_signed_poll(request.content) if request.content else None
+
+
+@functools.lru_cache(maxsize=1)
+def _idle_poll(size: int) -> bytes:
+    return bhttp.encode_request(bhttp.Request("POST", POLL_PATH)).ljust(size, b"\0")
 
 
 def pack_reply(rules: Rules, reply: Reply | None, status: GatewayStatus | None = None) -> bytes:

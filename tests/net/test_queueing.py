@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from collections import Counter
 from unittest import mock
 
@@ -9,7 +10,7 @@ import pytest
 
 from blindpair.net import http, queueing
 from blindpair.net.queueing import LEAST_BYTES, LONGEST_WAIT_S, TURN_BYTES, FairQueue
-from tests.support.web import PATIENCE_S, exchange, raw_post
+from tests.support.web import PATIENCE_S, raw_post
 
 PER_TURN, TURN_S = TURN_BYTES // LEAST_BYTES, 0.005
 
@@ -46,10 +47,10 @@ def test_few_large_requests_start_in_one_turn() -> None:
     assert queue.take_turn(0.0) == ([0, 1], [])
 
 
-async def test_a_caller_that_waited_too_long_is_told_so_and_kept_out_while_others_get_in() -> None:
+async def test_a_caller_that_waited_too_long_is_told_so_and_loses_its_connection() -> None:
     handler = mock.AsyncMock(return_value=http.Reply(b"", "a/b"))
-    request, limits = raw_post("/", "a/b", b""), http.Limits(step_s=10_000)
-    async with http.serve("127.0.0.1", 0, [http.Route("POST", "/", handler)], None, limits) as port:
+    request = raw_post("/", "a/b", b"")
+    async with http.serve("127.0.0.1", 0, [http.Route("POST", "/", handler)]) as port:
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
         with contextlib.closing(writer), mock.patch.object(queueing, "LONGEST_WAIT_S", -1):
             writer.write(request)
@@ -57,8 +58,26 @@ async def test_a_caller_that_waited_too_long_is_told_so_and_kept_out_while_other
         assert until_closed.startswith(b"HTTP/1.1 503")
         assert b"Retry-After: 2\r\n" in until_closed
         assert not handler.called
-        with mock.patch.object(FairQueue, "is_behind", True):
-            with pytest.raises((ConnectionError, asyncio.IncompleteReadError)):
-                await exchange(port, request)
-            assert (await exchange(port, request, source="127.0.0.2"))[0] == 200
-        assert (await exchange(port, request))[0] == 200
+
+
+async def test_a_server_that_is_behind_lets_few_in_and_a_new_address_first() -> None:
+    request, loop = b"OPTIONS / HTTP/1.1\r\n\r\n", asyncio.get_running_loop()
+
+    def call(source: str) -> socket.socket:
+        caller = socket.create_connection(("127.0.0.1", port), source_address=(source, 0))
+        stack.enter_context(caller).sendall(request)
+        caller.setblocking(False)
+        return caller
+
+    async def is_served(caller: socket.socket) -> bool:
+        with contextlib.suppress(ConnectionError):
+            return b" 204 " in await asyncio.wait_for(loop.sock_recv(caller, 999), PATIENCE_S)
+        return False
+
+    async with http.serve("127.0.0.1", 0, []) as port:
+        with contextlib.ExitStack() as stack:
+            assert await is_served(call("127.0.0.1"))
+            stack.enter_context(mock.patch.object(FairQueue, "is_behind", True))
+            flood, newcomer = [call("127.0.0.1") for _ in range(100)], call("127.0.0.2")
+            assert await is_served(newcomer)
+            assert sum([await is_served(each) for each in flood]) < 20
