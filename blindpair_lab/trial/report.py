@@ -82,6 +82,7 @@ class Report(msgspec.Struct, kw_only=True):
     ledger_wait_max_s: float
     core_s_per_answer: float | None
     mb_per_answer: float | None
+    client_mb_per_answer: float | None  # from a client's arrival until its ask has ended
     corruptions: int
     forgeries: int
     tamperings: int
@@ -166,6 +167,7 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
         ledger_wait_max_s=percentile(ledger_waits_s, 100) or 0.0,
         core_s_per_answer=_ratio(cost.core_s, answers),
         mb_per_answer=_ratio(cost.sent_bytes / 1e6, answers),
+        client_mb_per_answer=_ratio(sum(each.client_bytes for each in records) / 1e6, answers),
         corruptions=sum(len(each.corruptions) for each in volunteers),
         forgeries=len({lie.manifest for each in volunteers for lie in each.forgeries}),
         tamperings=history.tamperings,

@@ -295,7 +295,7 @@ async def test_a_reply_says_that_it_came_in_parts_and_a_program_may_forbid_those
 
 
 async def test_a_reply_says_what_the_model_could_not_see(script: Script) -> None:
-    script.mirror.config.rules = with_model(RULES, catalogue.load("dictionary"))
+    script.mirror.config.rules = with_model(RULES, catalogue.load("dictionary-0.4"))
     reply: Any = await script.api.completions.create(model="dictionary", prompt="房东" + "1" * 80)
     assert (reply.blindpair["unseen_bytes"], reply.blindpair["unread_characters"]) == (16, 2)
     assert len(reply.blindpair["warnings"]) == 2

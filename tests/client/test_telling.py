@@ -148,7 +148,7 @@ async def test_a_program_that_listens_to_no_notes_is_still_warned(
     [
         ("tiny", "房东" * 100, ""),
         ("dictionary", "a person who rents", ""),
-        ("dictionary", "1" * 600, "it ignores the first 530 of 600 bytes"),
+        ("dictionary-0.4", "1" * 600, "it ignores the first 530 of 600 bytes"),
         ("dictionary", "房东能换锁吗", "cannot read 6 of your question's characters"),
     ],
 )

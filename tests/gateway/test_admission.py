@@ -90,7 +90,7 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
 def test_300_tokens_are_admitted_between_homes_50_ms_apart(seed: int) -> None:
     """Two seeds in three lost an ask while one token more or less in a span passed for queueing."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(seed)):
-        world = Rehearsal(seats=20)
+        world = Rehearsal(seats=20, exchanges_per_token=9)
     world.set_pace(0.24, round_trip_ms=50)
     for _ in range(40):
         world.ask()
@@ -432,7 +432,7 @@ def test_a_ticket_that_would_not_pay_its_committee_is_rejected(fault: str) -> No
 
 
 @pytest.mark.parametrize(
-    "job", [Job(64, 0), Job(0, 5), Job(1024, 129), Job(64, 1051), Job(2**32 - 1, 2**32 - 1)]
+    "job", [Job(64, 0), Job(0, 5), Job(7040, 129), Job(64, 1051), Job(2**32 - 1, 2**32 - 1)]
 )
 def test_an_impossible_job_is_rejected(job: Job) -> None:
     def reseal(poll: Poll) -> Poll:
@@ -440,7 +440,7 @@ def test_an_impossible_job_is_rejected(job: Job) -> None:
             return poll
         terms = replace(poll.step.question.manifest.terms, job=job)
         keys = [world.volunteers[key].sealing_key for key in terms.committee.members]
-        holder, masked = person.credit.holder, bytes(min(masked_input_bytes(job), 2000))
+        holder, masked = person.credit.holder, bytes(min(masked_input_bytes(job), 8000))
         question = seal_question(terms, holder, keys, bytes(32), masked).question
         return replace(poll, step=replace(poll.step, question=question))
 

@@ -32,7 +32,7 @@ def test_at_half_of_the_capacity_under_1_percent_of_any_lengths_are_refused(
 ) -> None:
     """A token takes `idle_s` in an empty network, and `pace_s` when half of the seats are taken."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(round_trip_ms)):
-        world = Rehearsal(VOLUNTEERS, SEATS)
+        world = Rehearsal(VOLUNTEERS, SEATS, exchanges_per_token=9)
     world.set_pace(idle_s, round_trip_ms)
     dice, capacity = Random(1), VOLUNTEERS / 2 * SEATS / (533 * pace_s)  # The mean is padded.
     while len(world.people) < 150:
