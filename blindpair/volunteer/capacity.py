@@ -27,6 +27,7 @@ PREPARING_SHARE = 1 / 3  # of the processor while a model is prepared, and so of
 # For a usual request on `tiny`. A full machine slows its requests, so these are the rates at which
 # they still end well within the deadline (journal/the-target-again.md).
 _REQUESTS_PER_CORE = 48
+_MOST_CORES_WORTH = 1.25  # hosting has one thread, so a second core takes over only the dealing
 _PREPROCESSING_MBIT_S = 1.0  # 8.2 MB in 65 s
 _FRAMES_MBIT_S = 0.4  # 3.1 MB each way
 # These two only size the offer. What keeps the limit is the count in `memory.py`.
@@ -63,7 +64,7 @@ def dearness(model: Model) -> float:
 def capacity_for(
     cores: float, memory_mb: int, download_mbit_s: float, upload_mbit_s: float, dearer: float = 1
 ) -> Capacity:
-    by_processor = cores * _REQUESTS_PER_CORE / dearer
+    by_processor = min(cores, _MOST_CORES_WORTH) * _REQUESTS_PER_CORE / dearer
     by_memory = (memory_mb - _IDLE_MB) / _SEAT_MB / dearer
     # Each seat receives one request's preprocessing and frames, and sends as much.
     by_line = min(download_mbit_s, upload_mbit_s) / (_PREPROCESSING_MBIT_S + _FRAMES_MBIT_S)

@@ -109,7 +109,7 @@ class Node:
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(gc.unfreeze)  # or this node and its seeds would outlive a pause
-            stack.enter_context(self._threads.running())
+            stack.callback(self._threads.close)
             if listen := self._settings.listen:
                 serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)
                 await stack.enter_async_context(serving)

@@ -78,7 +78,7 @@ def test_each_limit_bounds_the_capacity() -> None:
     assert capacity_for(0.25, 1500, 1000, 1000).hosting < ample.hosting
     assert capacity_for(1, 300, 1000, 1000).hosting < ample.hosting
     assert capacity_for(1, 1500, 40, 1000).hosting < ample.hosting
-    assert capacity_for(2, 9000, 1000, 1000).hosting == 2 * capacity_for(1, 9000, 500, 500).hosting
+    assert capacity_for(2, 9000, 1000, 1000).hosting > capacity_for(1, 9000, 1000, 1000).hosting
     assert capacity_for(1, 1500, 1000, 20).dealing == 14
     with pytest.raises(BadInput):
         capacity_for(1, 100, 1000, 1000)

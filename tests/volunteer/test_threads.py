@@ -1,28 +1,24 @@
 """A volunteer computes on several threads, with the same results."""
 
 import asyncio
+import contextlib
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from blindpair.base.sharing import Call
-from blindpair.model import reference
 from blindpair.mpc.dealer import Chunk, Dealer
 from blindpair.mpc.job import Side
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.node import Settings
 from blindpair.volunteer.threads import Threads
-from blindpair_lab.bench.committee import Committee
-from tests.support.asking import MODEL
 from tests.support.committee import LiveCommittee
 from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
 PATIENCE_S = 60
-PROMPT = "Can they do that?"
 
 
 def _threads(cores: float) -> Threads:
@@ -59,28 +55,9 @@ async def test_as_many_chunks_are_computed_at_once_as_cores_are_lent(
         all_are_at_work.wait(PATIENCE_S)
         return threading.get_ident()
 
-    with threads.running():
+    with contextlib.closing(threads):
         used = await asyncio.gather(*(threads.deal(compute) for _ in range(4 * at_once)))
     assert len(set(used)) == at_once
-
-
-def test_a_batch_that_is_shared_among_cores_gives_the_references_answers(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    run_all, shared_among = Threads._run_all, set[int]()
-
-    def noting(threads: Threads, calls: Sequence[Call]) -> None:
-        shared_among.add(len(calls))
-        run_all(threads, calls)
-
-    monkeypatch.setattr(Threads, "_run_all", noting)
-    committee = Committee(MODEL, 20)
-    with _threads(4).running():
-        asked = [committee.ask(PROMPT, seed, 12) for seed in range(20)]
-        committee.run()
-    assert {3, 4} <= shared_among  # the requests' rows, and the PCG's blocks
-    for seed, request in enumerate(asked):
-        assert request.answer() == "".join(reference.generate(MODEL, PROMPT, seed, 12))
 
 
 def test_a_chunk_is_dropped_if_its_request_ended_while_it_was_computed() -> None:

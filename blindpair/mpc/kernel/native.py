@@ -4,14 +4,13 @@ import ctypes
 import math
 import struct
 from collections.abc import Callable, Sequence
-from functools import cache, lru_cache, partial
+from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
 from blindpair.base.pauses import pause
-from blindpair.base.sharing import run_all, shares
 from blindpair.mpc.kernel.plain import Kernel, Run
 from blindpair.mpc.kernel.script import (
     AXES,
@@ -40,8 +39,6 @@ _BUILT = Path(__file__).with_name("_kernel.abi3.so")
 _MOST_TREE_BITS = 12
 _DEEPEST_START = 6  # the C marks a start with one bit of a word
 _KEY_BYTES = 16
-# About 0.2 ms of work each, which is a few times what it costs to hand it to another thread.
-_LEAST_SHARED_BLOCKS, _LEAST_SHARED_REQUESTS = 100, 6
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # from malloc.h
 _CONSTANT = len(Region)  # a region that starts at address zero
 _SHARED_BY_ROWS = (Region.MEMORY, Region.SCRATCH)
@@ -96,19 +93,16 @@ class NativeKernel(Kernel):
         out: Words,
     ) -> None:
         blocks, level = len(starts), _level(starts)
-        state = address(offset_share, (2,)), address(base, (BASE_NODES, 2))
-        by_block = [
-            (address(starts, (blocks, 2**level, TWINS, 2)), starts.nbytes),
-            (address(levels, (blocks, BLOCK_LEVELS - level, TWINS, 2)), levels.nbytes),
-            (address(flips, (blocks * BLOCK_BYTES,), _OCTET), flips.nbytes),
-            (address(out, (blocks * BLOCK_OUTPUTS, 2)), out.nbytes),
-        ]
-        calls = []
-        for share in filter(None, shares(blocks, _LEAST_SHARED_BLOCKS)):
-            span = _span(first + share.start, len(share), level)
-            arrays = [at + size // blocks * share.start for at, size in by_block]
-            calls.append(partial(self._c["pcg_expand"], _checked(key), span, *state, *arrays))
-        run_all(calls)
+        self._c["pcg_expand"](
+            _checked(key),
+            _span(first, blocks, level),
+            address(offset_share, (2,)),
+            address(base, (BASE_NODES, 2)),
+            address(starts, (blocks, 2**level, TWINS, 2)),
+            address(levels, (blocks, BLOCK_LEVELS - level, TWINS, 2)),
+            address(flips, (blocks * BLOCK_BYTES,), _OCTET),
+            address(out, (blocks * BLOCK_OUTPUTS, 2)),
+        )
 
     def deal_levels(self, key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
         blocks, level = len(starts), _level(starts)
@@ -172,38 +166,30 @@ class _Run(Run):
     ) -> None:
         script, apart, given = encoded.script, encoded.row_bytes, parts[0][0].regions.keys()
         total = sum([len(rows) for _, rows in parts])
-        by_thread = shares(len(parts), _LEAST_SHARED_REQUESTS)
         shapes = {
-            region: (len(by_thread) if region is Region.SCRATCH else total, count)
+            region: (1 if region is Region.SCRATCH else total, count)
             for region, count in script.words.items()
             if region not in given
         }
         self.made, starts = _allocate(shapes)
-        self._arguments = []
-        for share in by_thread:
-            table: list[int] = []
-            for brought, rows in parts[share.start : share.stop]:
-                if brought.script is not script or brought.regions.keys() != given:
-                    raise ValueError("all requests must bring the same regions, for this script")
-                if not 0 <= rows.start <= len(brought.regions[Region.INPUT]) - len(rows):
-                    raise ValueError("the request has not brought these rows")
-                for region, first in _addresses(brought).items():
-                    starts[region] = first + rows.start * apart[region]
-                table += [len(rows), *starts]
-                for region in shapes:
-                    starts[region] += len(rows) * apart[region]
-            requests = struct.pack(f"{len(table)}Q", *table)
-            self._arguments.append((requests, len(share), encoded.packed_bytes))
-            starts[Region.SCRATCH] += 8 * script.words[Region.SCRATCH]  # each thread has its own
+        table: list[int] = []
+        for brought, rows in parts:
+            if brought.script is not script or brought.regions.keys() != given:
+                raise ValueError("all requests must bring the same regions, for this script")
+            if not 0 <= rows.start <= len(brought.regions[Region.INPUT]) - len(rows):
+                raise ValueError("the request has not brought these rows")
+            for region, first in _addresses(brought).items():
+                starts[region] = first + rows.start * apart[region]
+            table += [len(rows), *starts]
+            for region in shapes:
+                starts[region] += len(rows) * apart[region]
         self._run, self._encoded = run, iter(encoded.stages)
+        self._arguments = struct.pack(f"{len(table)}Q", *table), len(parts), encoded.packed_bytes
         self._alive = encoded, parts
 
     def advance(self) -> None:
         stage = next(self._encoded)
-        if len(self._arguments) == 1:
-            self._run(stage, len(stage), *self._arguments[0])
-        else:
-            run_all([partial(self._run, stage, len(stage), *each) for each in self._arguments])
+        self._run(stage, len(stage), *self._arguments)
 
 
 def _addresses(brought: Brought) -> dict[Region, int]:

@@ -28,7 +28,7 @@ def join(
         Path | None, typer.Argument(help="From your group. Needed only the first time.")
     ] = None,
     cores: Annotated[
-        float | None, typer.Option(min=0.05, help="By default 1. It can use 4.")
+        float | None, typer.Option(min=0.05, help="By default 1. A second one is used for dealing.")
     ] = None,
     memory_mb: Annotated[int | None, typer.Option(help="By default 1500.")] = None,
     download_mbit_s: Annotated[float | None, typer.Option(help="By default 500.")] = None,
