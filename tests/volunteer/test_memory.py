@@ -16,6 +16,7 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.net.links import Links
+from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.capacity import seats_for
@@ -63,8 +64,9 @@ def test_a_full_volunteer_keeps_to_its_memory(
                     for seat in Seat:
                         live.tell(asking.committee.members[seat], asking.run(seat))
                 await eventually(lambda: all(each.has_ended() for each in askings), 100)  # noqa: B023
-                answered = sum(each.is_answered() for each in askings)
-                assert answered >= 2 * capacity, "it kept to its memory by refusing what it offered"
+                outcomes = [{end.outcome for end in each.ended.values()} for each in askings]
+                taken = sum(Outcome.FULL not in each for each in outcomes)
+                assert taken >= 2 * capacity, "it kept to its memory by refusing what it offered"
 
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     commands = (
