@@ -77,6 +77,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot, and newcomers who went first.
 - [A gateway of many cores](a-gateway-of-many-cores.md), and [halving its work](half-a-gateway.md).
 - [A volunteer under load](a-volunteers-load.md), [keeping its owner's limits](keeping-a-volunteers-limits.md), and [its overhead](a-volunteers-overhead.md).
+- [Dealing on other threads](dealing-on-other-threads.md), and why hosting and the slots stay on one.
+- [The PCG in one pass](the-pcg-in-one-pass.md), and a path for processors without VAES.
 - [The other half](the-other-half.md) of an answer's cost: an account by role.
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
@@ -136,7 +138,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 81 | 2 | 3 | 10 |
+| Old | 96 | 82 | 2 | 2 | 10 |
 | New | 107 | 74 | 4 | 3 | 26 |
 
 ### Wrong answers, and who can read
@@ -324,7 +326,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-10](bug-n-clients-10-endless-patience.md): `ask --patience-s inf` ended the background process. Fixed.
 - [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
 - [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. Fixed.
-- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.** *Tried and failed.*
+- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. Fixed.
 - [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. Fixed.
 - [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed.
 - [N-files-1](bug-n-files-1-old-files.md): an old invitation, or an old copy of the office, took a folder back. Fixed.
