@@ -97,6 +97,18 @@ def test_a_bare_frame_cannot_skip_a_round_of_a_check(at: Round) -> None:
     assert len(request.released[Side.A]) == 1
 
 
+def test_a_newcomer_does_not_wait_beyond_the_end_of_a_token() -> None:
+    committee = Committee(TINY, 2)
+    committee.ask("help", 1, 9)
+    for host in committee.hosts:
+        _prefer_short_path(host)
+    run_to_token(committee, 2)
+    committee.exchange()
+    newcomer = committee.ask("me", 2, 1)
+    run_to_token(committee, 3)
+    assert all(newcomer.manifest in host.begun for host in committee.hosts)
+
+
 def test_a_drop_does_not_wait_for_the_end_of_a_token() -> None:
     committee = Committee(TINY, 1)
     request = committee.ask("help", 1, 5)
