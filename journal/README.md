@@ -39,6 +39,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Twin PCGs](twin-pcgs.md): two generators on one matrix, and a sixth less processor time.
 - [Constant time on every path](constant-time-on-every-path.md): bitsliced AES, ARM, and three ways to see a leak.
 - [The cost of an exchange](cost-of-an-exchange.md): recording the circuit once, and running it in C.
+- [One check for a lot of tokens](one-check-for-a-lot.md): an eighth off a host, and what a liar sees meanwhile.
+- [A short path for exchanges](a-short-path-for-exchanges.md): every Python call is dear after a sleep, and why the loop is not in C.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
 - **Overturned** by [the second engine](the-second-engine.md): [the form of a lookup](lookup-form.md), [far fewer bytes](far-fewer-bytes.md),
   [exchanges against bytes](exchanges-against-bytes.md), [eleven exchanges](eleven-exchanges.md), [hashes abreast](hashes-abreast.md) and
