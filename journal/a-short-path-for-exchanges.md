@@ -28,7 +28,15 @@ The throttle and the metrics are settled at each token's last exchange, which al
 
 It is all on the one thread that serves sockets, and a link under [the slot scheduler](a-dealers-clock.md) never takes it. The simulator's links call the same `answer`.
 
-@LOSS@
+Nothing else lost by it. These are a host's core-seconds for a lone answer, before lots and after both entries' changes. Every answer was exact.
+
+| Job | Before | After |
+|---|---|---|
+| 16 tokens, at 20 ms | 0.17, 0.16, 0.17 | 0.12, 0.09, 0.12 |
+| 1,000 tokens, at 10 ms | 5.7, 5.8, 6.7 | 3.4, 3.5, 3.9 |
+| `dictionary`, 200 tokens at 20 ms, one run | 3.4 | 2.9 |
+| `dictionary`, by `bench engine` | 2.1, 2.1, 2.4 | 2.2, 1.9, 2.5 |
+| `small`, by `bench engine` | 20.6, 21.1, 21.5 | 18.1, 18.0, 15.7 |
 
 ## The exchanges in C: measured, and left out
 

@@ -21,7 +21,7 @@ and a batch's requests came spread over 1.7 s. Both versions ran at the same tim
 | A dealer, before | 279, 300, 284 | 196, 213, 211 | 161, 182, 180 |
 | After | 272, 297, 277 | 184, 204, 194 | 155, 163, 170 |
 
-An answer's time fell by 0.2 to 0.8 s. @BYTES@
+An answer's time fell by 0.2 to 0.8 s. Its bytes fell from 22.41 MB to 21.82, with [bare frames](a-short-path-for-exchanges.md).
 
 ## Options
 
