@@ -273,7 +273,8 @@ class Constants:
     def shared(self, words: Words) -> Words:
         """The same view, of the copy that is kept."""
         low, high = byte_bounds(words)
-        corner = np.flip(words[None], [1 + n for n, step in enumerate(words.strides) if step < 0])
+        backwards = tuple(1 + axis for axis, step in enumerate(words.strides) if step < 0)
+        corner = np.flip(words[None], backwards)  # which starts at the lowest address
         spanned = as_strided(corner, ((high - low) // words.itemsize,), (words.itemsize,))
         if (name := digest("constant", spanned.view(np.uint8).data)) not in self._tables:
             table = aligned(len(spanned))
