@@ -283,7 +283,10 @@ class Volunteer:
             return Outcome.DECLINED
         if not self._nonces.use(terms.nonces[seat], manifest):
             return Outcome.STALE
-        return None if self._advertiser.has_room_for(seat, terms) else Outcome.FULL
+        try:
+            return None if self._advertiser.has_room_for(seat, terms) else Outcome.FULL
+        except ClientFault:  # a job that cannot be run has no size
+            return Outcome.BAD_ENVELOPE
 
     def _end(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:
         if request.id not in self._requests:

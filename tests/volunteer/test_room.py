@@ -1,11 +1,13 @@
 """What a volunteer takes and offers follows the memory that its requests and records hold."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput
 from blindpair.mpc.footprint import PREPARING_BYTES, footprint
+from blindpair.mpc.job import Job
 from blindpair.mpc.schedule import Engine, engine_for
-from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome, Run
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import USUAL_JOB, capacity_for, seats_for
 from blindpair.volunteer.channels import TICK_S
@@ -58,6 +60,18 @@ def test_a_record_takes_room_until_it_is_forgotten() -> None:
     assert _offered(rig) == 0
     rig.until(lambda: not rig.member(Seat.HOST_A).core._disputes.request(asking.id), 600)
     assert _offered(rig) == 1
+
+
+@pytest.mark.parametrize("job", [Job(64, 0), Job(60_000, 1)])
+def test_a_job_that_cannot_be_sized_disturbs_no_other(job: Job) -> None:
+    rig = _rig(hosted=2)
+    good, part = rig.ask(), rig.seal().run(Seat.HOST_A).part
+    manifest = replace(part.manifest, terms=replace(part.manifest.terms, job=job))
+    host = rig.member(Seat.HOST_A)
+    rig._askings[manifest.id()] = bad = rig.seal()
+    rig.tell(host.key, Run(replace(part, manifest=manifest)))
+    rig.until(good.is_answered)
+    assert bad.report(Seat.HOST_A) == (Outcome.BAD_ENVELOPE, None)
 
 
 def test_a_model_that_leaves_no_room_is_declined() -> None:
