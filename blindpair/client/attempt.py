@@ -23,8 +23,8 @@ from blindpair.protocol.polls import Fetch, Offer, Stream
 class Attempt:
     """An attempt at the tokens that follow `given`, up to `stop`.
 
-    `master` is fresh from the operating system. Raises `PeerFault` if a member has published a key
-    that nothing can be sealed to.
+    No other attempt has had `master` or `input_key`. Raises `PeerFault` if a member has published a
+    key that nothing can be sealed to.
     """
 
     def __init__(
@@ -36,12 +36,16 @@ class Attempt:
         offer: Offer,
         holder: Signer,
         master: bytes,
+        *,
+        input_key: bytes = b"",
     ) -> None:
         roster, committee = choice.roster, choice.committee
         self._asker = asker = query.asker(given, stop, master)
         terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
         sealing_keys = [roster[member].sealing_key for member in committee.members]
-        sealed = seal_question(terms, holder, sealing_keys, master, asker.masked_input)
+        sealed = seal_question(
+            terms, holder, sealing_keys, master, asker.masked_input, input_key=input_key
+        )
         self.start, self.stop, self.choice = len(given), stop, choice
         self.question, self.manifest = sealed.question, sealed.question.manifest.id()
         self._reply_keys, self._holder = sealed.reply_keys, holder

@@ -24,7 +24,7 @@ class Book:
 
     @property
     def is_free(self) -> bool:
-        """Whether admission refused every poll that carried the token, in that poll's own reply.
+        """Whether admission refused every poll that carried a ticket, in that poll's own reply.
 
         Otherwise the ledger may have seen it, and could link any other question that it paid for.
         """

@@ -14,23 +14,26 @@ import enum
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Refused
 from blindpair.client import events
 from blindpair.client.attempt import Attempt
 from blindpair.client.book import Book
+from blindpair.client.draft import Draft
 from blindpair.client.events import BadToken, Event, Paused, Unconfirmed, error_for
 from blindpair.client.query import Query
 from blindpair.client.replay import Replay
 from blindpair.client.shortlist import MEMORY_S, Choice, Shortlist
-from blindpair.protocol import lengths, tickets
-from blindpair.protocol.envelopes import SECRET_BYTES
+from blindpair.protocol import lengths, polls, tickets
 from blindpair.protocol.polls import (
     Ask,
+    Fragment,
     Offer,
     Poll,
     Reason,
     Refusal,
     Reply,
+    Rest,
     SignedPoll,
     Stream,
     Submit,
@@ -46,7 +49,7 @@ _RETRY_S = 10
 
 class State(enum.Enum):
     OPEN = enum.auto()  # Each poll names a committee, and fetches if there is an attempt.
-    SUBMITTED = enum.auto()  # Each poll repeats the sealed question and its ticket.
+    SUBMITTED = enum.auto()  # Polls bring the rest of the sealed question, and its ticket.
     PAUSED = enum.auto()  # between two tries, and before the first
     DONE = enum.auto()
 
@@ -76,13 +79,15 @@ class Sent(NamedTuple):
 
     poll: SignedPoll
     turn: int
-    carries_token: bool
+    carries_ticket: bool
+    draft: Draft | None
 
 
 class _Submission(NamedTuple):
     attempt: Attempt
     ticket: Ticket
     run: bytes
+    draft: Draft
 
 
 class Request:
@@ -110,6 +115,7 @@ class Request:
         self._turn = 0  # rises whenever earlier polls' decisions cease to matter
         self._place = 0  # on the shortlist, of the committee to ask for next
         self._asked: Choice | None = None
+        self._draft: Draft | None = None  # of the next attempt
         self._submission: _Submission | None = None
         self._attempt: Attempt | None = None  # the last that was accepted, until its part ends
         self._last_failed: Attempt | None = None
@@ -144,7 +150,7 @@ class Request:
     def begin(self, now_s: float, in_parts: bool = True) -> None:
         """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused."""
         self.error, self.has_left = None, False
-        self._in_parts = in_parts
+        self._in_parts, self._draft = in_parts, None
         self._began_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
@@ -215,17 +221,17 @@ class Request:
         poll = self._next_poll(now_s)
         if poll == Poll():  # There is no committee just now, so idle.
             return None
-        if carries_token := isinstance(poll.step, Submit):
+        if carries_ticket := isinstance(poll.step, Rest):
             self.book.note_sent()
-        return Sent(SignedPoll.signed(self.book.holder, gateway, poll), self._turn, carries_token)
+        signed = SignedPoll.signed(self.book.holder, gateway, poll)
+        draft = self._submission.draft if self._submission else self._draft
+        return Sent(signed, self._turn, carries_ticket, draft)
 
     def _next_poll(self, now_s: float) -> Poll:
         have, attempt = len(self.output), self._attempt
         left_s = int(self._ends_at_s - now_s if self._accepted_stop else self._span_s)
         if self._submission:
-            sealed, ticket, run = self._submission
-            submit = Submit(self.book.credit.token, ticket, sealed.question, left_s, run)
-            return Poll(sealed.fetch(have), submit)
+            return self._submit(self._submission, left_s)
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
         ask = None
         if choice := self._choose(now_s):
@@ -234,7 +240,35 @@ class Request:
                 roster.epoch, roster.version, choice.committee, self._stop - have, left_s, number
             )
         fetch = attempt.fetch(have) if attempt and not attempt.is_spoilt else None
-        return Poll(fetch, ask, attempt.objection if attempt else None)
+        objection = attempt.objection if attempt else None
+        room = self._rules.poll_request_bytes - polls.AROUND_EARLY_FRAGMENT_BYTES
+        room -= len(encode(objection))
+        fragment = self._early_fragment(room, is_growing=fetch is not None) if ask else None
+        return Poll(fetch, ask, objection, fragment)
+
+    def _early_fragment(self, room: int, *, is_growing: bool) -> Fragment | None:
+        """So that after an offer one poll is enough, however long the prompt is."""
+        draft = self._draft = self._usable_draft()
+        if draft.is_ready(self.output, self._stop, self._room_in_rest):
+            return draft.reminder(room)
+        return draft.early_fragment(self.output, self._stop, room, is_growing=is_growing)
+
+    def _usable_draft(self) -> Draft:
+        if self._draft and self._draft.may_serve(self.output, self._stop):
+            return self._draft
+        return Draft(self._query, self.book.credit.token, self._entropy)
+
+    @property
+    def _room_in_rest(self) -> int:
+        return self._rules.poll_request_bytes - polls.AROUND_REST_BYTES
+
+    def _submit(self, submission: _Submission, left_s: int) -> Poll:
+        attempt, ticket, run, draft = submission
+        if not draft.is_ready(self.output[: attempt.start], attempt.stop, self._room_in_rest):
+            room = self._rules.poll_request_bytes - polls.AROUND_FRAGMENT_BYTES
+            return Poll(fragment=draft.fragment_of(attempt.question.sealed_input, room))
+        submit = Submit(self.book.credit.token, ticket, attempt.question, left_s, run)
+        return Poll(step=Rest.of(submit, draft.name, draft.held))
 
     def _choose(self, now_s: float) -> Choice | None:
         others = (each.operators for each in self._opinions if each is not self)
@@ -250,7 +284,7 @@ class Request:
             self._events.append(events.Reconnecting())
         if self._attempt and self._attempt is not self._last_failed and not self._submission:
             self._place = self._attempt.choice.place
-        self._gateway = gateway
+        self._gateway, self._draft = gateway, None
         self._change(_Change.DECIDED)
 
     # What it hears
@@ -259,7 +293,9 @@ class Request:
         """Output is welcome however late it comes, since it proves itself. A decision is not."""
         if self.is_over or sent.poll.holder != self.book.holder.public:
             return
-        if sent.carries_token and isinstance(reply.decision, Refusal):
+        if sent.draft and reply.held is not None:
+            sent.draft.held = reply.held
+        if sent.carries_ticket and isinstance(reply.decision, Refusal):
             self.book.note_refused()
         if reply.stream:
             self._take_stream(reply.stream, now_s)
@@ -279,16 +315,26 @@ class Request:
         choice = self._asked
         if choice is None or choice is not self._choose(now_s):
             return
-        have, master = len(self.output), self._entropy(SECRET_BYTES)
+        have, draft = len(self.output), self._usable_draft()
+        self._draft = None  # Its secrets serve this manifest and no other.
         holder, committee = self.book.holder, choice.committee
         try:
-            attempt = Attempt(self._query, self.output, self._stop, choice, offer, holder, master)
+            attempt = Attempt(
+                self._query,
+                self.output,
+                self._stop,
+                choice,
+                offer,
+                holder,
+                draft.master,
+                input_key=draft.input_key,
+            )
         except PeerFault:
             self._shortlist.note_failure(choice, now_s)
             return
         ticket = self.book.sign(self._query.length - have, committee.members, now_s)
         self._change(_Change.OFFERED)
-        self._submission = _Submission(attempt, ticket, offer.run)
+        self._submission = _Submission(attempt, ticket, offer.run, draft)
         self._place, self.has_left = choice.place, True
         self._attempts += 1
         self._operators |= choice.operators

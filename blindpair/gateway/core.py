@@ -118,6 +118,7 @@ class Core:
     def poll(self, holder: bytes, poll: Poll, now_s: float) -> Reply:
         """The caller has checked that `holder` signed it."""
         fetch, step = poll.fetch, poll.step
+        assert not isinstance(step, polls.Rest)  # `Fragments` has made it whole.
         if poll.objection:
             self._object(holder, poll.objection, now_s)
         if step and _goes_first(step) and (self._hears_no_pair or self.writer.lacks_ledger):

@@ -6,6 +6,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Annotated
 from weakref import WeakValueDictionary
 
@@ -18,8 +19,10 @@ from blindpair.gateway import messages, workers
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
 from blindpair.gateway.disputes import Prosecute
+from blindpair.gateway.fragments import Fragments
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
+from blindpair.gateway.submissions import objection_to_token
 from blindpair.gateway.workers import Post
 from blindpair.ledger import reports
 from blindpair.ledger.charging import write_batch
@@ -34,6 +37,7 @@ from blindpair.protocol import evidence, ohttp
 from blindpair.protocol.config import Role
 from blindpair.protocol.evidence import Canary, Finding, decode_findings
 from blindpair.protocol.notices import Attestation, Conviction, Verdict, check_notice
+from blindpair.protocol.polls import encode_reply
 
 MAX_WORKERS = 32
 _CANARIES_PER_JUDGE = 2  # at once: a judge hears one of ours at a time, and keeps a short line
@@ -100,6 +104,7 @@ class Gateway:
         self._store = store
         self._tasks = tasks
         self.core = Core(member.follower.directory, random.SystemRandom())
+        self._fragments = Fragments(partial(objection_to_token, member.follower.directory))
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}
@@ -112,6 +117,7 @@ class Gateway:
             await asyncio.sleep(until_next(batch_s))
             boundary_s = round(time.time() / batch_s) * batch_s
             self.core.tick(time.monotonic(), int(boundary_s))
+            self._fragments.forget(time.monotonic())
             self._carry_out()
 
     async def keep_posting(self) -> None:
@@ -139,7 +145,10 @@ class Gateway:
     def _take(self, server: Post, message: messages.ToCore, now_s: float) -> None:
         match message:
             case messages.Polled(number, holder, poll):
-                server(messages.Answer(number, encode(self.core.poll(holder, poll, now_s))))
+                reply = self._fragments.answer(
+                    holder, poll, now_s, lambda whole: self.core.poll(holder, whole, now_s)
+                )
+                server(messages.Answer(number, encode_reply(self._member.config.rules, reply)))
             case messages.Heard(link, reports) if volunteer := self._volunteers.get((server, link)):
                 for report in reports:
                     self.core.hear(volunteer, report, now_s)

@@ -11,7 +11,7 @@ from blindpair.mpc.job import check_job
 from blindpair.protocol import tickets
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.polls import RUN_BYTES, Reason, Refusal, Submit
-from blindpair.protocol.privacy_pass import keyring
+from blindpair.protocol.privacy_pass import Token, keyring
 from blindpair.protocol.tickets import NotNow, Record, Use
 
 MAX_REFUSED = 50_000  # submissions in one run
@@ -44,6 +44,19 @@ def verify(directory: Directory, holder: bytes, submit: Submit) -> TokenId | Rea
         return TokenId(ring.verify(submit.token, holder), submit.token.id)
     except ClientFault:
         return Reason.TOKEN_FORGED
+
+
+def objection_to_token(directory: Directory, token: Token, holder: bytes) -> Reason | None:
+    """Before its ticket has come, so any key will do that one of its tickets could have."""
+    rings = (keyring(roster.listing.publication) for roster in directory.rosters.values())
+    ring = next((each for each in rings if each.find(token.key_id)), None)
+    if ring is None:
+        return Reason.TOKEN_EXPIRED if directory.rosters else Reason.STALE
+    try:
+        ring.verify(token, holder)
+    except ClientFault:
+        return Reason.TOKEN_FORGED
+    return None
 
 
 def why_unknown(directory: Directory, epoch: int) -> Reason:

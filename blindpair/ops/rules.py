@@ -16,8 +16,8 @@ from blindpair.protocol.heartbeat import LINK_SILENCE_S
 MIN_OPERATORS = 100
 _USUAL = Rules("", bytes(32))
 _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be positive
-    "poll_request_bytes": (_USUAL.poll_request_bytes, 2**16),  # the longest question must fit
-    "poll_response_bytes": (_USUAL.poll_response_bytes, 2**16),  # and so must an offer
+    "poll_request_bytes": (_USUAL.poll_request_bytes, 2**16),  # a submission's rest must fit
+    "poll_response_bytes": (_USUAL.poll_response_bytes, 2**16),  # and so must removals
     "batch_s": (0.1, 1.9),  # batching may add at most 2 s
     "cover_floor": (0, 1000),
     "heartbeat_s": (0.1, LINK_SILENCE_S / 3),
@@ -56,7 +56,7 @@ def amend_rules(rules: Rules, changes: Mapping[str, str]) -> Rules:
 
 def upgrade_rules(rules: Rules, model: Model) -> Rules:
     """Those of an earlier release, with only the changes that this one needs. `model` is theirs."""
-    sizes = {name: max(getattr(rules, name), getattr(_USUAL, name)) for name in _FIXED_BY_PROTOCOL}
+    sizes = {name: getattr(_USUAL, name) for name in _FIXED_BY_PROTOCOL}
     rules = replace(rules, protocol_version=max(PROTOCOLS), engine_version=ENGINE_VERSION, **sizes)
     return with_model(rules, model)
 

@@ -78,8 +78,8 @@ class Rules(Message):
     model_digest: Bytes32
 
     poll_period_s: float = 1.0
-    poll_request_bytes: int = 5120  # the longest question fits in one poll
-    poll_response_bytes: int = 3072  # output, and the removals of a roster of 3,000
+    poll_request_bytes: int = 2176  # a retry of 300 tokens fits, once its prompt has gone ahead
+    poll_response_bytes: int = 1120  # 75 output tokens, or a roster's latest removals
     poll_boundary_s: float = 15.0  # a client's polls end at a multiple of this, in Unix time
     batch_s: float = 1.5
     cover_floor: float = 0.25  # questions in a batch of each open gateway, on average, if few ask

@@ -20,19 +20,21 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.hashing import digest, expand
 from blindpair.base.signing import Signer, is_signed
-from blindpair.mpc.job import Job, Side, masked_input_bytes
+from blindpair.mpc.job import DRAW_BYTES, MAX_POSITIONS, Job, Side, masked_input_bytes
 from blindpair.mpc.seeds import host_seed
 from blindpair.protocol import hpke
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.lengths import ANSWER_LENGTHS
 
 NONCE_BYTES = 8
 SECRET_BYTES = 32
 _TAG_BYTES = 16
 _INPUT_NONCE = bytes(12)  # an input key encrypts one message in its life
+MAX_SEALED_INPUT_BYTES = MAX_POSITIONS + (DRAW_BYTES - 1) * ANSWER_LENGTHS[-1] + _TAG_BYTES
 
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
 Envelope = Annotated[bytes, msgspec.Meta(max_length=112)]
-SealedInput = Annotated[bytes, msgspec.Meta(max_length=4096)]
+SealedInput = Annotated[bytes, msgspec.Meta(max_length=MAX_SEALED_INPUT_BYTES)]
 
 
 class Seat(enum.IntEnum):
@@ -104,7 +106,7 @@ class Question(Message):
         terms = self.manifest.terms
         if (self.manifest.holder, terms.model) != (holder, model):
             raise ClientFault("the manifest is for another token or model")
-        if len(self.sealed_input) != masked_input_bytes(terms.job) + _TAG_BYTES:
+        if len(self.sealed_input) != sealed_input_bytes(terms.job):
             raise ClientFault("the input does not fit the job")
         _check_signature(self.manifest, self.signature)
 
@@ -128,11 +130,28 @@ class HostSecrets(Message):
     masked_input: bytes
 
 
+def sealed_input_bytes(job: Job) -> int:
+    return masked_input_bytes(job) + _TAG_BYTES
+
+
+def seal_input(input_key: bytes, masked_input: bytes) -> bytes:
+    return AESGCM(input_key).encrypt(_INPUT_NONCE, masked_input, None)
+
+
 def seal_question(
-    terms: Terms, holder: Signer, sealing_keys: Sequence[bytes], master: bytes, masked_input: bytes
+    terms: Terms,
+    holder: Signer,
+    sealing_keys: Sequence[bytes],
+    master: bytes,
+    masked_input: bytes,
+    *,
+    input_key: bytes = b"",
 ) -> Sealed:
-    """The client's half. `sealing_keys` are the members' X25519 keys, by `Seat`."""
-    input_key = os.urandom(SECRET_BYTES)
+    """The client's half. `sealing_keys` are the members' X25519 keys, by `Seat`.
+
+    `input_key` is given if the start of the sealed input has gone ahead under it.
+    """
+    input_key = input_key or os.urandom(SECRET_BYTES)
     seed_a, seed_b = (host_seed(master, side) for side in Side)
     seed_hashes = (_seed_hash(seed_a), _seed_hash(seed_b))
     manifest = Manifest(terms, holder.public, seed_hashes, _input_hash(input_key, masked_input))
@@ -147,7 +166,7 @@ def seal_question(
         envelope(Seat.DEALER_A, master),
         envelope(Seat.DEALER_B, master),
     )
-    sealed_input = AESGCM(input_key).encrypt(_INPUT_NONCE, masked_input, None)
+    sealed_input = seal_input(input_key, masked_input)
     question = Question(manifest, holder.sign("question", manifest_id), envelopes, sealed_input)
     keys = (reply_key(manifest_id, seed_a, input_key), reply_key(manifest_id, seed_b, input_key))
     return Sealed(question, keys, input_key)

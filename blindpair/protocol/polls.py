@@ -14,6 +14,7 @@ from http import HTTPStatus
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import ClientFault, PeerFault
@@ -24,18 +25,26 @@ from blindpair.protocol.bhttp import Fields
 from blindpair.protocol.changes import PackedChanges
 from blindpair.protocol.config import PROTOCOLS, Rules
 from blindpair.protocol.dispatch import TagMismatch
-from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Nonce, Question
+from blindpair.protocol.envelopes import MAX_SEALED_INPUT_BYTES, SEALED_TOKEN_BYTES, Nonce, Question
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
 from blindpair.protocol.roster import Certificate, Roster, RosterVersion
-from blindpair.protocol.tickets import NotNow, Ticket
+from blindpair.protocol.tickets import Length, Mark, NotNow, Number, Ticket
 
 VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
-TOKENS_PER_REPLY = 96
+TOKENS_PER_REPLY = 75
 RUN_BYTES = 8
+NAME_BYTES = 8
 MAX_NEWS_BYTES = 800  # of a roster's later version, in a reply
 
+# The most that a poll takes beside its bytes of the sealed input, with its encapsulation.
+AROUND_FRAGMENT_BYTES = 544  # the token too
+AROUND_EARLY_FRAGMENT_BYTES = 864  # and also a fetch and an ask
+AROUND_REST_BYTES = 1248
+_AROUND_REPLY_BYTES = 96
+
+_Name = Annotated[bytes, msgspec.Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
 _Run = Annotated[bytes, msgspec.Meta(min_length=RUN_BYTES, max_length=RUN_BYTES)]
 
 
@@ -70,10 +79,52 @@ class Submit(Message, tag="submit"):
     run: _Run  # the offer's
 
 
+class Fragment(Message):
+    """Bytes of the sealed input that the client calls `name`. The first come with the token."""
+
+    name: _Name
+    offset: Count
+    data: bytes
+    token: Token | None
+
+
+class Rest(Message, tag="rest"):
+    """A `Submit` and a fetch of its output, less all that the gateway has or can work out."""
+
+    name: _Name
+    offset: Count  # `question` has its sealed input only from here on
+    ticket: tuple[Number, Length, Mark, Bytes64]
+    question: Question
+    left_s: Count
+    run: _Run
+
+    @classmethod
+    def of(cls, submit: Submit, name: bytes, offset: int) -> "Rest":
+        ticket, question = submit.ticket, submit.question
+        brief = (ticket.number, ticket.length, ticket.mark, ticket.signature)
+        question = replace(question, sealed_input=question.sealed_input[offset:])
+        return cls(name, offset, brief, question, submit.left_s, submit.run)
+
+    def fits(self, start: bytes) -> bool:
+        """Whether it makes a sealed input with `start`, which is what the fragments brought."""
+        return self.offset <= min(
+            len(start), MAX_SEALED_INPUT_BYTES - len(self.question.sealed_input)
+        )
+
+    def after(self, token: Token, start: bytes) -> Submit:
+        number, length, mark, signature = self.ticket
+        members = self.question.manifest.terms.committee.members
+        ticket = Ticket(number, length, members, mark, signature)
+        whole = start[: self.offset] + self.question.sealed_input
+        question = replace(self.question, sealed_input=whole)
+        return Submit(token, ticket, question, self.left_s, self.run)
+
+
 class Poll(Message):
     fetch: Fetch | None = None
-    step: Ask | Submit | None = None
+    step: Ask | Submit | Rest | None = None
     objection: TagMismatch | Expose | None = None
+    fragment: Fragment | None = None
 
 
 class SignedPoll(Message):
@@ -183,6 +234,7 @@ class Reply(Message):
 
     stream: Stream | None = None
     decision: Decision | None = None
+    held: Count | None = None  # of the sealed input, after a fragment or a `Rest` that lacks some
 
 
 # What a gateway tells everyone, in every reply to a poll, of how many are asking.
@@ -267,7 +319,18 @@ def _idle_poll(size: int) -> bytes:
 
 
 def pack_reply(rules: Rules, reply: Reply | None, status: GatewayStatus | None = None) -> bytes:
-    return pack_encoded_reply(rules, encode(reply) if reply else b"", status)
+    return pack_encoded_reply(rules, encode_reply(rules, reply) if reply else b"", status)
+
+
+def encode_reply(rules: Rules, reply: Reply) -> bytes:
+    """Output gives way to a long decision. The next fetch brings what was cut."""
+    encoded = encode(reply)
+    excess = len(encoded) + _AROUND_REPLY_BYTES - rules.poll_response_bytes
+    if excess <= 0 or reply.stream is None:
+        return encoded
+    count = max(0, reply.stream.count - math.ceil(excess / (2 * SEALED_TOKEN_BYTES)))
+    sealed = tuple(each[: count * SEALED_TOKEN_BYTES] for each in reply.stream.sealed)
+    return encode(replace(reply, stream=replace(reply.stream, sealed=sealed)))
 
 
 def pack_encoded_reply(rules: Rules, reply: bytes, status: GatewayStatus | None) -> bytes:

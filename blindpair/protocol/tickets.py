@@ -27,6 +27,9 @@ CLOCK_SLACK_S = 30  # by which a gateway's clock may be ahead of a replica's
 NONCE_BYTES = 8
 MARK_BYTES = 8
 
+Number = Annotated[int, msgspec.Meta(ge=0, lt=TICKETS)]
+Length = Annotated[int, msgspec.Meta(ge=1, le=ANSWER_LENGTHS[-1])]
+Mark = Annotated[bytes, msgspec.Meta(min_length=MARK_BYTES, max_length=MARK_BYTES)]
 Members = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # hosts A and B, then dealers A and B
 
 
@@ -37,10 +40,10 @@ class Ticket(Message):
     that was charged behind its holder's back cannot go on to serve a second question.
     """
 
-    number: Annotated[int, msgspec.Meta(ge=0, lt=TICKETS)]
-    length: Annotated[int, msgspec.Meta(ge=1, le=ANSWER_LENGTHS[-1])]
+    number: Number
+    length: Length
     members: Members
-    mark: Annotated[bytes, msgspec.Meta(min_length=MARK_BYTES, max_length=MARK_BYTES)]
+    mark: Mark
     signature: Bytes64
 
     @classmethod

@@ -79,7 +79,7 @@ class Audience:
             kind = "idles"
         elif reply and isinstance(reply.decision, polls.Refusal):
             kind = "is refused"
-        elif isinstance(said.step, polls.Submit):
+        elif isinstance(said.step, polls.Rest):
             kind = "retries" if self._attempts[address].number > 1 else "submits"
         else:
             kind = "streams" if said.fetch else "asks"

@@ -36,6 +36,7 @@ from blindpair_lab.linking.view import Packet, View, Visit
 from blindpair_lab.workloads.traffic import Traffic, generate
 from blindpair_lab.workloads.workload import Ask
 from tests.anonymity.committees import Committees, blank_tokens
+from tests.support.fragments import Assembly
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
 
@@ -152,6 +153,7 @@ class Town:
         self._asks = generate(Traffic(scenario.rate, scenario.seconds), seed).asks
         self._arrivals_s: dict[bytes, list[float]] = defaultdict(list)
         self._watched: list[_Caller] = []
+        self._assembly = Assembly()
         self._submitted_at_s: dict[bytes, float] = {}  # by manifest, as the observer first saw it
         self._writes: dict[bytes, list[Packet]] = defaultdict(list)  # by token
         self._fetched: dict[bytes, dict[bytes, None]] = defaultdict(dict)  # tokens, by gateway
@@ -314,13 +316,15 @@ class Town:
 
     def _exchange(self, caller: _Caller, sent: Sent, seen_at_s: float) -> None:
         signed = sent.poll
-        core, poll = self._cores[caller.gateway], polls.decode_poll(signed.poll)
+        core = self._cores[caller.gateway]
+        poll, held = self._assembly.take(signed, caller.gateway)
         if isinstance(poll.step, Submit):
             self._submitted_at_s.setdefault(
                 poll.step.question.manifest.id(), caller.passed_at_s(seen_at_s)
             )
         self._committees.catch_up(signed.holder, self._now_s)
-        reply = core.poll(signed.holder, poll, self._now_s)
+        decided = core.poll(signed.holder, poll, self._now_s)
+        reply = polls.Reply(decided.stream, decided.decision, held)
         is_first = signed.holder not in self._committees.firsts
         if caller.visit and is_first and isinstance(reply.decision, Refusal):
             self.turned_down.add(signed.holder)
@@ -359,7 +363,7 @@ class Town:
             bisect.insort(visit.received, Packet(at_s + REPLY_AFTER_S, size))
             return
         said = polls.decode_poll(poll.poll) if poll else None
-        if said and (isinstance(said.step, Submit) or not said.fetch):
+        if said and (isinstance(said.step, polls.Rest) or not said.fetch):
             visit.sent.append(Packet(at_s, len(encode(poll))))
         if reply and reply.stream and reply.stream.sealed[0]:
             visit.received.append(Packet(at_s, sum(map(len, reply.stream.sealed))))

@@ -13,6 +13,7 @@ from blindpair.client.session import Route
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply, SignedPoll, Submit
 from tests.support import paper_gateway
+from tests.support.fragments import Assembly
 from tests.support.paper import now_s, on_paper
 from tests.support.person import ANSWER, DEADLINE_S, Person
 from tests.support.tokens import mint
@@ -50,6 +51,8 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
     mirror = mock.AsyncMock(roster=world.roster, config=world.config)
     wallet = Wallet("code", mock.Mock())
 
+    assembly = Assembly()
+
     async def draw(*_: object) -> None:
         await asyncio.sleep(draw_s)
         await wallet.give_back(mint(world.issuer_key))
@@ -61,7 +64,7 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
         if gateway.accepted or not is_accepted:
             return None
         shell._hear(route, GatewayStatus(0, False, False, world.roster.epoch))
-        return gateway.say(poll.open(route.gateway.key)) if poll else None
+        return assembly.answer(poll, route.gateway.key, gateway.say) if poll else None
 
     heard_at_s: dict[Event, float] = {}
 

@@ -16,10 +16,11 @@ from blindpair.client.replay import Replay
 from blindpair.client.request import Request, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.model import tokenizer
-from blindpair.protocol import lengths, polls
+from blindpair.protocol import lengths
 from blindpair.protocol.config import Role, model_card
 from blindpair.protocol.polls import Reason, Refusal, Reply, Submit
 from tests.support import paper_gateway
+from tests.support.fragments import Assembly
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -37,11 +38,11 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
         paper_gateway.Gateway(world.sealing_secrets, "y" * query.length),
         roster.listed(Role.GATEWAY)[0].key,
     )
-    handed = 0
+    handed, assembly = 0, Assembly()
     for second in range(88):
         if not (sent := request.poll(key, roster, second)):
             break
-        poll = polls.decode_poll(sent.poll.poll)
+        poll, held = assembly.take(sent.poll, key)
         if isinstance(poll.step, Submit):
             job = poll.step.question.manifest.terms.job
         gateway.pace = max(1, min(96, job.answer_length - 50 - handed)) if poll.fetch else 0
@@ -49,7 +50,7 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
         if reply.stream:
             handed = poll.fetch.index + gateway.pace  # type: ignore[union-attr]
             reply = Reply(reply.stream, Refusal(Reason.STALE))
-        request.hear(sent, reply, second)
+        request.hear(sent, Reply(reply.stream, reply.decision, held), second)
     assert request.state is State.DONE
     return (job.input_length, job.answer_length), handed
 

@@ -152,7 +152,7 @@ def test_a_decision_that_was_overtaken_is_ignored(world: World) -> None:
         signed = SignedPoll.signed(request.book.holder, person.gateway, Poll())
         for turn in range(request._turn):
             for decision in (OFFER, Refusal(Reason.BUSY)):
-                request.hear(Sent(signed, turn, False), Reply(None, decision), person.now_s)
+                request.hear(Sent(signed, turn, False, None), Reply(None, decision), person.now_s)
         return person.honest.say(poll)
 
     assert person.ask(late) is None
@@ -422,7 +422,9 @@ def test_the_network_sees_a_round_length_and_the_client_fetches_all_of_it(world:
     def looks(poll: Poll) -> object:
         if isinstance(poll.step, Submit):
             return poll.step.question.manifest.terms.job
-        return poll.fetch and poll.fetch.index, poll.step and poll.step.answer_length
+        return poll.fetch and poll.fetch.index, isinstance(
+            poll.step, Ask
+        ) and poll.step.answer_length
 
     people = [Person(world, tokens) for tokens in (251, 277, 300)]
     assert all(person.ask() is None for person in people)

@@ -23,13 +23,13 @@ from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
-from blindpair.mpc.asker import Asker
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.folder import read_file
 from blindpair.net.links import Links
 from blindpair.protocol import bhttp, ohttp, polls
 from blindpair.protocol.config import Role, decode_config
 from blindpair.protocol.dispatch import AdvertisedCapacity
+from blindpair.protocol.envelopes import seal_question
 from blindpair.protocol.polls import Offer, Reason, Refusal, Reply
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Machine
@@ -193,7 +193,7 @@ async def test_malformed_and_huge_polls_get_an_error_and_disturb_nobody(
             await outsider.post(gateway, body)
     with pytest.raises((Rejected, Unavailable)):
         await outsider.post(gateway, bytes(2**20))
-    for content in (b"\xc1", encode([bytes(32), b"", bytes(64)]), b"\x91" * 4000):
+    for content in (b"\xc1", encode([bytes(32), b"", bytes(64)]), b"\x91" * (size - 100)):
         request = bhttp.encode_request(bhttp.Request("POST", polls.POLL_PATH, content))
         plaintext = bhttp.pad(request, size - ohttp.REQUEST_OVERHEAD_BYTES)
         assert await outsider.exchange(gateway, plaintext) == Reply(None, Refusal(Reason.MALFORMED))
@@ -227,9 +227,9 @@ def test_the_command_rejects_a_bad_prompt(network: LocalNetwork, prompt: str) ->
 
 
 async def test_the_requests_seed_never_picks_the_masks(network: LocalNetwork) -> None:
-    with mock.patch("blindpair.client.query.Asker", wraps=Asker) as askers:
+    with mock.patch("blindpair.client.attempt.seal_question", wraps=seal_question) as seals:
         for _ in range(2):
             async with network.client() as client:
                 assert (await ask(client, 1, 2)).text == expected(1, 2)
-    masters = [call.args[5] for call in askers.call_args_list]
+    masters = [call.args[3] for call in seals.call_args_list]
     assert len(set(masters)) == len(masters) >= 2

@@ -33,6 +33,7 @@ from blindpair_lab.bench.odds import (
 from blindpair_lab.bench.quarrels import Attack, Hour
 from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
+from tests.support.fragments import Assembly
 from tests.support.tokens import mint
 
 
@@ -97,7 +98,7 @@ def is_fished(
 ) -> bool:
     """A gateway tries every trick on a client that never gives up, until it names friends."""
     fisher, gateway = Fisher(int.from_bytes(secret)), bytes(32)
-    query = Query(MODEL, "why", 1, 8)
+    query, assembly = Query(MODEL, "why", 1, 8), Assembly()
     request = Request(
         query, Book(credit, os.urandom(8)), Shortlist(roster, secret), os.urandom, None
     )
@@ -106,9 +107,10 @@ def is_fished(
             request.book = Book(credit, os.urandom(8)) if request.needs_credit else request.book
             request.begin(now_s)
         if sent := request.poll(gateway, roster, now_s):
-            poll = sent.poll.open(gateway)
+            poll, held = assembly.take(sent.poll, gateway)
             is_wanted = isinstance(poll.step, Ask) and reads(poll.step.committee)
-            request.hear(sent, Reply(None, OFFER) if is_wanted else fisher.say(poll), now_s)
+            reply = Reply(None, OFFER) if is_wanted else fisher.say(poll)
+            request.hear(sent, Reply(reply.stream, reply.decision, held), now_s)
         if any(map(reads, fisher.shown)):
             return True
     return False

@@ -11,6 +11,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.client.attempt import Attempt
 from blindpair.client.query import Query
 from blindpair.client.shortlist import Shortlist
+from blindpair.mpc.job import MAX_POSITIONS, Job
 from blindpair.protocol import bhttp, ohttp, polls
 from blindpair.protocol.config import Rules
 from blindpair.protocol.evidence import Expose
@@ -48,13 +49,23 @@ def test_every_poll_has_one_size_even_with_the_longest_question() -> None:
     query, fetch = Query(world.model, "x", 1, 1023), Fetch(bytes(32), LARGEST)
     attempt = Attempt(query, "", 1023, choice, OFFER, credit.holder, os.urandom(32))
     ticket = Ticket.signed(credit.holder, 15, 1023, choice.committee.members)
-    submit = Submit(credit.token, ticket, attempt.question, LARGEST, OFFER.run)
+    terms = replace(attempt.question.manifest.terms, epoch=LARGEST, job=Job(MAX_POSITIONS, 1023))
+    question = replace(attempt.question, manifest=replace(attempt.question.manifest, terms=terms))
+    submit = Submit(credit.token, ticket, question, LARGEST, OFFER.run)
     ask = Ask(LARGEST, LARGEST, choice.committee, LARGEST, LARGEST, LARGEST)
     expose = Expose(bytes(32), bytes(64), (bytes(112),) * 3)
+    name, room = bytes(polls.NAME_BYTES), RULES.poll_request_bytes - polls.AROUND_REST_BYTES
+    assert len(choice.committee.judges) == 3
+
+    def fragment(around: int) -> polls.Fragment:
+        return polls.Fragment(name, LARGEST, bytes(RULES.poll_request_bytes - around), credit.token)
+
     contents = (
         Poll(fetch),
-        Poll(fetch, ask, expose),
-        Poll(fetch, submit),
+        Poll(fetch, ask, None, fragment(polls.AROUND_EARLY_FRAGMENT_BYTES)),
+        Poll(fetch, ask, expose, fragment(polls.AROUND_EARLY_FRAGMENT_BYTES + len(encode(expose)))),
+        Poll(fragment=fragment(polls.AROUND_FRAGMENT_BYTES)),
+        Poll(step=replace(polls.Rest.of(submit, name, -room), offset=LARGEST)),
     )
     for poll in (None, *(SignedPoll.signed(credit.holder, bytes(32), each) for each in contents)):
         request, _ = ohttp.seal_request(KEY.config, polls.pack_poll(RULES, poll))
@@ -76,6 +87,10 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
     _, roster = removed_roster(2600)
     removals = polls.removals_for_reply(roster, roster.version, 0)
     assert removals
+    while len(encode(removals)) < polls.MAX_NEWS_BYTES:
+        first, *others = removals.changes.removals
+        changes = replace(removals.changes, removals=(first + b"x", *others))
+        removals = replace(removals, changes=changes)
     sealed = bytes(6 * polls.TOKENS_PER_REPLY)
     stream = Stream(bytes(32), 1023, (sealed, sealed))
     _, exchange = ohttp.seal_request(KEY.config, b"")
@@ -87,11 +102,13 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
         packed = polls.pack_reply(
             RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True, epoch=2**32 - 1)
         )
-        unused = polls.MAX_NEWS_BYTES - len(encode(removals))
-        assert len(packed.rstrip(b"\0")) + unused + 8 < len(packed)
         response = exchange.seal_response(packed)
         assert len(response) == RULES.poll_response_bytes
-        assert polls.unpack_reply(exchange.open_response(response)) == reply
+        heard = polls.unpack_reply(exchange.open_response(response))
+        if heard and heard.stream and heard.decision != OFFER:  # Output gives way to a long one.
+            assert heard.stream.sealed == (sealed[: 6 * heard.stream.count],) * 2
+            heard = replace(heard, stream=replace(heard.stream, sealed=stream.sealed))
+        assert heard == reply
 
 
 def test_removals_amend_a_roster_only_as_the_registries_signed_them() -> None:

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
 from playwright.async_api import Browser, Page, Request, Route, expect
 
 from blindpair.model import catalogue, reference
@@ -14,6 +15,7 @@ from blindpair.protocol import ohttp, polls
 from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair_lab.local import control
+from tests.support.fragments import Assembly
 from tests.support.network import LocalNetwork
 from tests.support.waiting import PATIENCE_S
 
@@ -181,6 +183,7 @@ class Meddler:
         self._visit, self._rules = visit, visit.network.config().rules
         self.plaintexts: list[bytes] = []
         self.polls: list[Poll] = []
+        self._assembly = Assembly()
         self.holders: set[bytes] = set()  # one for each credit token
         self.status = GatewayStatus()
         self.instead: Callable[[Poll], Reply | None] = lambda _: None
@@ -203,9 +206,11 @@ class Meddler:
         self.plaintexts.append(plaintext)
         reply = None
         if signed := polls.unpack_poll(plaintext):
-            self.polls.append(poll := signed.open(gateway))
+            poll, held = self._assembly.take(signed, gateway)
+            self.polls.append(poll)
             self.holders.add(signed.holder)
-            reply = self.instead(poll) or await self._forward(route, exchange)
+            ours = self.instead(poll)
+            reply = replace(ours, held=held) if ours else await self._forward(route, exchange)
         body = exchange.seal_response(polls.pack_reply(self._rules, reply, self.status))
         await route.fulfill(body=body, headers={"Access-Control-Allow-Origin": "*"})
 

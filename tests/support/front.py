@@ -37,6 +37,7 @@ from blindpair.protocol.roster import (
 )
 from tests.support import paper_gateway
 from tests.support.amending import with_relays
+from tests.support.fragments import Assembly
 from tests.support.network import blindpair
 from tests.support.tokens import mint
 from tests.web.world import World
@@ -86,6 +87,7 @@ class Front:
         self.set_rules(poll_period_s=PERIOD_S, deadline_s=DEADLINE_S, poll_boundary_s=2.0)
         self.honest = TrueGateway(self.world.sealing_secrets)
         self.say: Callable[[Poll], Reply] = self.honest.say
+        self._assembly = Assembly()
         self.epoch, self.registries, self.url = 1, (0, 1), ""
         self.seen: list[tuple[float, str, int, int]] = []
         self.listings: dict[int, Listing] = {}
@@ -146,7 +148,7 @@ class Front:
         plaintext, exchange = self.key.open_request(request.body)
         gateway = bytes.fromhex(request.path.rpartition("/")[2])
         poll = polls.unpack_poll(plaintext)
-        reply = self.say(poll.open(gateway)) if poll else None
+        reply = self._assembly.answer(poll, gateway, self.say) if poll else None
         status = dataclasses.replace(self.status, lacks_ledger=gateway in self.without_ledger)
         response = exchange.seal_response(polls.pack_reply(self.world.config.rules, reply, status))
         self.seen.append((time.time(), request.path, len(request.body), len(response)))

@@ -17,6 +17,7 @@ from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import Ticket
 from tests.support import paper_gateway
+from tests.support.fragments import Assembly
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -45,6 +46,7 @@ class Person:
         self.signed: dict[Ticket, int] = {}  # each with the time at which it first left
         self.returned: list[Credit] = []
         self.drawn = 0
+        self.assembly = Assembly()
         self.roster_at: Callable[[float], Roster] = lambda _: self.roster
 
     def gateway_of(self, answer: str, pace: int = 20) -> paper_gateway.Gateway:
@@ -94,11 +96,15 @@ class Person:
             assert request.is_over or self.now_s <= self._ends_by_s[request]
             request.check_time(self.now_s)
         request, key = self.question.requests[self.now_s % self._opinions], self.gateway
-        if sent := request.poll(key, self.roster_at(self.now_s), self.now_s):
-            self.said.append(poll := sent.poll.open(key))
+
+        def say(poll: Poll) -> Reply:
+            self.said.append(poll)
             if isinstance(poll.step, Submit):
                 self.signed.setdefault(poll.step.ticket, self.now_s)
-            request.hear(sent, gateway(poll), self.now_s)
+            return gateway(poll)
+
+        if sent := request.poll(key, self.roster_at(self.now_s), self.now_s):
+            request.hear(sent, self.assembly.answer(sent.poll, key, say), self.now_s)
         self.events += (news := request.take_events())
         if any(isinstance(event, Accepted | PartEnded) for event in news):
             self._ends_by_s[request] = self.now_s + DEADLINE_S - 1

@@ -11,6 +11,7 @@ import os
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from functools import partial
 from itertools import count
 from random import Random
 from typing import Any
@@ -27,7 +28,9 @@ from blindpair.client.shortlist import Choice, Shortlist
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute
+from blindpair.gateway.fragments import Fragments
 from blindpair.gateway.messages import verified
+from blindpair.gateway.submissions import objection_to_token
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
@@ -143,6 +146,7 @@ class Rehearsal:
         self.roster = Roster(self.federation.config, self.federation.sign(self.listing))
         self.directory = Directory(self.federation.config)
         self.directory.add_roster(self.roster.signed)
+        self._fragments: dict[Core, Fragments] = {}  # They die together.
         self.cores = {gateway.key: self.new_core() for gateway in self.gateways}
         self.ledger, self.people = Ledger(), list[Person]()
         self.down: set[object] = set()  # cores, and relays' keys
@@ -338,23 +342,31 @@ class Rehearsal:
             person.session.answered(route)
         return True
 
-    def say(self, poll: SignedPoll, gateway: bytes = b"") -> Reply:
+    def say(
+        self, poll: SignedPoll, gateway: bytes = b"", alter: Callable[[Poll], Poll] = lambda it: it
+    ) -> Reply:
         """As a server would pass it on. To the first gateway, unless another is named."""
         gateway = gateway or self.gateways[0].key
         try:
             opened = poll.open(gateway)
         except ClientFault:
             return Reply(None, Refusal(Reason.MALFORMED))
-        return self.cores[gateway].poll(poll.holder, opened, self.now_s)
+        core = self.cores[gateway]
+        if core not in self._fragments:
+            self._fragments[core] = Fragments(partial(objection_to_token, core._directory))
+        return self._fragments[core].answer(
+            poll.holder,
+            opened,
+            self.now_s,
+            lambda it: core.poll(poll.holder, alter(it), self.now_s),
+        )
 
     def _exchange(self, person: Person, gateway: bytes, poll: SignedPoll) -> Reply:
-        honest = polls.decode_poll(poll.poll)
-        if (altered := person.alter_poll(honest)) is not honest:
-            poll = SignedPoll.signed(person.request.book.holder, gateway, altered)
         heard = polls.unpack_poll(polls.pack_poll(self.rules, poll))
         assert heard
         person.said.append((gateway, heard))
-        reply = polls.unpack_reply(polls.pack_reply(self.rules, self.say(heard, gateway)))
+        said = self.say(heard, gateway, person.alter_poll)
+        reply = polls.unpack_reply(polls.pack_reply(self.rules, said))
         assert reply
         person.replies.append(reply)
         return person.alter_reply(reply)

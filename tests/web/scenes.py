@@ -28,6 +28,7 @@ from blindpair.protocol.roster import Publication, Removal, Roster, SignedRoster
 from blindpair.protocol.tickets import NotNow, Ticket
 from blindpair_lab.cheating.fisher import OFFER
 from tests.support.amending import amended, roster_under
+from tests.support.fragments import Assembly
 from tests.support.paper_gateway import stream_of
 from tests.support.tokens import mint
 from tests.web.world import World
@@ -55,6 +56,7 @@ class Scene:
         self._named: list[Committee] = []
         self._submitted: dict[int, list[Submit]] = {0: [], 1: []}  # by opinion
         self._unanswered: list[tuple[int, Sent]] = []  # this try's polls, and their steps' places
+        self._assembly, self._held = Assembly(), dict[int, int | None]()  # by a poll's place
         self._returned: list[Credit] = []
         self.question = Question(self._query(SEED), 0, self._shortlist, self._entropy, None)
         self.ask()
@@ -100,7 +102,8 @@ class Scene:
             sent = request.poll(gateway, self._roster, self.now_s)
         if sent:
             self._unanswered.append((len(self.record["steps"]), sent))
-            step, submitted = sent.poll.open(gateway).step, self._submitted[self.opinion]
+            whole, self._held[len(self.record["steps"])] = self._assembly.take(sent.poll, gateway)
+            step, submitted = whole.step, self._submitted[self.opinion]
             if isinstance(step, Submit) and step.question not in [it.question for it in submitted]:
                 submitted.append(step)
             elif isinstance(step, Ask):
@@ -108,6 +111,7 @@ class Scene:
         said, place = None, None
         if reply and sent:
             said, (place, answered) = reply(), self._unanswered.pop(0 if is_stale else -1)
+            said = replace(said, held=self._held[place])
             with mock.patch("os.urandom", self._entropy):
                 request.hear(answered, said, self.now_s)
         plaintext = polls.pack_poll(self._world.config.rules, sent.poll if sent else None)

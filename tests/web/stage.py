@@ -37,6 +37,7 @@ from blindpair.protocol.roster import (
 )
 from tests.support import paper_gateway
 from tests.support.amending import amended, roster_under, with_relays
+from tests.support.fragments import Assembly
 from tests.support.mirrors import endorsements
 from tests.support.waiting import PATIENCE_S
 from tests.web.world import World
@@ -115,6 +116,7 @@ class Stage:
         self.federation, self.key = self._world.federation, self._world.gateway_key
         self.federation.add(Role.ISSUER, "front")
         self.honest = Gateway(self._world.sealing_secrets)
+        self.assembly = Assembly()
         self.say: Callable[[Poll], Reply] = self.honest.say
         self.status, self.epoch, self.url = GatewayStatus(), 1, ""
         self.holds_s = 0.0  # each poll's reply
@@ -206,7 +208,7 @@ class Stage:
     def _reply_to_poll(self, request: http.Request) -> bytes:
         plaintext, exchange = self.key.open_request(request.body)
         gateway, poll = bytes.fromhex(request.path.rpartition("/")[2]), polls.unpack_poll(plaintext)
-        reply = self.say(poll.open(gateway)) if poll else None
+        reply = self.assembly.answer(poll, gateway, self.say) if poll else None
         rules = self.federation.config.rules
         return exchange.seal_response(polls.pack_reply(rules, reply, self.status))
 

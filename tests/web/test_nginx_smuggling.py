@@ -43,8 +43,9 @@ async def answer(stage: Stage, gateway: bytes, reader: asyncio.StreamReader) -> 
     size = re.search(rb"(?i)content-length: (\d+)", await reader.readuntil(b"\r\n\r\n"))
     plaintext, exchange = stage.key.open_request(await reader.readexactly(int(size[1])))  # type: ignore[index]
     signed = polls.unpack_poll(plaintext)
-    poll = signed and signed.open(gateway)
-    reply = polls.pack_reply(stage.federation.config.rules, poll and stage.say(poll), stage.status)  # type: ignore[arg-type]
+    poll, held = stage.assembly.take(signed, gateway) if signed else (None, None)
+    said = replace(stage.say(poll), held=held) if poll else None
+    reply = polls.pack_reply(stage.federation.config.rules, said, stage.status)
     return poll, exchange.seal_response(reply)
 
 

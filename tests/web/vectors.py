@@ -65,7 +65,15 @@ _MESSAGES: tuple[type[Message], ...] = (
         envelopes.Question,
         privacy_pass.Token,
     ),
-    *(polls.SignedPoll, polls.Poll, polls.Fetch, polls.Ask, polls.Submit, TagMismatch),
+    *(
+        polls.SignedPoll,
+        polls.Poll,
+        polls.Fetch,
+        polls.Ask,
+        polls.Fragment,
+        polls.Rest,
+        TagMismatch,
+    ),
     *(polls.Reply, polls.Stream, polls.Offer, polls.Refusal, polls.PackedRemovals, PackedChanges),
     *(tickets.Ticket, tickets.NotNow),
 )
@@ -424,7 +432,11 @@ def _replies(world: World) -> Iterator[Case]:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
 
     def not_now(number: int, length: int) -> object:
-        return [None, ["not-now", 1, 0, [number, length, [bytes(32)] * 4, bytes(8), bytes(64)]]]
+        return [
+            None,
+            ["not-now", 1, 0, [number, length, [bytes(32)] * 4, bytes(8), bytes(64)]],
+            None,
+        ]
 
     rules, stream = world.config.rules, polls.Stream(bytes(32), 3, (b"a" * 6, b"b" * 6))
     for name, data in {
@@ -440,13 +452,13 @@ def _replies(world: World) -> Iterator[Case]:
         "a request": bhttp.encode_request(bhttp.Request("POST", "/poll")),
         "cut short": carrying(polls.Reply())[:-4],
         "dirty padding": carrying(polls.Reply()) + b"\0\1",
-        "an unknown tag": carrying([None, ["constructor", 0, 0, 0, None]]),
-        "an unknown reason": carrying([None, ["refusal", 99, 0, 0, None]]),
-        "a field too many": carrying([None, ["refusal", 10, 0, 0, None, 0]]),
-        "a negative count": carrying([None, ["refusal", 10, -1, 0, None]]),
-        "a count too large": carrying([None, ["refusal", 10, 2**32, 0, None]]),
-        "a short nonce": carrying([None, ["offer", [b"x"] * 4, bytes(8)]]),
-        "a short manifest": carrying([[b"x", 0, [b"", b""]], None]),
+        "an unknown tag": carrying([None, ["constructor", 0, 0, 0, None], None]),
+        "an unknown reason": carrying([None, ["refusal", 99, 0, 0, None], None]),
+        "a field too many": carrying([None, ["refusal", 10, 0, 0, None, 0], None]),
+        "a negative count": carrying([None, ["refusal", 10, -1, 0, None], None]),
+        "a count too large": carrying([None, ["refusal", 10, 2**32, 0, None], None]),
+        "a short nonce": carrying([None, ["offer", [b"x"] * 4, bytes(8)], None]),
+        "a short manifest": carrying([[b"x", 0, [b"", b""]], None, None]),
         "not now": carrying(polls.Reply(None, tickets.USED_UP)),
         "a ticket past the last": carrying(not_now(tickets.TICKETS, 1)),
         "the last ticket": carrying(not_now(tickets.TICKETS - 1, 1023)),

@@ -12,7 +12,7 @@ import {
   signMismatch,
   type TagMismatch,
 } from "../protocol/polls.ts";
-import { type Question, SECRET_BYTES, type Sealed, sealQuestion } from "../protocol/question.ts";
+import { type Question, type Sealed, type Secrets, sealQuestion } from "../protocol/question.ts";
 import { isAuthentic, openToken, SEALED_TOKEN_BYTES } from "../protocol/sealed-tokens.ts";
 import type { Replay } from "./replay.ts";
 import type { Choice, Shortlist } from "./shortlist.ts";
@@ -32,7 +32,7 @@ export class Attempt {
   readonly #asker: Asker;
   readonly #replay: Replay | null;
   readonly #sealed: Sealed;
-  readonly #start: number;
+  readonly start: number;
   readonly #holder: Signer;
   readonly stop: number;
   readonly choice: Choice;
@@ -43,15 +43,15 @@ export class Attempt {
   objection: TagMismatch | null = null;
 
   constructor(
-    { query, model, replay, entropy }: Occasion,
+    { query, model, replay }: Occasion,
     given: string,
     stop: number,
     choice: Choice,
     { nonces }: Offer,
     holder: Signer,
+    secrets: Secrets,
   ) {
     const { roster, committee, members } = choice;
-    const secrets = { master: entropy(SECRET_BYTES), inputKey: entropy(SECRET_BYTES) };
     const asker = new Asker(model.alphabet, query, given, stop, secrets.master);
     const terms = {
       model: model.modelDigest,
@@ -63,7 +63,7 @@ export class Attempt {
     this.#asker = asker;
     this.#replay = replay;
     this.#sealed = sealQuestion(terms, holder, secrets, asker.maskedInput);
-    this.#start = given.length;
+    this.start = given.length;
     this.#holder = holder;
     this.stop = stop;
     this.choice = choice;
@@ -80,7 +80,7 @@ export class Attempt {
   }
 
   fetch(have: number): Fetch {
-    return { manifest: this.manifest, index: have - this.#start };
+    return { manifest: this.manifest, index: have - this.start };
   }
 
   /**
@@ -90,9 +90,9 @@ export class Attempt {
   read(stream: Stream, have: number): string {
     const shorter = Math.min(...stream.sealed.map(({ length }) => length));
     const end = stream.index + Math.floor(shorter / SEALED_TOKEN_BYTES);
-    let [text, index] = ["", have - this.#start];
+    let [text, index] = ["", have - this.start];
     if (index < stream.index) return text;
-    for (; index < Math.min(end, this.stop - this.#start) && !this.isSpoilt; index++) {
+    for (; index < Math.min(end, this.stop - this.start) && !this.isSpoilt; index++) {
       text += this.#open(sealedAt(stream, index), index);
     }
     return text;
@@ -102,7 +102,7 @@ export class Attempt {
   #open(sealed: Pair<Bytes>, index: number): string {
     try {
       const token = this.#asker.unmask(index, openToken(this.#sealed.replyKeys, index, sealed));
-      if (token && (this.#replay?.accepts(this.#start + index, token) ?? true)) return token;
+      if (token && (this.#replay?.accepts(this.start + index, token) ?? true)) return token;
       this.isForged = true;
     } catch (error) {
       expected(error);

@@ -11,16 +11,34 @@
  */
 
 import type { Bytes, Id } from "../base/bytes.ts";
+import { encode, optional } from "../base/codec.ts";
 import { type BlindpairError, expected, Refused } from "../base/errors.ts";
 import { acceptanceS, type Rules } from "../protocol/config.ts";
 import { Keyring } from "../protocol/keyring.ts";
 import { alwaysWhole, countParts, firstPart, roundDown } from "../protocol/lengths.ts";
-import type { Offer, Poll, Refusal, Reply, SignedPoll, Stream } from "../protocol/polls.ts";
-import { certificateOf, Reason, signPoll } from "../protocol/polls.ts";
+import type {
+  Fragment,
+  Offer,
+  Poll,
+  Refusal,
+  Reply,
+  SignedPoll,
+  Stream,
+} from "../protocol/polls.ts";
+import {
+  AROUND_EARLY_FRAGMENT_BYTES,
+  AROUND_FRAGMENT_BYTES,
+  AROUND_REST_BYTES,
+  certificateOf,
+  Reason,
+  signPoll,
+  TagMismatch,
+} from "../protocol/polls.ts";
 import type { Roster } from "../protocol/roster.ts";
 import { type NotNow, openBy, type Ticket } from "../protocol/tickets.ts";
 import { Attempt, type Occasion } from "./attempt.ts";
 import type { Book } from "./book.ts";
+import { Draft } from "./draft.ts";
 import { BadToken, type Event, errorFor, Paused, Unconfirmed } from "./events.ts";
 import { type Choice, MEMORY_S, operatorsOf } from "./shortlist.ts";
 
@@ -30,7 +48,7 @@ const RETRY_S = 10;
 
 type State =
   | "open" // Each poll names a committee, and fetches if there is an attempt.
-  | "submitted" // Each poll repeats the sealed question and its ticket.
+  | "submitted" // Polls bring the rest of the sealed question, and its ticket.
   | "paused" // between two tries, and before the first
   | "done";
 
@@ -52,13 +70,15 @@ const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
 export interface Sent {
   readonly poll: SignedPoll;
   readonly turn: number;
-  readonly carriesToken: boolean;
+  readonly carriesTicket: boolean;
+  readonly draft: Draft | null;
 }
 
 interface Submission {
   readonly attempt: Attempt;
   readonly ticket: Ticket;
   readonly run: Bytes;
+  readonly draft: Draft;
 }
 
 /** `opinions` lists every request for this answer, itself included. No operator serves two. */
@@ -76,6 +96,7 @@ export class Request {
   #turn = 0; // rises whenever earlier polls' decisions cease to matter
   #place = 0; // on the shortlist, of the committee to ask for next
   #asked: Choice | null = null;
+  #draft: Draft | null = null; // of the next attempt
   #submission: Submission | null = null;
   #attempt: Attempt | null = null; // the last that was accepted, until its part ends
   #lastFailed: Attempt | null = null;
@@ -122,6 +143,7 @@ export class Request {
     this.error = null;
     this.hasLeft = false;
     this.#inParts = inParts;
+    this.#draft = null;
     this.#beganAtS = nowS;
     this.#endsAtS = nowS + acceptanceS(this.#rules);
     // Parts keep their length, since admission takes a later ticket with no time to spare.
@@ -191,21 +213,39 @@ export class Request {
     const poll = submission ? await this.#submit(submission, nowS) : this.#ask(nowS);
     // While its envelopes were being sealed, the try may have stopped and given its token back.
     if (!poll || submission !== this.#submission) return null;
-    if (submission) this.book.noteSent();
+    const carriesTicket = poll.step?.tag === "rest";
+    if (carriesTicket) this.book.noteSent();
     const signed = signPoll(this.book.holder, gateway, poll);
-    return { poll: signed, turn: this.#turn, carriesToken: submission !== null };
+    return {
+      poll: signed,
+      turn: this.#turn,
+      carriesTicket,
+      draft: submission?.draft ?? this.#draft,
+    };
   }
 
-  async #submit({ attempt, ticket, run }: Submission, nowS: number): Promise<Poll | null> {
+  async #submit({ attempt, ticket, run, draft }: Submission, nowS: number): Promise<Poll | null> {
     const question = await attempt.question;
     if (!question) {
       this.#noteFailure(attempt, nowS);
       this.#change("decided");
       return null;
     }
-    const { token } = this.book.credit;
-    const step = { tag: "submit" as const, token, ticket, question, leftS: this.#leftS(nowS), run };
-    return { fetch: attempt.fetch(this.output.length), step, objection: null };
+    const poll = { fetch: null, step: null, objection: null, fragment: null };
+    if (!draft.isReady(this.output.slice(0, attempt.start), attempt.stop, this.#roomInRest)) {
+      const room = this.#rules.pollRequestBytes - AROUND_FRAGMENT_BYTES;
+      return { ...poll, fragment: draft.fragmentOf(question.sealedInput, room) };
+    }
+    const step = {
+      tag: "rest",
+      name: draft.name,
+      offset: draft.held,
+      ticket: [ticket.number, ticket.length, ticket.mark, ticket.signature],
+      question: { ...question, sealedInput: question.sealedInput.slice(draft.held) },
+      leftS: this.#leftS(nowS),
+      run,
+    } as const;
+    return { ...poll, step };
   }
 
   /** Beside a fetch this names the fallback, so that an offer comes with the news of a loss. */
@@ -222,7 +262,28 @@ export class Request {
     };
     const fetch = attempt && !attempt.isSpoilt ? attempt.fetch(have) : null;
     const objection = attempt?.objection ?? null;
-    return fetch || step || objection ? { fetch, step, objection } : null;
+    const around = AROUND_EARLY_FRAGMENT_BYTES + encode(optional(TagMismatch), objection).length;
+    const room = this.#rules.pollRequestBytes - around;
+    const fragment = step && this.#earlyFragment(room, fetch !== null);
+    return fetch || step || objection ? { fetch, step, objection, fragment } : null;
+  }
+
+  /** So that after an offer one poll is enough, however long the prompt is. */
+  #earlyFragment(room: number, isGrowing: boolean): Fragment | null {
+    this.#draft = this.#usableDraft();
+    if (this.#draft.isReady(this.output, this.#partStop, this.#roomInRest)) {
+      return this.#draft.reminder(room);
+    }
+    return this.#draft.earlyFragment(this.output, this.#partStop, room, isGrowing);
+  }
+
+  #usableDraft(): Draft {
+    if (this.#draft?.mayServe(this.output, this.#partStop)) return this.#draft;
+    return new Draft(this.#occasion, this.book.credit.token);
+  }
+
+  get #roomInRest(): number {
+    return this.#rules.pollRequestBytes - AROUND_REST_BYTES;
   }
 
   #leftS(nowS: number): number {
@@ -244,15 +305,17 @@ export class Request {
       this.#place = this.#attempt.choice.place;
     }
     this.#gateway = gateway;
+    this.#draft = null;
     this.#change("decided");
   }
 
   // What it hears
 
   /** Output is welcome however late it comes, since it proves itself. A decision is not. */
-  hear(sent: Sent, { stream, decision }: Reply, nowS: number): void {
+  hear(sent: Sent, { stream, decision, held }: Reply, nowS: number): void {
     if (this.isOver || sent.poll.holder !== this.book.holder.public) return;
-    if (sent.carriesToken && decision?.tag === "refusal") this.book.noteRefused();
+    if (sent.draft && held !== null) sent.draft.held = held;
+    if (sent.carriesTicket && decision?.tag === "refusal") this.book.noteRefused();
     if (stream) this.#takeStream(stream, nowS);
     if (!decision || sent.turn !== this.#turn || this.isOver) return;
     // The gateway has the attempt, yet would have us move.
@@ -267,11 +330,21 @@ export class Request {
     const choice = this.#asked;
     if (!choice || choice !== this.#choose(nowS)) return;
     const { output, book } = this;
-    const attempt = new Attempt(this.#occasion, output, this.#partStop, choice, offer, book.holder);
+    const draft = this.#usableDraft();
+    this.#draft = null; // Its secrets serve this manifest and no other.
+    const attempt = new Attempt(
+      this.#occasion,
+      output,
+      this.#partStop,
+      choice,
+      offer,
+      book.holder,
+      draft.secrets,
+    );
     const { hosts, dealers } = choice.committee;
     const ticket = book.sign(this.#length - output.length, [...hosts, ...dealers], nowS);
     this.#change("offered");
-    this.#submission = { attempt, ticket, run: offer.run };
+    this.#submission = { attempt, ticket, run: offer.run, draft };
     this.#place = choice.place;
     this.hasLeft = true;
     for (const operator of operatorsOf(choice)) this.#operators.add(operator);

@@ -13,10 +13,17 @@ import { PROTOCOLS, type Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
 import { Nonces, Question } from "./question.ts";
 import { type Certificate, type Roster, Signatures } from "./roster.ts";
-import { NotNow, Ticket } from "./tickets.ts";
+import { NotNow } from "./tickets.ts";
 import { Token } from "./tokens.ts";
 
 export const VERSION = Math.max(...PROTOCOLS);
+export const NAME_BYTES = 8;
+// The most that a poll takes beside its bytes of the sealed input, with its encapsulation.
+export const AROUND_FRAGMENT_BYTES = 544; // the token too
+export const AROUND_EARLY_FRAGMENT_BYTES = 864; // and also a fetch and an ask
+export const AROUND_REST_BYTES = 1248;
+
+const Name = bytes(NAME_BYTES, NAME_BYTES);
 const Run = bytes(8, 8);
 
 /** Send this attempt's output from `index` on. Indices count from the attempt's start. */
@@ -34,11 +41,21 @@ export const Ask = message({
   number: count, // of the ticket that it would use
 });
 
-/** An attempt. Its ticket names the manifest's committee, and at least the manifest's length. */
-export const Submit = message({
-  tag: oneOf("submit"),
-  token: Token,
-  ticket: Ticket,
+/** Bytes of the sealed input that the client calls `name`. The first come with the token. */
+export const Fragment = message({
+  name: Name,
+  offset: count,
+  data: bytes(),
+  token: optional(Token),
+});
+export type Fragment = Of<typeof Fragment>;
+
+/** An attempt and a fetch of its output, less all that the gateway has or can work out. */
+export const Rest = message({
+  tag: oneOf("rest"),
+  name: Name,
+  offset: count, // `question` has its sealed input only from here on
+  ticket: tuple(count, count, bytes(), wire.bytes64), // number, length, mark and signature
   question: Question,
   leftS: count,
   run: Run, // the offer's
@@ -57,8 +74,9 @@ export type TagMismatch = Of<typeof TagMismatch>;
 
 export const Poll = message({
   fetch: optional(Fetch),
-  step: optional(wire.union({ ask: Ask, submit: Submit })),
+  step: optional(wire.union({ ask: Ask, rest: Rest })),
   objection: optional(TagMismatch),
+  fragment: optional(Fragment),
 });
 export type Poll = Of<typeof Poll>;
 
@@ -114,6 +132,7 @@ export type Refusal = Of<typeof Refusal>;
 export const Reply = message({
   stream: optional(Stream),
   decision: optional(wire.union({ offer: Offer, refusal: Refusal, "not-now": NotNow })),
+  held: optional(count), // of the sealed input, after a fragment or a `Rest` that lacks some
 });
 export type Reply = Of<typeof Reply>;
 

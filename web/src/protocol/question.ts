@@ -12,6 +12,7 @@ import { bytes, bytes32, bytes64, count, encode, id, list, message, tuple } from
 import { PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import type { Signer } from "../base/signing.ts";
+import { DRAW_BYTES } from "../model/reference.ts";
 import { Job } from "../mpc/job.ts";
 import { hostSeeds } from "../mpc/seeds.ts";
 import { Committee } from "./committees.ts";
@@ -19,6 +20,7 @@ import type { ReplyKey } from "./sealed-tokens.ts";
 import { SUITE } from "./suite.ts";
 
 export const SECRET_BYTES = 32;
+const TAG_BYTES = 16;
 const INPUT_NONCE = new Uint8Array(12); // an input key encrypts one message in its life
 
 const Nonce = bytes(8, 8);
@@ -60,6 +62,14 @@ export interface Sealed {
   question(sealingKeys: readonly Bytes[]): Promise<Question>;
 }
 
+export function sealedInputBytes({ inputLength, answerLength }: Job): number {
+  return inputLength + DRAW_BYTES * answerLength + TAG_BYTES;
+}
+
+export function sealInput(inputKey: Bytes, maskedInput: Bytes): Bytes {
+  return gcm(inputKey, INPUT_NONCE).encrypt(maskedInput);
+}
+
 export function sealQuestion(
   terms: Of<typeof Terms>,
   holder: Signer,
@@ -89,7 +99,7 @@ export function sealQuestion(
       envelopes: await Promise.all(
         contents.map((each, seat) => envelope(item(sealingKeys, seat), manifestId, seat, each)),
       ),
-      sealedInput: gcm(inputKey, INPUT_NONCE).encrypt(maskedInput),
+      sealedInput: sealInput(inputKey, maskedInput),
     }),
   };
 }

@@ -1,0 +1,91 @@
+"""Puts a submission together from the polls that carry it, so that the core sees it whole.
+
+Fragments hold only the token and the sealed input. The ticket comes last, in one poll, so no loss
+or repeat of a fragment can cost one. They are kept only for whoever shows a good token, and those
+who have not polled for longest make room, so a flood must refill all the memory within a second.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from blindpair.protocol.envelopes import MAX_SEALED_INPUT_BYTES
+from blindpair.protocol.polls import Fetch, Fragment, Poll, Reason, Refusal, Reply, Rest
+from blindpair.protocol.privacy_pass import Token
+
+MAX_BYTES = 128 * 2**20
+KEPT_S = 30.0  # after the holder's last poll
+_INPUTS_PER_HOLDER = 2  # so that a late fragment of the last input cannot displace the present one
+_HOLDER_BYTES = 1024  # what we keep of each, beside its inputs
+_RETRY_HINT_S = 10
+
+
+@dataclass(repr=False)
+class _Holder:
+    token: Token
+    heard_at_s: float
+    inputs: dict[bytes, bytes] = field(default_factory=dict)  # the start of each, by name
+
+
+class Fragments:
+    """`objection_to` says why a token is not good, or is not that holder's."""
+
+    def __init__(self, objection_to: Callable[[Token, bytes], Reason | None]) -> None:
+        self._objection_to = objection_to
+        self._holders: OrderedDict[bytes, _Holder] = OrderedDict()  # the longest silent first
+        self.kept_bytes = 0
+
+    def answer(
+        self, holder: bytes, poll: Poll, now_s: float, say: Callable[[Poll], Reply]
+    ) -> Reply:
+        """`say` is the core. It hears a `Submit` in place of a `Rest`, and no fragment."""
+        whole, ours = self.take(holder, poll, now_s)
+        if whole == Poll():
+            return ours
+        return say(whole) if ours.held is None else replace(say(whole), held=ours.held)
+
+    def take(self, holder: bytes, poll: Poll, now_s: float) -> tuple[Poll, Reply]:
+        """What is left for the core, and what we have to say ourselves."""
+        if known := self._holders.get(holder):
+            known.heard_at_s = now_s
+            self._holders.move_to_end(holder)
+        ours = self._keep(holder, poll.fragment, now_s) if poll.fragment else Reply()
+        fetch, step = poll.fetch, poll.step
+        if isinstance(step, Rest):
+            start = known.inputs.get(step.name, b"") if known else b""
+            if known and step.fits(start):
+                step = step.after(known.token, start)
+                fetch = Fetch(step.question.manifest.id(), 0)
+            else:
+                step, ours = None, Reply(held=len(start))
+        self.forget(now_s)
+        return Poll(fetch, step, poll.objection), ours
+
+    def forget(self, now_s: float) -> None:
+        while oldest := next(iter(self._holders.values()), None):
+            if self.kept_bytes <= MAX_BYTES and now_s - oldest.heard_at_s < KEPT_S:
+                return
+            self._holders.popitem(last=False)
+            self.kept_bytes -= _HOLDER_BYTES + sum(map(len, oldest.inputs.values()))
+
+    def _keep(self, holder: bytes, fragment: Fragment, now_s: float) -> Reply:
+        if holder not in self._holders:
+            if fragment.token is None:
+                return Reply(held=0)
+            if reason := self._objection_to(fragment.token, holder):
+                return Reply(None, Refusal(reason, _RETRY_HINT_S), 0)
+            self._holders[holder] = _Holder(fragment.token, now_s)
+            self.kept_bytes += _HOLDER_BYTES
+        inputs = self._holders[holder].inputs
+        start = inputs.get(fragment.name, b"")
+        if fragment.offset <= len(start):
+            new = fragment.data[
+                len(start) - fragment.offset : MAX_SEALED_INPUT_BYTES - fragment.offset
+            ]
+            start = inputs[fragment.name] = start + new
+            self.kept_bytes += len(new)
+        if len(inputs) > _INPUTS_PER_HOLDER:
+            self.kept_bytes -= len(inputs.pop(next(iter(inputs))))
+        return Reply(held=len(start))
