@@ -70,10 +70,10 @@ def test_with_defences_the_attacker_does_little_better_than_guessing(scenario: S
 
 @known_bug("N-link-1", "marked by their retries")
 def test_a_relay_cannot_mark_an_answer_whose_pair_is_lost() -> None:
-    """It holds a poll up, so that the retry leaves a batch later."""
-    view, hits = played(struck(LONGER))
-    linked = best(hits, len(view.visits))
-    assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their retries"
+    """It holds a poll up, so that the retry leaves a batch later. Runs differ widely."""
+    for seed in range(3):
+        linked = play(struck(LONGER), seed).linking.request
+        assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their retries"
 
 
 @pytest.mark.parametrize("marks", [False, True])
