@@ -47,6 +47,7 @@ The first row ran beside a lighter load than the others, which flatters it. Stil
 **Slots that never block.** Serving on a plain timer gains 0.2 s of a busy answer, nothing for a lone one, and no processor time. That bounds what any such design can gain. But a timer waits for the exchange that is running, and so shows a dealer when it ends ([a dealer's clock](a-dealers-clock.md)). A thread for the slots would wait for the interpreter's lock, or on one core for the host, and show the same. **So the host's thread still stops before each instant.** Dealing no longer does.
 
 A slot can now be late by as long as a dealing thread holds the interpreter. That work depends on no prompt.
+With the threads, the attack saw a planted leak at 13.7 deviations without slots, and at 0.2 with them, over 40 answers each. At first its control failed, at 1.8, because the leak had not been planted in the exchanges' short path.
 
 ## Where a volunteer's time goes now
 

@@ -13,7 +13,7 @@ import random
 import sys
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
@@ -26,7 +26,7 @@ import uvloop
 from blindpair.model.model import Model
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
-from blindpair.mpc.host import Event, Host
+from blindpair.mpc.host import Host
 from blindpair.mpc.job import Side
 from blindpair.mpc.kernel.native import NativeKernel
 from blindpair.mpc.replay import Record
@@ -124,24 +124,28 @@ def _apart(live: LiveCommittee) -> Iterator[None]:
 
 def _plant_a_leak(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each of host A's exchanges now takes six times as long, or eight, by the masked prompt."""
-    admit, receive, coins = Host.admit, Host.receive, dict[Host, random.Random]()
+    admit, coins = Host.admit, dict[Host, random.Random]()
 
     def admitting(host: Host, model: Model, assignment: Assignment) -> Record:
         coins[host] = random.Random(assignment.masked_input)
         return admit(host, model, assignment)
 
-    def receiving(host: Host, frame: bytes) -> list[Event]:
-        is_leaking = host._side is Side.A and bool(host._running)
-        began_s = time.thread_time()
-        events = receive(host, frame)
-        if is_leaking:
-            until_s = began_s + (time.thread_time() - began_s) * coins[host].choice((6, 8))
-            while time.thread_time() < until_s:
-                pass
-        return events
+    def leaking(exchange: Callable[[Host, bytes], object]) -> Callable[[Host, bytes], object]:
+        def slowed(host: Host, frame: bytes) -> object:
+            is_leaking = host._side is Side.A and bool(host._running)
+            began_s = time.thread_time()
+            result = exchange(host, frame)
+            if is_leaking and result is not None:  # or the short path has left it to the long one
+                until_s = began_s + (time.thread_time() - began_s) * coins[host].choice((6, 8))
+                while time.thread_time() < until_s:
+                    pass
+            return result
+
+        return slowed
 
     monkeypatch.setattr(Host, "admit", admitting)
-    monkeypatch.setattr(Host, "receive", receiving)
+    monkeypatch.setattr(Host, "receive", leaking(Host.receive))
+    monkeypatch.setattr(Host, "answer", leaking(Host.answer))
 
 
 @pytest.mark.parametrize("is_slotted", [True, False])
