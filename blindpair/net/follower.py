@@ -1,8 +1,9 @@
 """Keeps a machine enrolled with every registry, and its directory up to date.
 
 No registry is trusted: all that they send is verified. Any one of them is enough, except for a
-conflict or a suspension, which counts once a majority have each sent it. A verdict counts at once,
-so whoever learns of one tells all the registries. Otherwise a liar could split the machines by it.
+conflict, which counts once a majority have each sent it, and for an old line of the log. A notice
+counts at once, so whoever learns of one tells all the registries. Otherwise a liar could split the
+machines by it.
 """
 
 import asyncio
@@ -17,11 +18,12 @@ from blindpair.base.hashing import digest
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.logs import Event, Key, log
 from blindpair.protocol import heartbeat
-from blindpair.protocol.config import Config, Registry
+from blindpair.protocol.config import Config, Registry, Role
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
-from blindpair.protocol.notices import Complaint, Notice, Verdict
+from blindpair.protocol.log import Word
+from blindpair.protocol.notices import Complaint, Letter, Logged, Notice, Verdict, write_letter
 from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
@@ -34,6 +36,8 @@ REFUSED_RETRY_S = 30.0
 # How long one registry has for a download before we ask the next. It grows with the roster.
 TURN_S = 0.5
 TURN_S_PER_MACHINE = 0.002
+MAX_LETTERS = 64
+LOG_READERS = (Role.GATEWAY, Role.JUDGE)
 
 
 class EnrolmentRefused(Event):
@@ -95,12 +99,17 @@ class Follower:
         self.ready_version = config.version  # the latest that this machine is prepared for
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
+        self.letters: asyncio.Queue[tuple[bytes, bytes]] = asyncio.Queue(
+            MAX_LETTERS
+        )  # with senders
         self._links, self._enrolment = links, enrolment
+        self._reads_log = enrolment.machine.role in LOG_READERS
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
         self._asks: set[asyncio.Task[bool]] = set()  # the loop itself holds tasks only weakly
-        self._verdicts: dict[tuple[bytes, bytes], Verdict] = {}  # our own, by the lie
-        self._untold: dict[tuple[bytes, bytes], Verdict] = {}
+        self._verdicts: dict[bytes, Verdict] = {}  # our own, by the convict
+        self._untold: dict[bytes, Verdict] = {}
+        self._whole_logs: set[bytes] = set()  # the registries that have told us all of theirs
 
     @property
     def roster(self) -> Roster:
@@ -112,11 +121,18 @@ class Follower:
     def registries_linked(self) -> int:
         return len(self._sessions)
 
+    @property
+    def has_read_log(self) -> bool:
+        """Until then, a gateway that has just started may not know of a rest."""
+        return self.directory.is_told_by(self._whole_logs)
+
     async def run(self) -> None:
         """Follows the registries in force, and those that an amendment is about to bring in."""
         following: dict[Registry, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_telling())
+            if self._reads_log:
+                tasks.create_task(self._keep_sharing())
             while True:
                 # Not a set, whose order would differ between two runs of one simulated seed.
                 wanted = (*self.directory.config.registries, *self.directory.latest.registries)
@@ -158,22 +174,40 @@ class Follower:
 
         It waits for no more than a majority, or one registry could hold up every next report.
         """
+        await self._tell(notice, self.directory.config.majority)
+
+    async def pass_on(self, partner: bytes, body: bytes) -> None:
+        """A letter to a recent partner. It returns once so many registries took it, each while
+        it heard the partner, that the rest could not remove that machine. Or else `Unavailable`."""
+        signer, directory = self._links.signer, self.directory
+        shared = [
+            at for at, it in directory.rosters.items() if it.partner(partner) == signer.public
+        ]
+        if not shared:
+            raise Unavailable("no recent roster pairs the two")
+        enough = len(directory.config.registries) - directory.config.majority + 1
+        await self._tell(write_letter(signer, shared[-1], body), enough)
+
+    async def _tell(self, notice: Notice, enough: int) -> None:
         asks = [asyncio.create_task(_offer(each, notice)) for each in self._sessions.values()]
         for ask in asks:
             self._asks.add(ask)
             ask.add_done_callback(self._asks.discard)
         taken = 0
-        while taken < self.directory.config.majority:
+        while taken < enough:
             if not (waiting := [ask for ask in asks if not ask.done()]):
                 raise Unavailable("too few registries took the report")
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
             taken = sum(ask.result() for ask in asks if ask.done())
 
     async def insist(self, notice: Notice) -> None:
-        """Report it until a majority has taken it, for a while, or for good if it is a verdict."""
+        """Report it until a majority has taken it, for a while, or for good if it is a verdict.
+
+        No registry takes a void one, so it is repeated: a verdict may yet give its maker a voice.
+        """
         self._take_notice(notice)
         if isinstance(notice, Verdict):
-            self._verdicts[notice.conviction.lie] = notice
+            self._verdicts[notice.conviction.key] = notice
         for _ in range(REPORT_TRIES):
             with contextlib.suppress(Unavailable):
                 await self.tell(notice)
@@ -187,20 +221,31 @@ class Follower:
 
         That registry may have lost its disk, or have been away for any length of time.
         """
-        lie = verdict.conviction.lie
-        self._verdicts[lie] = self._untold[lie] = verdict
+        convict = verdict.conviction.key
+        self._verdicts[convict] = self._untold[convict] = verdict
         self._announce()
 
     async def _keep_telling(self) -> None:
         while True:
             await self.until(lambda: self._untold)
-            verdict = self._untold.pop(lie := next(iter(self._untold)))
+            verdict = self._untold.pop(convict := next(iter(self._untold)))
             try:
                 await self.report(verdict)
             except (Unavailable, PeerFault):  # Its judges may be of an amendment yet to reach us.
-                if lie in self._verdicts or self.directory.would_take(verdict):
-                    self._untold[lie] = verdict
+                if convict in self._verdicts or self.directory.would_take(verdict):
+                    self._untold[convict] = verdict
                 await asyncio.sleep(REPORT_PAUSE_S)
+
+    async def _keep_sharing(self) -> None:
+        """A host or a registry may have shown a notice to us alone."""
+        directory = self.directory
+        while True:
+            await self.until(lambda: directory.log.unshared(directory.config))
+            await asyncio.sleep(REPORT_PAUSE_S)  # As a rule, the others' words are on their way.
+            for entry in directory.log.unshared(directory.config):
+                if entry.notice.epoch in directory.rosters:
+                    with contextlib.suppress(Unavailable):
+                        await self.tell(entry.notice)
 
     async def _follow_forever(self, registry: Registry) -> None:
         retry_s = FIRST_RETRY_S
@@ -262,18 +307,12 @@ class Follower:
             if update.chain:
                 self.directory.add_chain(update.chain)
                 self._announce()
-            for notice in filter(self._may_concern_us, update.notices):
+            for notice in update.notices:
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
-                    is_news = self._take_notice(notice, session.link.peer)
-                    if is_news and isinstance(notice, Verdict):
-                        self._untold[notice.conviction.lie] = notice
-            if update.rumour:
-                self.directory.add_rumour(update.rumour, time.time(), session.link.peer)
-                self._announce()
-            if update.suspended is not None:
-                self.directory.suspended[session.link.peer] = frozenset(update.suspended)
-                self._announce()
+                    self._take_told(notice, session.link.peer)
+            if self._reads_log:
+                self._take_log(update.log, update.is_log_whole, session.link.peer)
             # Its own alone, or it could bury another registry's under false ones.
             if own := tuple(e for e in update.endorsements if e.key == session.link.peer.hex()):
                 self.endorsements[session.link.peer] = own
@@ -281,11 +320,28 @@ class Follower:
                 if not self._take_certificate(certificate):
                     await session.wanted.put(certificate)
 
-    def _may_concern_us(self, notice: Notice) -> bool:
-        """A registry's group can make up accusers without end, and we keep a complaint an hour."""
-        if not (isinstance(notice, Complaint) and self.directory.rosters):
-            return True
-        return self.directory.machine(notice.accusation.accuser) is not None
+    def _take_told(self, notice: Notice, registry: bytes) -> None:
+        if isinstance(notice, Complaint):  # Our partner says that a check has failed.
+            if self.directory.add_mail(notice, time.time()):
+                self._announce()
+        elif not isinstance(notice, Logged) and self._take_notice(notice, registry):
+            if isinstance(notice, Verdict):
+                self._untold[notice.conviction.key] = notice
+            elif isinstance(notice, Letter) and self._is_for_us(notice):
+                with contextlib.suppress(asyncio.QueueFull):
+                    self.letters.put_nowait((notice.sender, notice.body))
+
+    def _is_for_us(self, letter: Letter) -> bool:
+        roster = self.directory.rosters[letter.epoch]
+        return roster.partner(letter.sender) == self._enrolment.machine.key
+
+    def _take_log(self, words: tuple[Word, ...], is_whole: bool, registry: bytes) -> None:
+        before = self.directory.log.changes, self.has_read_log
+        self.directory.add_words(words, registry)
+        if is_whole:
+            self._whole_logs.add(registry)
+        if before != (self.directory.log.changes, self.has_read_log):
+            self._announce()
 
     async def _download(self, session: Session) -> None:
         while True:

@@ -354,7 +354,7 @@ class Links:
     """Makes and takes links as the holder of one key."""
 
     def __init__(self, signer: Signer) -> None:
-        self._signer = signer
+        self.signer = signer
         self._dialling = tls.make_context(signer, server=False)
 
     async def dial(
@@ -384,7 +384,7 @@ class Links:
         """
         with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
             listener.setblocking(False)
-            door = _Door(tls.make_context(self._signer, server=True), handle, slots)
+            door = _Door(tls.make_context(self.signer, server=True), handle, slots)
             watcher(slots).add_reader(listener.fileno(), lambda: door.answer(listener))
             try:
                 yield listener.getsockname()[1]

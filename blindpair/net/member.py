@@ -103,14 +103,12 @@ class Member:
     def state(self) -> State:
         return _state(self.follower.directory, self.enrolment.machine)
 
-    def attest(self, claim: notices.Conviction | notices.Accusation) -> notices.Attestation:
+    def attest(self, claim: notices.Conviction) -> notices.Attestation:
         return notices.attest(self.signer, self.enrolment, claim)
 
     async def publish(self, verdict: notices.Verdict, charge: Charge | None = None) -> None:
         """It is kept on disk too, if there is room, with the charge for our group to inspect."""
         name = verdict.conviction.key.hex()
-        if self.follower.directory.is_further(verdict):
-            name += f"-{verdict.conviction.manifest.hex()}"
         write_if_room(self.folder.path / "verdicts" / name, encode((verdict, charge)))
         await self.follower.insist(verdict)
 

@@ -23,6 +23,9 @@ from blindpair.protocol.roster import Lottery, Machine, Roster
 MAX_COMMITTEES = 3
 """The most that one question is offered to, not counting those that the roster has broken up."""
 
+COMMITTEE_LIFE_S = 600
+"""How long a committee counts among those, and so how long its epoch is honoured after its end."""
+
 VIEWS = 3
 """A dispute can open host A's view, host B's or the dealers'. Each has judges of its own."""
 

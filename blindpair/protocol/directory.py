@@ -2,38 +2,51 @@
 
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.protocol.amendments import Chain, extend, open_chain
-from blindpair.protocol.assignment import Committee
+from blindpair.protocol.assignment import COMMITTEE_LIFE_S, Committee
 from blindpair.protocol.config import Config, Role
+from blindpair.protocol.log import Log, Word, witnesses
 from blindpair.protocol.notices import (
     Complaint,
     ConflictNotice,
+    DealersConflict,
+    Lasting,
+    Letter,
+    Logged,
+    MirrorEviction,
     Notice,
     Revocation,
     Verdict,
     check_notice,
+    check_seats,
 )
 from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
+from blindpair.protocol.standing import Entry, Standing
 
 MAX_EPOCHS = 32
-# Bounds what one host can make us keep. It is of each kind, or stalls could use up its voice.
-MAX_COMPLAINTS_PER_ACCUSER = 64
 MAX_REVOCATIONS_PER_GROUP = 1024
-# A convict and two accomplices can make up any number of true charges, and no verdict lapses.
-MAX_LIES_PER_CONVICT = 64
+MAX_EVICTIONS_PER_REGISTRY = 256  # of mirrors
+MAX_MAIL_PER_SENDER = 4  # its newest letters
 MAX_CLOCK_SKEW_S = 60
-CONFLICT_KEPT_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
+PASSING_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
 
 
 class HeardConflict(NamedTuple):
     notice: ConflictNotice
     at_s: float
     senders: frozenset[bytes]  # the registries that have passed it on to us
+
+
+class Mail(NamedTuple):
+    """What a host must answer: its partner's letter, or its partner's word that a check failed."""
+
+    notice: Letter | Complaint
+    sender: bytes
+    at_s: float
 
 
 class Directory:
@@ -45,16 +58,31 @@ class Directory:
         self.chain = None if config.previous else extend(None, config, {})  # that of `latest`
         self.rosters: dict[int, Roster] = {}  # by epoch, oldest first
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
-        self.lies: dict[tuple[bytes, bytes], Verdict] = {}  # with those on a convict's other lies
-        self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
-        self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
-        self.rumours: dict[bytes, HeardConflict] = {}  # likewise; these open no view
         self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
-        self.suspended: dict[bytes, frozenset[bytes]] = {}  # by registry, on its own word
+        self.mirror_evictions: dict[tuple[str, bytes, bytes], MirrorEviction] = {}  # nor these
+        self.log = Log(self.verdicts.keys())  # empty, except at registries, gateways and judges
+        self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
+        self.mail: dict[bytes, dict[bytes, Mail]] = {}  # by recipient, then by the notice's name
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
-        self._convictions: Counter[bytes] = Counter()  # by the convict
-        self._accusations: Counter[tuple[bytes, bool]] = Counter()  # by accuser and kind
-        self._breaches: Counter[tuple[bytes, bytes]] = Counter()  # by accuser and accused
+
+    @property
+    def standing(self) -> Standing:
+        return self.log.standing
+
+    @property
+    def lasting(self) -> list[Lasting]:
+        """Verdicts come last, since one group can bring about any number of them."""
+        words = self.mirror_evictions.values()
+        return [*self.revocations.values(), *words, *self.verdicts.values()]
+
+    @property
+    def evicted_mirrors(self) -> dict[str, bytes]:
+        """The operators that may run none, each with the key that a pardon must name."""
+        config = self.config
+        registries = {registry.key for registry in config.registries}
+        counts = Counter(word[:2] for word in self.mirror_evictions if word[2] in registries)
+        evicted = (each for each, count in counts.items() if count >= config.majority)
+        return {operator: key for operator, key in evicted if key not in config.pardons}
 
     @property
     def newest(self) -> Roster:
@@ -90,6 +118,7 @@ class Directory:
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
         self.config = self.newest.config
+        self.log.turn_to(self.newest.epoch, self.newest.listing.starts_at_s, self.newest.group_cap)
 
     def add_chain(self, chain: Chain) -> Config:
         """Returns its configuration. Replaying an earlier one changes nothing."""
@@ -100,36 +129,66 @@ class Directory:
 
     def add_notice(self, notice: Notice, now_s: float, sender: bytes = b"") -> bool:
         """Whether it was news. `sender` is the registry on whose own link it came, if any."""
-        if isinstance(notice, Verdict):
-            return self._add_verdict(notice, now_s)
-        if isinstance(notice, Complaint):
-            return self._add_complaint(notice, now_s)
-        if isinstance(notice, Revocation):
-            return self._add_revocation(notice)
-        return self._add_conflict(self.conflicts, notice, now_s, sender)
+        match notice:
+            case Verdict():
+                return self._add_verdict(notice, now_s)
+            case Revocation():
+                return self._add_revocation(notice)
+            case MirrorEviction():
+                return self._add_mirror_eviction(notice)
+            case ConflictNotice():
+                return self._add_conflict(notice, now_s, sender)
+            case Letter():
+                return self.add_mail(notice, now_s)
+        entry = self._entry_for(notice)
+        return entry is not None and self.log.append(entry)
 
-    def add_rumour(self, notice: ConflictNotice, now_s: float, sender: bytes = b"") -> bool:
-        """A conflict for which a registry will suspend the committee. Whether it was news."""
-        return self._add_conflict(self.rumours, notice, now_s, sender)
+    def add_words(self, words: Iterable[Word], registry: bytes) -> None:
+        """Lines of that registry's log. One that we can check ourselves needs no second word."""
+        for word in words:
+            self.log.hear(word, registry, self.config)
+            if word.entry not in self.log:
+                self.add_notice(word.entry.notice, 0.0)
 
-    def uphold(self, verdict: Verdict) -> bool:
-        """For a verdict that the caller knows to have held. Returns whether it was news.
+    def is_told_by(self, registries: Container[bytes]) -> bool:
+        """Whether their whole logs, between them, show every rest that no roster shows yet.
 
-        The first on a machine evicts it. A further one only accounts for its own attempt.
+        Such a rest is recent, so one honest registry's word is enough for us to check it.
         """
-        conviction = verdict.conviction
-        if not self.has_room_for(*conviction.lie):
+        told = sum(each.key in registries for each in self.config.registries)
+        return told >= witnesses(self.config)
+
+    def has_logged(self, notice: Logged) -> bool:
+        roster = self.rosters.get(notice.epoch)
+        return roster is not None and _entry(roster, notice) in self.log
+
+    def add_mail(self, notice: Letter | Complaint, now_s: float) -> bool:
+        """Keep it a while for its sender's partner. Returns whether it was news."""
+        sender = notice.sender if isinstance(notice, Letter) else notice.accusation.accuser
+        roster = self.rosters.get(notice.epoch)
+        recipient = roster.partner(sender) if roster else None
+        if not (roster and recipient) or notice.name in self.mail.get(recipient, ()):
             return False
-        self.lies[conviction.lie] = verdict
-        self._convictions[conviction.key] += 1
-        if conviction.key not in self.verdicts:
-            self.verdicts[conviction.key] = verdict
-            self._by_operator[conviction.operator].append(verdict)
+        if _is_in_reserve(roster, sender):
+            return False
+        check_seats(roster, notice)
+        check_notice(self.config, notice)
+        box = self.mail.setdefault(recipient, {})
+        box[notice.name] = Mail(notice, sender, now_s)
+        alike = (name for name in box if isinstance(box[name].notice, type(notice)))
+        for name in [name for name in alike if box[name].sender == sender][:-MAX_MAIL_PER_SENDER]:
+            del box[name]
         return True
 
-    def has_room_for(self, key: bytes, manifest: bytes) -> bool:
-        """Whether a verdict on that machine, for that attempt, would be news."""
-        return (key, manifest) not in self.lies and self._convictions[key] < MAX_LIES_PER_CONVICT
+    def uphold(self, verdict: Verdict) -> bool:
+        """For a verdict that the caller knows to have held. Returns whether it was news."""
+        conviction = verdict.conviction
+        if conviction.key in self.verdicts:
+            return False
+        self.verdicts[conviction.key] = verdict
+        self._by_operator[conviction.operator].append(verdict)
+        self.log.reconsider()
+        return True
 
     def would_take(self, verdict: Verdict) -> bool:
         """Whether its judges are still the federation's, so that a registry might take it."""
@@ -139,35 +198,22 @@ class Directory:
                 return True
         return False
 
-    def is_further(self, verdict: Verdict) -> bool:
-        """Whether its machine was first convicted of another lie."""
-        first = self.verdicts.get(verdict.conviction.key, verdict)
-        return first.conviction.lie != verdict.conviction.lie
-
-    def is_accounted_for(self, manifest: bytes, hosts: Iterable[bytes]) -> bool:
-        """Whether one of the hosts has been convicted for that very attempt."""
-        return any((host, manifest) in self.lies for host in hosts)
-
-    def first_unaccounted(self, manifests: Iterable[bytes], hosts: Sequence[bytes]) -> bytes | None:
-        """Of one pair's conflicts, the one whose turn it is to be judged."""
-        return next((each for each in manifests if not self.is_accounted_for(each, hosts)), None)
+    def is_honoured(self, epoch: int) -> bool:
+        """Whether a committee that was drawn in it may still count for some question."""
+        return epoch in self.rosters and self._closer_of(self.rosters[epoch]) is None
 
     def forget(self, now_s: float) -> None:
-        """Drop the epochs whose last request must be over, and the notices that have lapsed.
-
-        Epochs age by the rosters' own dates, so that a machine whose clock is wrong keeps the same
-        ones as the gateways that send it work.
-        """
-        for roster, successor in pairwise(list(self.rosters.values())):
-            age_s = self.newest.listing.starts_at_s - successor.listing.starts_at_s
-            if age_s >= 2 * roster.config.rules.deadline_s:
-                del self.rosters[roster.epoch]
-        for name, complaint in list(self.complaints.items()):
-            if not self.is_current(complaint, now_s):
-                del self.complaints[name]
-                self._accusations -= Counter([_maker_and_kind(complaint)])
-                self._breaches -= _breach_in(complaint)
+        """Drop the epochs whose last request and its disputes must be over, and old mail."""
+        for roster in list(self.rosters.values()):
+            if closer := self._closer_of(roster):
+                closed_s = self.newest.listing.starts_at_s - closer.listing.starts_at_s
+                if closed_s >= 2 * roster.config.rules.deadline_s or self._is_stale(roster):
+                    del self.rosters[roster.epoch]
         self._forget_conflicts(now_s)
+        for recipient, box in list(self.mail.items()):
+            self.mail[recipient] = {n: it for n, it in box.items() if now_s - it.at_s <= PASSING_S}
+            if not self.mail[recipient]:
+                del self.mail[recipient]
 
     def machine(self, key: bytes) -> Machine | None:
         """Its newest entry in any epoch that is kept."""
@@ -184,9 +230,13 @@ class Directory:
                 return verdict
         return self.verdicts.get(machine.key) if machine.role is Role.VOLUNTEER else None
 
+    def is_out(self, machine: Machine) -> bool:
+        """By the notices, whatever the roster says as yet."""
+        is_held = machine.role is Role.VOLUNTEER and self.standing.holds(machine.key, machine.group)
+        return is_held or self.verdict_on(machine) is not None
+
     def is_serving(self, key: bytes) -> bool:
-        is_listed = self.newest.is_serving(key)
-        return is_listed and not self.verdict_on(self.newest[key]) and not self._is_suspended(key)
+        return self.newest.is_serving(key) and not self.is_out(self.newest[key])
 
     def is_evicted(self, key: bytes) -> bool:
         """Most machines hear of a verdict on another only through the roster."""
@@ -195,52 +245,77 @@ class Directory:
     def may_work(self, committee: Committee, epoch: int) -> bool:
         """Whether a committee drawn in `epoch`, perhaps a past one, may be given new work now.
 
-        Verdicts, complaints and suspensions count at once, since the roster cannot change without
-        the ledger.
+        Notices count at once, since the roster cannot change without the ledger.
         """
         members = committee.members
-        is_allowed = epoch in self.rosters and self.newest.allows(members)
-        has_quarrel = any(self.has_accused(member, members) for member in members)
-        return is_allowed and all(map(self.is_serving, members)) and not has_quarrel
-
-    def has_accused(self, accuser: bytes, others: Iterable[bytes]) -> bool:
-        """Whether `accuser` has caught one of `others` breaking the protocol."""
-        return any((accuser, other) in self._breaches for other in others)
+        return (
+            self.is_honoured(epoch)
+            and self.newest.allows(members)
+            and all(map(self.is_serving, members))
+            and self.standing.parted.isdisjoint(map(frozenset, committee.couples))
+        )
 
     def is_confirmed(self, heard: HeardConflict) -> bool:
         """Whether a majority of registries passed it on, and so told the other members too."""
         senders = sum(registry.key in heard.senders for registry in self.config.registries)
         return senders >= self.config.majority
 
-    def is_current(self, complaint: Complaint, now_s: float) -> bool:
-        return (
-            -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.config.rules.suspension_s
+    def _closer_of(self, roster: Roster) -> Roster | None:
+        """The first listing by whose date no committee of that epoch counts any more.
+
+        Epochs age by the rosters' own dates, so that a machine whose clock is wrong keeps the same
+        ones as the gateways that send it work.
+        """
+        later = [each for each in self.rosters.values() if each.epoch > roster.epoch]
+        ends_s = min([roster.listing.expires_at_s, *(it.listing.starts_at_s for it in later[:1])])
+        closers = (each for each in later if each.listing.starts_at_s >= ends_s + COMMITTEE_LIFE_S)
+        return next(closers, None)
+
+    def _is_stale(self, roster: Roster) -> bool:
+        """By its own dates. It may have been replayed to us, without the listings that followed."""
+        return self.newest.listing.starts_at_s >= _last_dispute_s(roster)
+
+    def _entry_for(self, notice: Logged) -> Entry | None:
+        """None if it comes too late to be checked, or from a machine that has no voice."""
+        if not (roster := self.rosters.get(notice.epoch)):
+            return None
+        check_seats(roster, notice)
+        check_notice(self.config, notice)
+        return _entry(roster, notice) if self._has_voice(roster, notice) else None
+
+    def _has_voice(self, roster: Roster, notice: Logged) -> bool:
+        """Whoever may be behind a quarrel must have a seat to lose. Its former keys have none."""
+        if isinstance(notice, Complaint):
+            makers = notice.parties[:1]
+            if notice.accusation.is_stall and _is_in_reserve(roster, makers[0]):
+                return False
+        else:
+            makers = notice.parties if isinstance(notice, DealersConflict) else ()
+        last_two = list(self.rosters.values())[-2:]
+        return all(
+            any(each.machine(key) for each in last_two)
+            and not self.verdict_on(roster[key])
+            and roster[key].operator not in self.revocations
+            for key in makers
         )
 
-    def _is_suspended(self, key: bytes) -> bool:
-        """By as many registries as could sign that into a roster."""
-        words = (self.suspended.get(registry.key, ()) for registry in self.config.registries)
-        return bool(self.suspended) and sum(key in each for each in words) >= self.config.majority
-
     def _add_verdict(self, verdict: Verdict, now_s: float) -> bool:
-        if self.lies.get(verdict.conviction.lie) == verdict:
+        if self.verdicts.get(verdict.conviction.key) == verdict:
             return False
         # None lapses, so an old roster that is replayed must not give former judges a say again.
         is_current = bool(self.rosters) and now_s < self.newest.listing.expires_at_s
         check_notice(self.config if is_current else self.latest, verdict)
         return self.uphold(verdict)
 
-    def _add_complaint(self, complaint: Complaint, now_s: float) -> bool:
-        accusation = complaint.accusation
-        name = (accusation.epoch, accusation.accuser, accusation.accused, accusation.is_deliberate)
-        if name in self.complaints or not self.is_current(complaint, now_s):
+    def _add_mirror_eviction(self, word: MirrorEviction) -> bool:
+        if (name := (word.operator, word.mirror, word.registry)) in self.mirror_evictions:
             return False
-        check_notice(self.config, complaint)
-        if self._accusations[_maker_and_kind(complaint)] >= MAX_COMPLAINTS_PER_ACCUSER:
-            return False
-        self._accusations[_maker_and_kind(complaint)] += 1
-        self._breaches.update(_breach_in(complaint))
-        self.complaints[name] = complaint
+        is_incoming = any(each.key == word.registry for each in self.latest.registries)
+        check_notice(self.latest if is_incoming else self.config, word)
+        signed = sum(each.registry == word.registry for each in self.mirror_evictions.values())
+        if signed >= MAX_EVICTIONS_PER_REGISTRY:
+            raise PeerFault("the registry has evicted too many mirrors")
+        self.mirror_evictions[name] = word
         return True
 
     def _add_revocation(self, revocation: Revocation) -> bool:
@@ -253,29 +328,36 @@ class Directory:
         self.revocations[revocation.operator] = revocation
         return True
 
-    def _add_conflict(
-        self, known: dict[bytes, HeardConflict], notice: ConflictNotice, now_s: float, sender: bytes
-    ) -> bool:
+    def _add_conflict(self, notice: ConflictNotice, now_s: float, sender: bytes) -> bool:
         """Any proof of one attempt will do, since each holds a lie. So the first is kept."""
         self._forget_conflicts(now_s)
-        heard = known.get(notice.name) or HeardConflict(notice, now_s, frozenset())
+        heard = self.conflicts.get(notice.name) or HeardConflict(notice, now_s, frozenset())
         if sender in heard.senders:
             return False
         check_notice(self.config, notice)
-        known[notice.name] = HeardConflict(heard.notice, now_s, heard.senders | {sender})
+        self.conflicts[notice.name] = HeardConflict(heard.notice, now_s, heard.senders | {sender})
         return True
 
     def _forget_conflicts(self, now_s: float) -> None:
-        for known in (self.conflicts, self.rumours):
-            for manifest, heard in list(known.items()):
-                if now_s - heard.at_s > CONFLICT_KEPT_S:
-                    del known[manifest]
+        for manifest, heard in list(self.conflicts.items()):
+            if now_s - heard.at_s > PASSING_S:
+                del self.conflicts[manifest]
 
 
-def _maker_and_kind(complaint: Complaint) -> tuple[bytes, bool]:
-    return complaint.accusation.accuser, complaint.accusation.is_deliberate
+def _is_in_reserve(roster: Roster, host: bytes) -> bool:
+    """Then it has had no work, and so nobody to wait for."""
+    return any(host in pair for pair in roster.reserve_pairs())
 
 
-def _breach_in(complaint: Complaint) -> Counter[tuple[bytes, bytes]]:
-    accusation = complaint.accusation
-    return Counter([(accusation.accuser, accusation.accused)] if accusation.is_deliberate else [])
+def _last_dispute_s(roster: Roster) -> float:
+    """A listing of this date finds every attempt of that epoch over, however late it ended."""
+    rules = roster.config.rules
+    return roster.listing.expires_at_s + COMMITTEE_LIFE_S + rules.epoch_s + 2 * rules.deadline_s
+
+
+def _entry(roster: Roster, notice: Logged) -> Entry:
+    """It outlasts its epoch's roster, so a lie in any epoch that is honoured can lead to a rest."""
+    rules = roster.config.rules
+    rested_s = roster.listing.starts_at_s + rules.epoch_s + rules.suspension_s
+    operators = tuple(roster[key].operator for key in notice.parties)
+    return Entry(notice, operators, min(int(max(rested_s, _last_dispute_s(roster))), 2**32 - 1))

@@ -12,13 +12,14 @@ from blindpair.protocol.amendments import Chain
 from blindpair.protocol.directory import MAX_EPOCHS
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
-from blindpair.protocol.notices import ConflictNotice, Notice
+from blindpair.protocol.log import Word
+from blindpair.protocol.notices import Notice
 from blindpair.protocol.roster import Certificate, SignedRoster
 
 MAX_REQUEST_BYTES = 2**17
 MAX_FILE_BYTES = 2**26
 MAX_NOTICES_PER_REPLY = 64
-MAX_SUSPENDED = 2**16  # half of a frame, and more than two rosters can list
+MAX_WORDS_PER_REPLY = 256
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
 
@@ -48,12 +49,12 @@ class Upholding(Message, tag="upholding"):
     """As `Download`, but from another registry, for this one's word on each verdict in force."""
 
 
-class Excluding(Message, tag="excluding"):
-    """As `Upholding`, for whom this one keeps out without a verdict."""
+class Follow(Message, tag="follow"):
+    """Another registry's first message, in place of `Join`. It then gets updates, and may fetch."""
 
 
 class Fetch(Message, tag="fetch"):
-    """Answered by `Fetched`, once for each epoch. Another registry may ask on a link of its own."""
+    """Answered by `Fetched`, once for each epoch."""
 
     epoch: Count
 
@@ -80,13 +81,12 @@ class Update(Message, tag="update"):
     # Only to a mirror. They replace all that this registry sent before.
     endorsements: Annotated[tuple[Endorsement, ...], msgspec.Meta(max_length=MAX_EPOCHS)] = ()
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
-    # Only to a gateway: whom this registry holds out. They replace all that it sent before.
-    suspended: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SUSPENDED)] | None = None
-    # Only to its committee: a conflict that we hold against them, for the other registries to hear.
-    rumour: ConflictNotice | None = None
+    # Only to gateways, judges and registries: what is new in this registry's log, in its order.
+    log: Annotated[tuple[Word, ...], msgspec.Meta(max_length=MAX_WORDS_PER_REPLY)] = ()
+    is_log_whole: bool = False  # it has now told all that it holds, and every lasting notice
 
 
-Request = Join | Download | Newest | Upholding | Excluding | Heartbeat | Fetch | Report
+Request = Join | Download | Newest | Upholding | Follow | Heartbeat | Fetch | Report
 Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)

@@ -1,10 +1,14 @@
-"""What machines report to the registries: verdicts, complaints, conflicts and revocations.
+"""What machines report to the registries. Each notice carries its own signatures.
 
-Each carries its own signatures, so it travels without the ledger. Only a verdict puts a machine out
-for good. Otherwise a machine can have others suspended only if it is suspended with them.
+    lasting   a verdict, a revocation, a mirror's eviction   kept for good, in any order
+    logged    a complaint, a dealers' conflict, a denial...  kept for an hour, in the log's order
+    passing   a conflict, a letter                           handed to the machines that it names
+
+`standing.py` says what follows from those that are logged.
 """
 
 import contextlib
+import enum
 from collections.abc import Iterable
 from itertools import product
 from typing import Annotated
@@ -16,6 +20,8 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import Conflict
+from blindpair.mpc.dealer import SignedDigest
+from blindpair.protocol.assignment import check_committee
 from blindpair.protocol.config import Config, Name, Role
 from blindpair.protocol.dispatch import MAX_PROOF_PART_BYTES, TokenConflict
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
@@ -23,6 +29,7 @@ from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.roster import Machine, Roster
 
 MAX_SPARED = 1536  # otherwise an operator could grow until no verdict against it fitted in a frame
+MAX_LETTER_BYTES = 96 * 2**10
 Spared = Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SPARED)]
 
 
@@ -43,34 +50,11 @@ class Conviction(Message, tag="conviction"):
     operator: Name
     spared: Spared
     evidence_digest: Bytes32
-    manifest: Bytes32 = bytes(
-        32
-    )  # of the attempt: a verdict accounts for that one's conflict alone
-
-    @property
-    def lie(self) -> tuple[bytes, bytes]:
-        """Who lied, and in which attempt. A machine can be convicted of several."""
-        return self.key, self.manifest
+    manifest: Bytes32 = bytes(32)  # of the attempt in which it lied
 
     def bars(self, machine: Machine) -> bool:
         is_new = machine.operator == self.operator and machine.key not in self.spared
         return machine.role is Role.VOLUNTEER and (machine.key == self.key or is_new)
-
-
-class Accusation(Message, tag="accusation"):
-    """A host's word against its partner, or its dealer, in a committee of `epoch`."""
-
-    epoch: Count
-    at_s: Count  # Unix time
-    accuser: Bytes32
-    accused: Bytes32
-    is_partner: bool
-    is_deliberate: bool  # it broke the protocol; otherwise it only fell silent
-    is_withheld: bool = False  # it fell silent just when the opening of its commitment was due
-
-    @property
-    def couple(self) -> frozenset[bytes]:
-        return frozenset((self.accuser, self.accused))
 
 
 class Verdict(Message, tag="verdict"):
@@ -84,26 +68,6 @@ class Verdict(Message, tag="verdict"):
         return self.judges[0].signature
 
 
-class Complaint(Message, tag="complaint"):
-    accusation: Accusation
-    accuser: Attestation
-
-    @property
-    def name(self) -> bytes:
-        return self.accuser.signature
-
-
-class ConflictNotice(Message, tag="conflict notice"):
-    """Proof that one of an attempt's hosts has lied. It goes to that committee's members alone."""
-
-    manifest: Manifest
-    proof: Conflict | TokenConflict
-
-    @property
-    def name(self) -> bytes:
-        return self.manifest.id()
-
-
 class Revocation(Message, tag="revocation"):
     """A group withdraws, for good, every invitation that it made in one volunteer's name."""
 
@@ -115,7 +79,169 @@ class Revocation(Message, tag="revocation"):
         return self.signature
 
 
-Notice = Verdict | Complaint | ConflictNotice | Revocation
+class MirrorEviction(Message, tag="mirror eviction"):
+    """One registry's word that a roster has evicted that mirror. A majority's bars its operator."""
+
+    operator: Name
+    mirror: Bytes32  # what a pardon names
+    registry: Bytes32
+    signature: Bytes64
+
+    @property
+    def name(self) -> bytes:
+        return self.signature
+
+
+class Ground(enum.Enum):
+    """What a host complains of. The first three begin a quarrel, and the last two are stalls."""
+
+    BREACH = "breach"  # its partner or dealer broke the protocol, and signed nothing that shows it
+    CONFLICT = "conflict"  # its partner signed other output than it did
+    FAILED_CHECK = "failed check"  # of the MACs: its partner has cheated, or else both dealers
+    SILENT_PARTNER = "silent partner"
+    SILENT_DEALER = "silent dealer"
+
+
+class Accusation(Message, tag="accusation"):
+    """A host's word against its partner, or its dealer, in a committee drawn in `epoch`."""
+
+    epoch: Count
+    accuser: Bytes32
+    accused: Bytes32
+    ground: Ground
+    # Only for a failed check:
+    manifest: Bytes32 | None = None
+    dealers: tuple[Bytes32, Bytes32] | None = None
+
+    @property
+    def couple(self) -> frozenset[bytes]:
+        return frozenset((self.accuser, self.accused))
+
+    @property
+    def is_stall(self) -> bool:
+        return self.ground in (Ground.SILENT_PARTNER, Ground.SILENT_DEALER)
+
+
+class Complaint(Message, tag="complaint"):
+    accusation: Accusation
+    signature: Bytes64  # the accuser's
+
+    @property
+    def name(self) -> bytes:
+        return self.signature
+
+    @property
+    def epoch(self) -> int:
+        return self.accusation.epoch
+
+    @property
+    def parties(self) -> tuple[bytes, ...]:
+        accusation = self.accusation
+        return (accusation.accuser, accusation.accused, *(accusation.dealers or ()))
+
+
+class DealersConflict(Message, tag="dealers conflict"):
+    """Proof that one of two dealers has lied: they signed different digests of one chunk."""
+
+    manifest: Manifest
+    signed_digests: tuple[SignedDigest, SignedDigest]  # by side
+
+    @property
+    def name(self) -> bytes:
+        return self.signed_digests[0].signature
+
+    @property
+    def epoch(self) -> int:
+        return self.manifest.terms.epoch
+
+    @property
+    def parties(self) -> tuple[bytes, ...]:
+        return self.manifest.terms.committee.dealers
+
+
+class Denial(Message, tag="denial"):
+    """A host's word that no check of that attempt failed for it. So one of the two hosts lies."""
+
+    epoch: Count
+    manifest: Bytes32
+    host: Bytes32
+    signature: Bytes64
+
+    @property
+    def name(self) -> bytes:
+        return self.signature
+
+    @property
+    def parties(self) -> tuple[bytes, ...]:
+        return (self.host,)
+
+
+class Forfeit(Message, tag="forfeit"):
+    """A convict had a seat in that epoch. The verdict and the listing prove it, so nobody signs.
+
+    A verdict has no date. Without this, an old one that was told again would cost a seat again.
+    """
+
+    epoch: Count
+    convict: Bytes32
+
+    @property
+    def name(self) -> bytes:
+        return self.convict
+
+    @property
+    def parties(self) -> tuple[bytes, ...]:
+        return (self.convict,)
+
+
+class ConflictNotice(Message, tag="conflict notice"):
+    """Proof that the hosts of an attempt disagree. It rests nobody, but it can open their views."""
+
+    manifest: Manifest
+    proof: Conflict | TokenConflict
+
+    @property
+    def name(self) -> bytes:
+        return self.manifest.id()
+
+    @property
+    def epoch(self) -> int:
+        return self.manifest.terms.epoch
+
+
+class Letter(Message, tag="letter"):
+    """From a host to its partner in `epoch`, by way of the registries, who do not read it."""
+
+    epoch: Count
+    sender: Bytes32
+    body: Annotated[bytes, msgspec.Meta(max_length=MAX_LETTER_BYTES)]
+    signature: Bytes64
+
+    @property
+    def name(self) -> bytes:
+        return self.signature
+
+
+Lasting = Verdict | Revocation | MirrorEviction
+Logged = Complaint | DealersConflict | Denial | Forfeit
+Notice = Lasting | Logged | ConflictNotice | Letter
+
+
+def complain(host: Signer, accusation: Accusation) -> Complaint:
+    return Complaint(accusation, host.sign("complaint", encode(accusation)))
+
+
+def deny(host: Signer, epoch: int, manifest: bytes) -> Denial:
+    return Denial(epoch, manifest, host.public, host.sign("denial", encode((epoch, manifest))))
+
+
+def write_letter(host: Signer, epoch: int, body: bytes) -> Letter:
+    return Letter(epoch, host.public, body, host.sign("letter", encode((epoch, body))))
+
+
+def evict_mirror(registry: Signer, operator: str, mirror: bytes) -> MirrorEviction:
+    signature = registry.sign("mirror eviction", encode((operator, mirror)))
+    return MirrorEviction(operator, mirror, registry.public, signature)
 
 
 def revoke(group: Signer, operator: str) -> Revocation:
@@ -142,19 +268,44 @@ def siblings(culprit: Machine, rosters: Iterable[Roster]) -> tuple[bytes, ...]:
     return tuple({m.key for m in kin if not m.address or m.address != culprit.address})
 
 
-def attest(signer: Signer, enrolment: Enrolment, claim: Conviction | Accusation) -> Attestation:
+def attest(signer: Signer, enrolment: Enrolment, claim: Conviction) -> Attestation:
     return Attestation(enrolment, signer.sign("notice", encode(claim)))
 
 
 def check_notice(config: Config, notice: Notice) -> None:
-    if isinstance(notice, Verdict):
-        _check_verdict(config, notice)
-    elif isinstance(notice, Complaint):
-        _check_complaint(config, notice)
-    elif isinstance(notice, Revocation):
-        _check_revocation(config, notice)
-    else:
-        _check_conflict(notice)
+    """Its signatures. Raises `PeerFault`."""
+    match notice:
+        case Verdict():
+            _check_verdict(config, notice)
+        case Revocation():
+            _check_revocation(config, notice)
+        case MirrorEviction(operator, mirror, registry, signature):
+            if all(each.key != registry for each in config.registries):
+                raise PeerFault("only a registry can say that a mirror was evicted")
+            _require_signed(registry, signature, "mirror eviction", (operator, mirror))
+        case Complaint(accusation, signature):
+            _require_signed(accusation.accuser, signature, "complaint", accusation)
+        case DealersConflict():
+            _check_dealers_conflict(notice)
+        case Denial(epoch, manifest, host, signature):
+            _require_signed(host, signature, "denial", (epoch, manifest))
+        case ConflictNotice():
+            _check_conflict(notice)
+        case Letter(epoch, sender, body, signature):
+            _require_signed(sender, signature, "letter", (epoch, body))
+
+
+def check_seats(roster: Roster, notice: Logged | ConflictNotice | Letter) -> None:
+    """That its machines could have met so, by the listing of its epoch. Raises `PeerFault`."""
+    match notice:
+        case Complaint(accusation) if not _could_have_met(roster, accusation):
+            raise PeerFault("a host may complain only of its partner or of a dealer")
+        case DealersConflict(manifest) | ConflictNotice(manifest):
+            check_committee(roster, manifest.terms.committee)
+        case Denial(host=host) | Letter(sender=host) if not roster.partner(host):
+            raise PeerFault("that machine is no host in that epoch")
+        case Forfeit(convict=key) if not roster.machine(key):
+            raise PeerFault("that machine has no seat in that epoch")
 
 
 def check_past_verdict(config: Config, verdict: Verdict) -> None:
@@ -176,18 +327,37 @@ def _check_revocation(config: Config, revocation: Revocation) -> None:
 
 
 def _check_verdict(config: Config, verdict: Verdict) -> None:
-    first, second = (
-        _signer(config, judge, verdict.conviction, Role.JUDGE) for judge in verdict.judges
-    )
+    first, second = (_judge(config, each, verdict.conviction) for each in verdict.judges)
     if first.operator == second.operator:
         raise PeerFault("a verdict needs judges of two operators")
 
 
-def _check_complaint(config: Config, complaint: Complaint) -> None:
-    accusation = complaint.accusation
-    accuser = _signer(config, complaint.accuser, accusation, Role.VOLUNTEER)
-    if accuser.key != accusation.accuser or accuser.key == accusation.accused:
-        raise PeerFault("a complaint must be signed by its maker, and name another machine")
+def _could_have_met(roster: Roster, accusation: Accusation) -> bool:
+    accuser, accused, dealers = accusation.accuser, accusation.accused, accusation.dealers or ()
+    ground, partner = accusation.ground, roster.partner(accuser)
+    as_partner = accused == partner and ground is not Ground.SILENT_DEALER
+    as_dealer = ground in (Ground.BREACH, Ground.SILENT_DEALER) and accused in roster.dealers
+    return (
+        partner is not None
+        and (as_partner or as_dealer)
+        and bool(dealers) == bool(accusation.manifest) == (ground is Ground.FAILED_CHECK)
+        and all(dealer in roster.dealers for dealer in dealers)
+        and len({roster[key].group for key in (accuser, accused, *dealers)}) == 2 + len(dealers)
+    )
+
+
+def _check_dealers_conflict(notice: DealersConflict) -> None:
+    of_a, of_b = notice.signed_digests
+    is_this_attempt = of_a.manifest == of_b.manifest == notice.manifest.id()
+    if not is_this_attempt or of_a.index != of_b.index or of_a.digest == of_b.digest:
+        raise PeerFault("the digests do not contradict each other")
+    if not all(map(SignedDigest.is_from, notice.signed_digests, notice.parties)):
+        raise PeerFault("the dealers did not sign these digests")
+
+
+def _require_signed(key: bytes, signature: bytes, purpose: str, claim: object) -> None:
+    if not is_signed(key, signature, purpose, encode(claim)):
+        raise PeerFault("the notice is not properly signed")
 
 
 def _check_conflict(notice: ConflictNotice) -> None:
@@ -200,13 +370,11 @@ def _check_conflict(notice: ConflictNotice) -> None:
         raise PeerFault("the hosts' statements do not conflict")
 
 
-def _signer(
-    config: Config, attestation: Attestation, claim: Conviction | Accusation, role: Role
-) -> Machine:
+def _judge(config: Config, attestation: Attestation, claim: Conviction) -> Machine:
     check_enrolment(config, attestation.enrolment)
     machine = attestation.enrolment.machine
-    if machine.role is not role:
-        raise PeerFault(f"the notice needs the signature of a {role.value}")
+    if machine.role is not Role.JUDGE:
+        raise PeerFault("the notice needs the signature of a judge")
     if not is_signed(machine.key, attestation.signature, "notice", encode(claim)):
         raise PeerFault("the notice is not properly signed")
     return machine

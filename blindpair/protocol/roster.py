@@ -179,6 +179,7 @@ class Roster:
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
+        self.group_cap = max(1, len(self.listed(Role.VOLUNTEER)))  # the most seats for one group
         self.removals: dict[bytes, Removal] = {}
         self.separated: set[frozenset[bytes]] = set()
         self._adopt(signed)

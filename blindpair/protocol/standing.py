@@ -1,0 +1,166 @@
+"""One for one: who is out, as a pure function of the log. There is no clock here, and no I/O.
+
+"B sent garbage" and "A lies that B did" look alike to everyone else. So a *quarrel* names machines
+of which at least one has cheated, and they all *rest* for the same hour. A quarrel is *void* if the
+cheater among them might be out already. So no honest machine rests unless a cheater gives up a seat
+for it, and that holds for any part of the log, in any order.
+
+Signatures and seats are checked before an entry gets here. See docs/protocol/disputes.md.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable
+from functools import cached_property
+from typing import NamedTuple
+
+from blindpair.base.codec import Count, Message, encode
+from blindpair.base.hashing import digest
+from blindpair.protocol.config import Name, group_of
+from blindpair.protocol.notices import Accusation, Complaint, Denial, Forfeit, Ground, Logged
+
+HOST_PRICE = 3
+"""In seats. A host that fails a check takes three other machines with it."""
+
+DEALERS_PER_HOST = 2
+"""Stalls part a host from so many in an epoch. Otherwise it could choose who deals for it."""
+
+GROUPS_TO_BENCH = 6
+"""A dealer sits out the epoch once it has stalled with hosts of so many groups."""
+
+
+class Entry(Message, dict=True):
+    """A notice, with all that the rule needs from the listing of its epoch."""
+
+    notice: Logged
+    operators: tuple[Name, ...]  # of the notice's parties
+    until_s: Count  # It lapses with the first listing of this date, in Unix time.
+
+    def __post_init__(self) -> None:
+        if len(self.operators) != len(self.notice.parties):
+            raise ValueError("an entry names the operator of each party")
+
+    @cached_property
+    def name(self) -> bytes:
+        return digest("log entry", encode(self))
+
+    @cached_property
+    def parties(self) -> dict[bytes, str]:
+        """Their operators, by key."""
+        return dict(zip(self.notice.parties, self.operators, strict=True))
+
+    @property
+    def is_stall(self) -> bool:
+        return isinstance(self.notice, Complaint) and self.notice.accusation.is_stall
+
+
+class Rest(NamedTuple):
+    operator: str
+    seats: int  # what it takes from its group's cap
+    entry: Entry  # its quarrel, or a convict's forfeit
+
+    @property
+    def may_be_judged(self) -> bool:
+        """Whether the liar has signed its lie, so that a verdict may soon free the others."""
+        notice = self.entry.notice
+        is_unsigned = isinstance(notice, Complaint) and notice.accusation.ground is Ground.BREACH
+        return not (is_unsigned or isinstance(notice, Forfeit))
+
+
+class Standing:
+    """`entries` are those that have not lapsed, and `cap` is the most seats that a group may have.
+
+    Verdicts and denials count wherever they stand, since each only takes machines out of a quarrel.
+    """
+
+    def __init__(self, entries: Iterable[Entry], cap: int, convicts: Container[bytes] = ()) -> None:
+        self.resting: dict[bytes, Rest] = {}  # with convicts, for as long as they cost a seat
+        self.spent: Counter[str] = Counter()  # seats, by group. The draw takes them from its cap.
+        self.parted: set[frozenset[bytes]] = set()  # couples that a stall keeps apart
+        self.benched: set[bytes] = set()  # dealers that sit out the epoch
+        self._cap, self._convicts = cap, convicts
+        self._dealers_left: Counter[bytes] = Counter()  # by host
+        self._kept_waiting: dict[bytes, set[str]] = defaultdict(set)  # hosts' groups, by dealer
+        entries = list(entries)
+        denials = (entry.notice for entry in entries if isinstance(entry.notice, Denial))
+        self._denied = {(denial.epoch, denial.manifest, denial.host) for denial in denials}
+        for entry in entries:
+            self.read(entry)
+
+    def holds(self, key: bytes, group: str) -> bool:
+        """Whether that volunteer is to get no work."""
+        return self._has_paid(key, group) or key in self.benched
+
+    def counts(self, entry: Entry) -> bool:
+        """Whether it would change anything as the log's next entry. Otherwise it is void."""
+        match entry.notice:
+            case Denial(epoch, manifest, host):
+                check = self._check_that_rests(host)
+                return check is not None and (check.epoch, check.manifest) == (epoch, manifest)
+            case Complaint(accusation) if accusation.is_stall:
+                return self._is_new_stall(entry, accusation)
+        return bool(self._prices(entry))
+
+    def read(self, entry: Entry) -> None:
+        """The log's next entry. A new denial or verdict needs a new `Standing`."""
+        match entry.notice:
+            case Denial():
+                pass
+            case Complaint(accusation) if accusation.is_stall:
+                if self._is_new_stall(entry, accusation):
+                    self._part(accusation, group_of(entry.parties[accusation.accuser]))
+            case _:
+                for key, seats in self._prices(entry).items():
+                    self.resting[key] = Rest(entry.parties[key], seats, entry)
+                    self.spent[group_of(entry.parties[key])] += seats
+
+    def quarrel_of(self, host: bytes) -> Entry | None:
+        """The one for which that host may have one attempt's views opened, if it rests for any."""
+        rest = self.resting.get(host)
+        if rest is None or host in self._convicts or host not in rest.entry.notice.parties[:2]:
+            return None
+        return rest.entry
+
+    def _has_paid(self, key: bytes, group: str) -> bool:
+        return key in self.resting or key in self._convicts or self.spent[group] >= self._cap
+
+    def _prices(self, entry: Entry) -> dict[bytes, int]:
+        """Whom a quarrel or a forfeit would rest, and the seats that each would cost its group."""
+        notice, parties = entry.notice, entry.parties
+        if isinstance(notice, Forfeit):
+            is_due = notice.convict in self._convicts and notice.convict not in self.resting
+            return {notice.convict: 1} if is_due else {}
+        free = [key for key in parties if not self._has_paid(key, group_of(parties[key]))]
+        couple, dealers = notice.parties[:2], free[2:]
+        if tuple(free[:2]) != couple:
+            return {}
+        if not (isinstance(notice, Complaint) and self._blames_dealers(notice.accusation)):
+            return dict.fromkeys(couple, 1)
+        # If neither host has cheated, both dealers have. So one that is still free will do.
+        return dict.fromkeys(couple, HOST_PRICE) | dict.fromkeys(dealers, 1) if dealers else {}
+
+    def _blames_dealers(self, accusation: Accusation) -> bool:
+        is_denied = (accusation.epoch, accusation.manifest, accusation.accused) in self._denied
+        return accusation.ground is Ground.FAILED_CHECK and not is_denied
+
+    def _check_that_rests(self, accused: bytes) -> Accusation | None:
+        notice = self.resting[accused].entry.notice if accused in self.resting else None
+        if isinstance(notice, Complaint) and notice.accusation.accused == accused:
+            return notice.accusation if self._blames_dealers(notice.accusation) else None
+        return None
+
+    def _is_new_stall(self, entry: Entry, stall: Accusation) -> bool:
+        is_of_partner = stall.ground is Ground.SILENT_PARTNER
+        return (
+            stall.couple not in self.parted
+            and (is_of_partner or self._dealers_left[stall.accuser] < DEALERS_PER_HOST)
+            and not any(self._has_paid(key, group_of(it)) for key, it in entry.parties.items())
+        )
+
+    def _part(self, stall: Accusation, hosts_group: str) -> None:
+        """Silence may be bad luck, so it rests nobody, and costs no seat."""
+        self.parted.add(stall.couple)
+        if stall.ground is Ground.SILENT_DEALER:
+            self._dealers_left[stall.accuser] += 1
+            self._kept_waiting[stall.accused].add(hosts_group)
+            if len(self._kept_waiting[stall.accused]) >= GROUPS_TO_BENCH:
+                self.benched.add(stall.accused)
