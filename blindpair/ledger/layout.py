@@ -20,6 +20,7 @@ AGENDAS = "registry/agenda/"
 STATEMENTS = "registry/statement/"
 VOTES = "registry/vote/"
 NOTICES = "registry/notice/"
+ORDER = "registry/order/"
 UPHELD = "registry/upheld/"
 CHAINS = "registry/chain/"
 HANDOVERS = "registry/handover/"
@@ -30,6 +31,9 @@ VOTE_SLOTS = 4
 VOTE_PAGES = 100
 PAGES = 32  # of notices, and as many of upheld verdicts
 PAGE_BYTES = 1 << 18
+ORDER_SLOTS = 256
+ORDER_NAMES = 32  # of the log's entries, in one slot
+ORDER_HELD_S = 256
 
 _KB = 1 << 10
 _MB = 1 << 20
@@ -53,6 +57,7 @@ class Kind(NamedTuple):
     writers: tuple[str, ...]
     owner: Owner | None = None
     is_unbounded: bool = False  # There is no limit to their number.
+    held_s: int = 0  # If set, a value is dated (`dated.py`), and cannot be replaced for so long.
 
 
 def _below(count: int) -> str:
@@ -62,6 +67,7 @@ def _below(count: int) -> str:
 _GATEWAY, _ISSUER, _REGISTRY, _OFFICE = ("gateway",), ("issuer",), ("registry",), ("office",)
 _OWN = f"({_DIGEST})"
 _VOTE = f"({_NAME}):{_below(VOTE_SLOTS)}(?:/{_below(VOTE_PAGES)})?"
+_ORDER_SLOT = f"({_NAME}):{_below(ORDER_SLOTS)}"
 
 KINDS = (
     # Sixteen tickets take under 4 KB, but a record of protocol 5 may be this large.
@@ -76,6 +82,7 @@ KINDS = (
     Kind(STATEMENTS, f"({_NAME}):{_below(TABLES)}", 384 * _KB, _REGISTRY, Owner.GROUP),
     Kind(VOTES, _VOTE, PAGE_BYTES + _KB, _REGISTRY, Owner.GROUP),
     Kind(NOTICES, f"{_OWN}/{_below(PAGES)}", PAGE_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
+    Kind(ORDER, _ORDER_SLOT, 33 * ORDER_NAMES, _REGISTRY, Owner.GROUP, held_s=ORDER_HELD_S),
     Kind(UPHELD, f"{_OWN}/{_below(PAGES)}", PAGE_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
     Kind(CHAINS, _OWN, MAX_ROSTER_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
     Kind(HANDOVERS, _OWN, MAX_ROSTER_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),

@@ -10,11 +10,12 @@ A refusal fails a whole batch, which its sender repeats. So every rule here is o
 writers keep, and the simulator holds them to it. Tokens' records are for `vetting.py`.
 """
 
+import time
 from collections import Counter
 from typing import Any, NamedTuple
 
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import codes, layout, records, shapes
+from blindpair.ledger import codes, dated, layout, records, shapes
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.layout import Kind, Owner
 from blindpair.ledger.shapes import Part
@@ -31,6 +32,7 @@ _SCANS = {
     "issuer": (codes.ROOT, BALLOTS),
     "registry": (
         *(layout.NOTICES, layout.UPHELD, layout.VOTES, layout.CHAINS, layout.HANDOVERS),
+        layout.ORDER,
         BALLOTS,
     ),
 }
@@ -101,6 +103,8 @@ def _check_part(caller: Caller, part: Part) -> None:
         if value is None:
             raise PeerFault("only a replica may delete")
         _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
+        if kind.held_s:
+            _check_date(kind, _before(part, key), payload(value))
         if kind.prefix == records.TOKENS:
             _before(part, key)  # `vetting.py` relies on both being compared.
             _before(part, records.FLOOR)
@@ -122,6 +126,13 @@ def _is_callers(caller: Caller, kind: Kind, key: str) -> bool:
         return True
     name = caller.holder.group if kind.owner is Owner.GROUP else caller.name
     return layout.owner_of(key) == name
+
+
+def _check_date(kind: Kind, old: bytes | None, new: bytes) -> None:
+    date_s = dated.date_of(new)
+    _require(abs(date_s - time.time()) <= dated.SLACK_S, "the value is not dated by our clock")
+    is_free = old is None or date_s >= dated.date_of(old) + kind.held_s
+    _require(is_free, "that value may not be replaced yet")
 
 
 def _check_draws(part: Part) -> None:
@@ -162,7 +173,7 @@ def _before(part: Part, key: str) -> bytes | None:
     """What the key holds if the transaction applies."""
     if key in part.values:
         return payload(part.values[key])
-    _require(part.versions.get(key) == ABSENT, "a write to the accounts compares the old value")
+    _require(part.versions.get(key) == ABSENT, "that write must compare the old value")
     return None
 
 

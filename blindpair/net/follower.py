@@ -79,6 +79,8 @@ class Session:
             await self._rate_limit.pay_for(frame)
             reply = heartbeat.decode_reply(frame)
             if isinstance(reply, heartbeat.Update):
+                # Each may cost us signatures to check, and a frame holds hundreds.
+                await self._rate_limit.pay(len(reply.notices) + len(reply.log))
                 return reply
             if self._replies.full():
                 raise PeerFault("the registry replied to nothing")

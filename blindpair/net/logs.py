@@ -52,6 +52,8 @@ def log_bug(error: BaseException) -> None:
 
 
 def _plain(value: object) -> object:
+    if isinstance(value, tuple):
+        return list(map(_plain, value))
     if isinstance(value, bytes):
         return value[:_KEY_PREFIX_BYTES].hex()
     return value.name.lower() if isinstance(value, Enum) else value

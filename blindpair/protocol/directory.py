@@ -1,7 +1,7 @@
 """All that a machine knows of the federation: the last few rosters, and the notices in force."""
 
 import contextlib
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable
 from typing import NamedTuple
 
@@ -31,6 +31,7 @@ MAX_EPOCHS = 32
 MAX_REVOCATIONS_PER_GROUP = 1024
 MAX_EVICTIONS_PER_REGISTRY = 256  # of mirrors
 MAX_MAIL_PER_SENDER = 4  # its newest letters
+MAX_UNCHECKED = 4096  # of one registry's words, while they wait for their epoch's roster
 MAX_CLOCK_SKEW_S = 60
 PASSING_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
 
@@ -64,6 +65,7 @@ class Directory:
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
         self.mail: dict[bytes, dict[bytes, Mail]] = {}  # by recipient, then by the notice's name
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
+        self._unchecked: dict[bytes, deque[Entry]] = {}  # by the registry that told us
 
     @property
     def standing(self) -> Standing:
@@ -119,6 +121,7 @@ class Directory:
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
         self.config = self.newest.config
         self.log.turn_to(self.newest.epoch, self.newest.listing.starts_at_s, self.newest.group_cap)
+        self._check_words_of(roster.epoch)
 
     def add_chain(self, chain: Chain) -> Config:
         """Returns its configuration. Replaying an earlier one changes nothing."""
@@ -140,15 +143,18 @@ class Directory:
                 return self._add_conflict(notice, now_s, sender)
             case Letter():
                 return self.add_mail(notice, now_s)
-        entry = self._entry_for(notice)
-        return entry is not None and self.log.append(entry)
+        return self._append(notice)
 
     def add_words(self, words: Iterable[Word], registry: bytes) -> None:
         """Lines of that registry's log. One that we can check ourselves needs no second word."""
         for word in words:
             self.log.hear(word, registry, self.config)
-            if word.entry not in self.log:
-                self.add_notice(word.entry.notice, 0.0)
+            if word.entry in self.log:
+                continue
+            if word.entry.notice.epoch in self.rosters:
+                self._append(word.entry.notice)
+            else:
+                self._unchecked.setdefault(registry, deque(maxlen=MAX_UNCHECKED)).append(word.entry)
 
     def is_told_by(self, registries: Container[bytes]) -> bool:
         """Whether their whole logs, between them, show every rest that no roster shows yet.
@@ -168,8 +174,6 @@ class Directory:
         roster = self.rosters.get(notice.epoch)
         recipient = roster.partner(sender) if roster else None
         if not (roster and recipient) or notice.name in self.mail.get(recipient, ()):
-            return False
-        if _is_in_reserve(roster, sender):
             return False
         check_seats(roster, notice)
         check_notice(self.config, notice)
@@ -275,19 +279,27 @@ class Directory:
         """By its own dates. It may have been replayed to us, without the listings that followed."""
         return self.newest.listing.starts_at_s >= _last_dispute_s(roster)
 
-    def _entry_for(self, notice: Logged) -> Entry | None:
-        """None if it comes too late to be checked, or from a machine that has no voice."""
+    def _append(self, notice: Logged) -> bool:
         if not (roster := self.rosters.get(notice.epoch)):
-            return None
+            return False
         check_seats(roster, notice)
         check_notice(self.config, notice)
-        return _entry(roster, notice) if self._has_voice(roster, notice) else None
+        return self._has_voice(roster, notice) and self.log.append(_entry(roster, notice))
+
+    def _check_words_of(self, epoch: int) -> None:
+        for waiting in self._unchecked.values():
+            entries = [each for each in waiting if each not in self.log]
+            waiting.clear()
+            waiting.extend(each for each in entries if each.notice.epoch != epoch)
+            with contextlib.suppress(PeerFault):  # Then that registry lies.
+                for entry in (each for each in entries if each.notice.epoch == epoch):
+                    self._append(entry.notice)
 
     def _has_voice(self, roster: Roster, notice: Logged) -> bool:
         """Whoever may be behind a quarrel must have a seat to lose. Its former keys have none."""
         if isinstance(notice, Complaint):
             makers = notice.parties[:1]
-            if notice.accusation.is_stall and _is_in_reserve(roster, makers[0]):
+            if notice.accusation.is_stall and is_in_reserve(roster, makers[0]):
                 return False
         else:
             makers = notice.parties if isinstance(notice, DealersConflict) else ()
@@ -344,7 +356,7 @@ class Directory:
                 del self.conflicts[manifest]
 
 
-def _is_in_reserve(roster: Roster, host: bytes) -> bool:
+def is_in_reserve(roster: Roster, host: bytes) -> bool:
     """Then it has had no work, and so nobody to wait for."""
     return any(host in pair for pair in roster.reserve_pairs())
 

@@ -58,10 +58,13 @@ class Log:
         placed.sort(key=lambda word: (word.place, word.entry.name))
         return placed + [word for word in self.words.values() if word.place is None]
 
+    def unplaced(self) -> list[Entry]:
+        return [word.entry for word in self.words.values() if word.place is None]
+
     def unshared(self, config: Config) -> list[Entry]:
         """Those that too few registries have told us for every other reader to take them too."""
         told = [self._heard[each.key] for each in config.registries]
-        unplaced = (word.entry for word in self.words.values() if word.place is None)
+        unplaced = self.unplaced()
         return [it for it in unplaced if sum(it.name in each for each in told) < config.majority]
 
     def turn_to(self, epoch: int, date_s: int, cap: int) -> None:

@@ -1,8 +1,8 @@
-"""What a registry must not forget: its notices, its suspensions, and the rosters still honoured.
+"""What a registry takes from reporters, and must not forget: notices, the log, and recent rosters.
 
-Notices are kept on disk, and shared through the ledger. Any registry can write there, so what we
-read is checked as if a stranger had reported it. Only our own disk vouches for a complaint whose
-epoch is past.
+Lasting notices are kept on disk, and in the ledger too, where they outlive every registry's disk.
+Any registry can write there, so what we read is checked as if a stranger had reported it. The log
+is kept on disk, and by the other registries.
 
 Rosters are kept on disk, since the ledger has only the newest, and none during a draw. Without
 them, no question from such an epoch could go on after every registry had restarted.
@@ -11,7 +11,6 @@ them, no question from such an epoch could go on after every registry had restar
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
@@ -20,18 +19,24 @@ from blindpair.ledger import layout
 from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.logs import Event, Key, log
-from blindpair.protocol.assignment import check_committee
+from blindpair.protocol.directory import Directory, is_in_reserve
+from blindpair.protocol.log import Word
 from blindpair.protocol.notices import (
     Complaint,
     ConflictNotice,
+    Forfeit,
+    Lasting,
+    Letter,
+    Logged,
+    MirrorEviction,
     Notice,
-    Revocation,
     Verdict,
-    check_notice,
+    check_seats,
 )
 from blindpair.protocol.roster import Roster, decode_signed_roster
+from blindpair.protocol5.suspensions import suspended_until_s
+from blindpair.registry.news import News
 from blindpair.registry.pages import Pages
-from blindpair.registry.suspension import MOST_CASES, Record, Suspensions
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
@@ -40,56 +45,79 @@ _ROSTER_WAIT_S = 1.0
 
 PREFIX = layout.NOTICES
 ROSTERS_FOLDER = "rosters"
-LastingNotice = Verdict | Complaint | Revocation
-decode_notice: Decoder[LastingNotice] = Decoder(LastingNotice)
-# With the Unix time at which the record's clock read zero.
-_decode_record: Decoder[tuple[float, Record]] = Decoder(tuple[float, Record])
+decode_notice: Decoder[Lasting] = Decoder(Lasting)
+_decode_log: Decoder[list[Word]] = Decoder(list[Word])
 
 
 class Evicted(Event):
     machine: Key
 
 
-class ConvictedAgain(Event):
-    machine: Key
-
-
 class Archive:
-    def __init__(
-        self, folder: Folder, store: Store, suspensions: Suspensions, announce: Callable[[], None]
-    ) -> None:
-        directory = suspensions.directory
-        self._directory, self._announce = directory, announce
-        self._pages = Pages(store, PREFIX, self._is_kept)
-        self._suspensions, self._suspensions_file = suspensions, folder.path / "suspensions"
-        self._reported: dict[tuple[int, bytes], list[bytes]] = {}  # conflicts, by epoch and host
-        self._verdicts = Folder(folder.path / "verdicts").path
-        self._complaints = Folder(folder.path / "complaints").path
+    def __init__(self, folder: Folder, store: Store, directory: Directory, news: News) -> None:
+        self._directory, self._news = directory, news
+        self._pages = Pages(store, PREFIX, _is_lasting)
+        self._log_file, self._verdicts = (
+            folder.path / "quarrels",
+            Folder(folder.path / "verdicts").path,
+        )
         self._rosters = Folder(folder.path / ROSTERS_FOLDER).path
+        self._opened: dict[tuple[bytes, bytes], bytes] = {}  # manifests, by quarrel and host
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._has_news = asyncio.Event()
         self._has_unsaved = False
         self.is_read = asyncio.Event()  # set once we have all the notices in the ledger
-        verdicts = (*self._verdicts.glob("*.verdict"), *self._verdicts.glob("*.further"))
-        for path in (*verdicts, *self._complaints.glob("*.complaint")):
+        for path in (*self._verdicts.glob("*.verdict"), *self._verdicts.glob("*.mirror")):
             with contextlib.suppress(PeerFault):
                 directory.add_notice(decode_notice(path.read_bytes()), time.time())
         with contextlib.suppress(PeerFault, FileNotFoundError):
-            began_at_s, record = _decode_record(self._suspensions_file.read_bytes())
-            suspensions.restore(record, now_s=time.time() - began_at_s)
+            for word in _decode_log(self._log_file.read_bytes()):
+                directory.log.keep(word)
+        self._suspended_until_s: dict[bytes, float] = {}  # by release 0.4.0
+        with contextlib.suppress(PeerFault, FileNotFoundError):
+            stored = (folder.path / "suspensions").read_bytes()
+            self._suspended_until_s = suspended_until_s(stored, directory.config.rules.suspension_s)
+
+    def require_unsuspended(self, key: bytes) -> None:
+        """Whom we held out before the upgrade stays out of our votes until that hour is over."""
+        if time.time() < self._suspended_until_s.get(key, 0):
+            raise PeerFault("the machine was suspended before the upgrade, for an hour at most")
 
     async def take(self, notice: Notice, reporter: bytes) -> None:
         """Put a notice in force at once, whatever the ledger does. `PeerFault` if it is unsound.
 
-        `Unavailable` if its epoch has not reached us, so that the reporter will try again.
+        `Unavailable` if it does not count as yet, so that the reporter will try again.
         """
-        if isinstance(notice, Complaint):
-            await self._reach(notice.accusation.epoch)
+        if isinstance(notice, Lasting):
+            await self.adopt(notice)
+            return
+        roster = await self._roster_of(notice.epoch)
+        check_seats(roster, notice)
         if isinstance(notice, ConflictNotice):
-            await self._reach(notice.manifest.terms.epoch)
             self._take_conflict(notice, reporter)
-        elif await self._adopt(notice):
-            self._has_unsaved = True
+        elif isinstance(notice, Letter):
+            self._take_letter(roster, notice, reporter)
+        else:
+            self._append(notice)
+
+    async def adopt(self, notice: Lasting) -> None:
+        if not self._directory.add_notice(notice, time.time()):
+            return
+        self._has_unsaved = True
+        if isinstance(notice, Verdict):
+            log(Evicted(notice.conviction.key))
+            self.charge_for_convicts()
+        self._news.announce()
+        kind = "mirror" if isinstance(notice, MirrorEviction) else "verdict"
+        path = self._verdicts / f"{notice.name.hex()}.{kind}"
+        await asyncio.to_thread(write_if_room, path, encode(notice))
+
+    def charge_for_convicts(self) -> None:
+        """Each costs its group a seat for the hour after the last listing that has it."""
+        directory = self._directory
+        for convict in [key for key in directory.verdicts if directory.machine(key)]:
+            epoch = max(at for at, roster in directory.rosters.items() if roster.machine(convict))
+            directory.add_notice(Forfeit(epoch, convict), time.time())
 
     def note_roster(self) -> None:
         """The disk is read once the newest is known, so that an old disk never passes for new."""
@@ -114,31 +142,20 @@ class Archive:
     async def _reread(self) -> None:
         for item in await self._pages.read():
             with contextlib.suppress(PeerFault):
-                await self._adopt(decode_notice(item))
+                await self.adopt(decode_notice(item))
             await asyncio.sleep(0)  # A liar's many notices must keep no heartbeat waiting.
         self._has_unsaved = True
         self.is_read.set()
 
     async def _save(self) -> None:
-        directory, self._has_unsaved = self._directory, False
-        # One group can bring about any number of verdicts, and those have other pages too.
-        lasting: list[LastingNotice] = [*directory.revocations.values()]
-        lasting += [*directory.verdicts.values(), *directory.complaints.values()]
+        self._has_unsaved = False
         try:
-            await self._pages.add([encode(notice) for notice in lasting])
+            await self._pages.add([encode(notice) for notice in self._directory.lasting])
         except Unavailable:
             self._has_unsaved = True
 
-    def _is_kept(self, item: bytes) -> bool:
-        with contextlib.suppress(PeerFault):
-            notice = decode_notice(item)
-            if isinstance(notice, Complaint):
-                return self._directory.is_current(notice, time.time())
-            return True
-        return False
-
     async def keep_notices(self) -> None:
-        """No complaint has standing until we have a roster, so the first one brings a reading."""
+        """A verdict's judges may be those of the roster in force, so the first brings a reading."""
         reread_at_s, had_roster = 0.0, False
         while True:
             with contextlib.suppress(Unavailable):
@@ -150,22 +167,12 @@ class Archive:
                     await self._save()
             await asyncio.sleep(WRITE_S)
 
-    async def keep_complaints(self) -> None:
-        kept: list[Complaint] = []
+    async def keep_log(self) -> None:
+        ours, kept = self._directory.log, list[Word]()
         while True:
-            if kept != (current := list(self._directory.complaints.values())):
-                kept = current
-                files = {f"{each.name.hex()}.complaint": encode(each) for each in kept}
-                await asyncio.to_thread(_mirror_into, self._complaints, files)
-            await asyncio.sleep(WRITE_S)
-
-    async def keep_suspensions(self) -> None:
-        kept = None
-        while True:
-            if kept != (record := self._suspensions.record()):
-                kept = record
-                saved = encode((time.time() - self._suspensions.now_s, record))
-                await asyncio.to_thread(write_if_room, self._suspensions_file, saved)
+            if kept != (words := list(ours.words.values())):
+                kept = words
+                await asyncio.to_thread(write_if_room, self._log_file, encode(words))
             await asyncio.sleep(WRITE_S)
 
     async def keep_rosters(self) -> None:
@@ -179,74 +186,50 @@ class Archive:
                 files = {f"{epoch}.roster": encode(each.signed) for epoch, each in rosters.items()}
                 await asyncio.to_thread(_mirror_into, self._rosters, files)
 
-    async def _reach(self, epoch: int) -> None:
+    async def _roster_of(self, epoch: int) -> Roster:
         """Its reporter may have had the roster a moment before us, from another registry."""
-        due_s = time.monotonic() + _ROSTER_WAIT_S
-        while max(self._directory.rosters, default=-1) < epoch:
-            if time.monotonic() > due_s:
-                raise Unavailable("that epoch has not begun here")
+        due_s, directory = time.monotonic() + _ROSTER_WAIT_S, self._directory
+        while epoch not in directory.rosters:
+            if time.monotonic() > due_s or epoch < max(directory.rosters, default=0):
+                raise Unavailable("that epoch's roster is not known here")
             await asyncio.sleep(_ROSTER_WAIT_S / 20)
+        return directory.rosters[epoch]
 
-    async def _adopt(self, notice: LastingNotice) -> bool:
-        """Whether it was news. Every notice but a conflict comes into force here."""
-        if not (self._has_standing(notice) and self._directory.add_notice(notice, time.time())):
-            return False
-        self._announce()
-        is_further = isinstance(notice, Verdict) and self._directory.is_further(notice)
-        if isinstance(notice, Verdict):
-            log((ConvictedAgain if is_further else Evicted)(notice.conviction.key))
-        if not isinstance(notice, Complaint):
-            path = self._verdicts / f"{notice.name.hex()}.{'further' if is_further else 'verdict'}"
-            await asyncio.to_thread(write_if_room, path, encode(notice))
-        return True
-
-    def _has_standing(self, notice: LastingNotice) -> bool:
-        """A host may complain of its partner or a dealer. An absence explains a stall by itself."""
-        if not isinstance(notice, Complaint):
-            return True
-        accusation = notice.accusation
-        roster = self._directory.rosters.get(accusation.epoch)
-        if roster is None or (partner := roster.partner(accusation.accuser)) is None:
-            return False
-        if notice.accuser.enrolment.machine.operator != roster[accusation.accuser].operator:
-            return False  # Several groups can enrol one key, and it must count for one of them.
-        if accusation.accused not in ((partner,) if accusation.is_partner else roster.dealers):
-            return False
-        are_strangers = roster[accusation.accused].group != roster[accusation.accuser].group
-        are_serving = all(map(self._directory.is_serving, accusation.couple))
-        return are_strangers and (accusation.is_deliberate or are_serving)
+    def _append(self, notice: Logged) -> None:
+        directory = self._directory
+        if directory.add_notice(notice, time.time()):
+            self._news.announce()
+        is_stall = isinstance(notice, Complaint) and notice.accusation.is_stall
+        is_judged = any(key in directory.verdicts for key in notice.parties[:2])
+        if not (is_stall or is_judged or directory.has_logged(notice)):
+            raise Unavailable("the notice is void, as things stand")
 
     def _take_conflict(self, notice: ConflictNotice, reporter: bytes) -> None:
-        """Each starts a quarrel. Passing one on opens an honest host's view, so only a host's
-        first is passed on, and only once the hosts must answer for it. A cheater thus exposes its
-        own first, and at worst its partner's. A host repeats its first until it is passed on.
-
-        Once that has convicted its partner, its next takes the place of the first, and so on.
-        Those open only the convict's view, since `Feed` does not tell the convict's side.
-
-        The members hear a rumour of any that will suspend them, and tell the other registries.
-        Otherwise a cheater could tell just two, and a lying third second only its victims.
-        """
-        terms, directory = notice.manifest.terms, self._directory
-        roster, committee = directory.rosters.get(terms.epoch), terms.committee
-        if roster is None or reporter not in committee.members:
+        """Passing one on opens an honest host's view too, which a cheater could read with the help
+        of that view's judge. So only a resting host's first is passed on, and a quarrel opens two
+        attempts at most. A host reports to all in one order, so its first gains a majority."""
+        directory, committee = self._directory, notice.manifest.terms.committee
+        if reporter not in committee.hosts or any(map(directory.is_evicted, committee.hosts)):
             return
-        check_notice(directory.config, notice)
-        check_committee(roster, committee)
-        members = [roster[key] for key in committee.members]
-        is_answerable = self._suspensions.note_conflict(members, notice.name)
-        if self._suspensions.takes_all(notice.name) and directory.add_rumour(notice, time.time()):
-            self._announce()
-        reported = self._reported.items()
-        self._reported = {by: names for by, names in reported if by[0] in directory.rosters}
-        if reporter not in committee.hosts or directory.is_evicted(reporter):
-            return
-        names = self._reported.setdefault((terms.epoch, reporter), [])
-        if notice.name not in names and len(names) < MOST_CASES:
-            names.append(notice.name)
-        is_next = directory.first_unaccounted(names, committee.hosts) == notice.name
-        if is_answerable and is_next and directory.add_notice(notice, time.time()):
-            self._announce()
+        if not (quarrel := directory.standing.quarrel_of(reporter)):
+            raise Unavailable("only a resting host's conflict is passed on")
+        self._opened = {by: it for by, it in self._opened.items() if by[0] in directory.log.words}
+        is_first = self._opened.setdefault((quarrel.name, reporter), notice.name) == notice.name
+        if is_first and directory.add_notice(notice, time.time()):
+            self._news.hurry(committee.members)
+
+    def _take_letter(self, roster: Roster, letter: Letter, reporter: bytes) -> None:
+        if reporter != letter.sender or is_in_reserve(roster, reporter):
+            raise Unavailable("only a host that has work may write to its partner")
+        if self._directory.add_mail(letter, time.time()):
+            self._news.hurry([roster.partner(reporter) or b""])
+
+
+def _is_lasting(item: bytes) -> bool:
+    with contextlib.suppress(PeerFault):
+        decode_notice(item)
+        return True
+    return False
 
 
 def _mirror_into(folder: Path, files: dict[str, bytes]) -> None:

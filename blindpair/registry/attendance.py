@@ -19,8 +19,6 @@ from blindpair.protocol.enrolment import (
 )
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
-from blindpair.registry.stalls import resting, separated
-from blindpair.registry.suspension import Cause, Suspensions
 from blindpair.registry.votes import Vote, by_position
 
 # Clients and volunteers find out for themselves that a service is down, and one that was removed
@@ -28,6 +26,7 @@ from blindpair.registry.votes import Vote, by_position
 SERVICE_SILENCE_S = 60.0
 JUDGE_SILENCE_S = 10.0  # clients cannot see it for themselves, and should name other judges
 MAX_STEP_S = 1.0
+VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
 QUIET_S = 8.0  # twice the longest that a machine waits before it dials again
 # While a federation starts up, every newcomer is worth a new epoch.
 STARTUP_S = 60.0
@@ -67,14 +66,10 @@ class Attendance:
         self.directory = directory
         self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
-        self.suspensions = Suspensions(
-            directory, lambda: min(max(0.0, clock() - self._ticked_s), MAX_STEP_S)
-        )
-        self.suspended: tuple[bytes, ...] = ()  # as we tell the gateways
+        self._out_since_s: dict[bytes, float] = {}
         self._needed: set[bytes] = set()
         self._prompted: dict[int, tuple[float, set[_Party]]] = {}  # when, and who ended an epoch
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
-        self.evicted_mirrors: set[str] = set()  # those of them that a majority has caught
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
         self.has_heard_all = False  # since our start, every living machine has had time to find us
 
@@ -96,8 +91,7 @@ class Attendance:
     def knows(self, roster: Roster) -> bool:
         return all(m.key in self._presences for role in Role for m in roster.serving(role))
 
-    def tick(self, now_s: float) -> dict[bytes, Cause]:
-        """Returns the machines that we now suspend, and why."""
+    def tick(self, now_s: float) -> None:
         self._clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
         self._ticked_s = now_s
         is_quiet = self._clock_s - self._last_arrival_s > QUIET_S
@@ -108,10 +102,16 @@ class Attendance:
             if not presence.linked and self._is_silent(presence.enrolment.machine):
                 del self._presences[key]
         machines = (presence.enrolment.machine for presence in self._presences.values())
-        volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
-        causes = self.suspensions.tick(self._clock_s, volunteers, has_heard_all=self.has_heard_all)
-        self.suspended = self._suspended() if self.suspensions.keys() else ()
-        return causes
+        out = {machine.key for machine in machines if self.directory.is_out(machine)}
+        out.update(self.directory.standing.resting)
+        self._out_since_s = {key: self._out_since_s.get(key, self._clock_s) for key in out}
+
+    def is_staying(self, key: bytes) -> bool:
+        """Whether we hear that machine, and it has not asked to leave."""
+        presence = self._presences.get(key)
+        return bool(
+            presence and not (presence.draining or self._is_silent(presence.enrolment.machine))
+        )
 
     def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
         machine = enrolment.machine
@@ -164,16 +164,16 @@ class Attendance:
             tuple(presence.enrolment for presence in fit),
             tuple(presence.enrolment.machine.key for presence in fit if presence.reachable),
             directory.newest.pairs if directory.rosters else (),
-            tuple(sorted((min(couple), max(couple)) for couple in separated(directory))),
-            tuple(sorted(self.suspensions.spent.items())),
-            tuple(sorted(self.evicted_mirrors)),
-            self.suspensions.signed(),
-            tuple(sorted(self.suspensions.keys())),
+            (),
+            (),
+            tuple(sorted(directory.evicted_mirrors)),
+            tuple(sorted(filter(self._is_overdue, directory.standing.resting))),
         )
 
     def changes(self, listing: Listing) -> Changes:
-        couples = by_position(listing, separated(self.directory, listing.epoch))
-        slow = resting(self.directory, listing.epoch, self._is_present, self.suspensions.keys())
+        standing = self.directory.standing
+        couples = by_position(listing, standing.parted)
+        slow = standing.benched
         gone = {at: Removal.GONE for at, each in enumerate(listing.machines) if each.key in slow}
         return Changes(gone | self.removals(listing.machines), couples)
 
@@ -217,15 +217,12 @@ class Attendance:
         counts = Counter(party for parties in earlier for party in parties)
         return {party for party, count in counts.items() if count >= _PROMPTINGS}
 
-    def _suspended(self) -> tuple[bytes, ...]:
-        """Listed or not, since one registry's vote can list a machine again for a moment.
-
-        A fallen group's are those of two epochs, as a gateway may not have the newest yet.
-        """
-        rosters = list(self.directory.rosters.values())[-2:]
-        listed = (machine for roster in rosters for machine in roster.listed(Role.VOLUNTEER))
-        fallen = {each.key for each in listed if self.suspensions.holds(each)}
-        return tuple(sorted(fallen.union(self.suspensions.keys())))
+    def _is_overdue(self, key: bytes) -> bool:
+        """A roster cannot take a removal back, so it gives the judges time to free the honest."""
+        standing = self.directory.standing
+        if (rest := standing.resting.get(key)) and not rest.may_be_judged:
+            return True
+        return self._clock_s - self._out_since_s.get(key, self._clock_s) >= VERDICT_DUE_S
 
     def _spacing_s(self, now_s: float) -> float:
         """Machines keep only so many rosters, and a dispute needs its own for two deadlines."""
@@ -235,7 +232,7 @@ class Attendance:
 
     def _lacks_committee(self, roster: Roster, newcomers: list[Machine]) -> bool:
         """Where another draw might give one."""
-        parted = roster.separated & self._recent_quarrels(roster.epoch)
+        parted = roster.separated
         return bool(parted or _changed(roster, newcomers)) and not has_committee(roster)
 
     def _upheaval(
@@ -249,7 +246,7 @@ class Attendance:
         changed = {
             m.key: _party(m) for m in _changed(roster, newcomers) if _party(m) not in unheeded
         }
-        parted = roster.separated & self._recent_quarrels(roster.epoch)
+        parted = roster.separated
         idlers = []  # of each idle pair
         for pair in roster.pairs:
             parties = {_party(roster[key]) for key in pair}
@@ -263,10 +260,6 @@ class Attendance:
         enough = UPHEAVAL_SHARE * len(roster.listed(Role.VOLUNTEER))
         counted = sum(min(count, math.ceil(enough / 2)) for count in counts.values())
         return [{party} for party in changed.values()] if counted >= enough else []
-
-    def _recent_quarrels(self, epoch: int) -> set[frozenset[bytes]]:
-        accusations = (complaint.accusation for complaint in self.directory.complaints.values())
-        return {each.couple for each in accusations if epoch - each.epoch < _EPOCHS_LOOKED_BACK}
 
     def _judges_to_keep(self, enrolments: Iterable[Enrolment]) -> int:
         """With fewer there would be no committee, or none with the judges' own volunteers."""
@@ -284,7 +277,7 @@ class Attendance:
         return set(list(latest.values())[:count])
 
     def _fit(self) -> list[Presence]:
-        watched = self.suspensions.operators()  # or their machines would return under new keys
+        watched = self._resting()  # or their machines would return under new keys
         version = self._config.version  # a volunteer without its model would only decline work
         fit = [
             presence
@@ -297,11 +290,18 @@ class Attendance:
         surplus = self._surplus([presence.enrolment for presence in fit])
         return [presence for presence in fit if presence.enrolment.machine.key not in surplus]
 
+    def _resting(self) -> Counter[str]:
+        """By operator. A verdict has its own bar, which a pardon can lift."""
+        rests, convicts = self.directory.standing.resting.items(), self.directory.verdicts
+        return Counter(
+            it.operator for key, it in rests if key not in convicts and self._is_overdue(key)
+        )
+
     def _surplus(self, enrolments: list[Enrolment]) -> set[bytes]:
         """A machine that is out keeps its place in the invitation. Otherwise it could return under
         a key that it had listed earlier, and pass for its own sibling."""
         verdicts, pardons = self.directory.verdicts, self.directory.config.pardons
-        taken = self.suspensions.operators()
+        taken = self._resting()
         taken.update(verdicts[key].conviction.operator for key in verdicts if key not in pardons)
         kin = (each for each in enrolments if each.machine.operator in taken)
         surplus = set()
@@ -324,18 +324,12 @@ class Attendance:
             return Removal.EVICTED
         if machine.role is Role.MIRROR and machine.operator in self.lying_mirrors:
             return Removal.EVICTED
-        if machine.role is Role.VOLUNTEER and self.suspensions.holds(machine):
+        if machine.role is Role.VOLUNTEER and self._is_overdue(machine.key):
             return Removal.SUSPENDED
         presence = self._presences.get(machine.key)
         if presence and presence.draining and machine.role is not Role.JUDGE:  # It may be needed.
             return Removal.DRAINING
         return Removal.GONE if self._is_silent(machine) else None
-
-    def _is_present(self, key: bytes) -> bool:
-        presence = self._presences.get(key)
-        if presence is None:
-            return not self.has_heard_all
-        return not self._is_silent(presence.enrolment.machine)
 
     def _is_silent(self, machine: Machine) -> bool:
         limit_s = self._rules.silence_s

@@ -25,16 +25,17 @@ from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import LISTED_ROLES, Config, Role
 from blindpair.protocol.directory import Directory
+from blindpair.protocol.notices import evict_mirror
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair.registry.amendments import spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.catching_up import CatchingUp
 from blindpair.registry.handover import Handover
-from blindpair.registry.missed_rosters import MissedRosters
+from blindpair.registry.news import News
+from blindpair.registry.ordering import keep_in_order
+from blindpair.registry.peers import Peers
 from blindpair.registry.seat import Seat, has_opened
-from blindpair.registry.server import News, Server
-from blindpair.registry.suspension import Cause
+from blindpair.registry.server import Server
 from blindpair.registry.upholding import Upholder
 from blindpair.registry.watcher import Watcher
 
@@ -46,6 +47,7 @@ _WAIT_FILE = "waiting.json"  # for which version, and since when
 SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not removed", ["role"])
 EPOCH = Gauge("blindpair_roster_epoch", "The newest roster's epoch")
 EVICTIONS = Gauge("blindpair_evictions", "Verdicts in force")
+RESTING = Gauge("blindpair_resting", "Volunteers that rest after a quarrel")
 
 
 class Settings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -90,11 +92,22 @@ class Separated(Event):
     partner: Key
 
 
-class Suspended(Event):
-    """A removal need not follow, since a new epoch can leave the machine out first."""
+class Rested(Event):
+    """A removal need not follow, since a verdict or a new epoch can come first."""
 
     machine: Key
-    cause: Cause
+    parties: tuple[Key, ...]  # of its quarrel, with any accuser first
+
+
+class Freed(Event):
+    """Its rest is over, by a verdict on another, by a denial, or by time."""
+
+    machine: Key
+
+
+class MirrorEvicted(Event):
+    operator: str
+    pardon: str  # what an amendment must name, to let that operator run a mirror again
 
 
 async def run(settings: Settings) -> None:
@@ -108,17 +121,17 @@ class Node:
         self._key, self._links = self._folder.signer().public, Links(self._folder.signer())
         self._directory, self._news = Directory(read_config(settings.config)), News()
         self._attendance = Attendance(self._directory, time.monotonic(), time.monotonic)
-        suspensions = self._attendance.suspensions
-        self._archive = Archive(self._folder, store, suspensions, self._news.announce)
+        self._archive = Archive(self._folder, store, self._directory, self._news)
         self._handover = Handover(self._folder, store, self._directory, Path(settings.publication))
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
-        self._catching_up = CatchingUp(self._folder.signer(), suspensions, self._watcher)
-        self._missed = MissedRosters(self._folder.signer(), self._directory, self._note_earlier)
+        adopt, note_roster = self._archive.adopt, self._archive.note_roster
+        self._peers = Peers(self._links, self._directory, self._news, adopt, note_roster)
+        self._resting: dict[bytes, tuple[bytes, ...]] = {}  # as last logged, with their quarrels
+        self._log_changes = -1
 
     async def run(self) -> None:
-        take, answer = self._archive.take, self._catching_up.answer
-        server = Server(self._folder, self._links, self._attendance, self._news, take, answer)
+        server = Server(self._folder, self._links, self._attendance, self._news, self._archive)
         amendments = spread(
             self._folder.path, self._store, self._directory, self._handover, self._news.announce
         )
@@ -130,9 +143,9 @@ class Node:
             serve_metrics(self._settings.metrics_listen),
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
-            background(self._archive.keep_notices(), self._archive.keep_complaints()),
-            background(self._archive.keep_rosters(), self._archive.keep_suspensions()),
-            background(self._upholder.run(), self._missed.run(), work_in_bursts()),
+            background(self._archive.keep_notices(), self._archive.keep_log()),
+            background(self._archive.keep_rosters(), self._keep_in_order()),
+            background(self._upholder.run(), self._peers.run(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -141,16 +154,39 @@ class Node:
         while True:
             await asyncio.sleep(TICK_S)
             self._tick()
+            await self._sign_evictions()
+
+    async def _keep_in_order(self) -> None:
+        await self._peers.catch_up()  # They know the places that the ledger no longer shows.
+        await keep_in_order(self._store, self._directory, self._key, self._news)
+
+    async def _sign_evictions(self) -> None:
+        for operator, mirror in self._watcher.evictions().items():
+            if (operator, mirror, self._key) not in self._directory.mirror_evictions:
+                with contextlib.suppress(PeerFault):  # An amendment may have unseated us.
+                    await self._archive.adopt(evict_mirror(self._links.signer, operator, mirror))
+                    log(MirrorEvicted(operator, mirror.hex()))
 
     def _tick(self) -> None:
         self._directory.forget(time.time())
         self._attendance.lying_mirrors = self._watcher.liars
-        self._attendance.evicted_mirrors = self._watcher.evicted
-        suspended = self._attendance.suspended
-        for key, cause in self._attendance.tick(time.monotonic()).items():
-            log(Suspended(key, cause))
-        if self._attendance.suspended != suspended:
-            self._news.announce()
+        self._attendance.tick(time.monotonic())
+        if self._log_changes != self._directory.log.changes:
+            self._archive.charge_for_convicts()
+            self._log_changes = self._directory.log.changes
+            self._note_rests()
+
+    def _note_rests(self) -> None:
+        rests, convicts = self._directory.standing.resting.items(), self._directory.verdicts
+        resting = {key: rest.entry.notice.parties for key, rest in rests if key not in convicts}
+        before, self._resting = self._resting, resting
+        changed = [key for key in before | resting if before.get(key) != resting.get(key)]
+        for key in changed:
+            if key not in convicts:
+                log(Rested(key, resting[key]) if key in resting else Freed(key))
+        RESTING.set(len(resting))
+        self._news.hurry(changed)
+        self._news.announce()
 
     async def _keep_seat(self) -> None:
         page_hash = None
@@ -158,8 +194,8 @@ class Node:
             known_version = self._directory.latest.version
             config, chain = await self._first_seat()
             page_hash = await self._prepare(config, known_version)
-        async with background(self._catching_up.run(config)):
-            await self._sit(config, chain, page_hash)
+        await self._peers.catch_up()
+        await self._sit(config, chain, page_hash)
 
     async def _sit(self, config: Config, chain: Chain, page_hash: bytes) -> None:
         """Sit under one configuration, until all machines are ready for the next. We wait only
@@ -168,7 +204,6 @@ class Node:
             first_keys = Path(self._settings.publication)
             seat = Seat(config, self._folder, self._store, self._attendance, first_keys)
             self._attendance.adopt(config)
-            await self._catching_up.may_vote.wait()
             self._tick()
             async with background(seat.run(page_hash, partial(self._publish, chain))):
                 next_hash = None
@@ -262,7 +297,6 @@ class Node:
             await asyncio.sleep(TICK_S)
 
     def _publish(self, chain: Chain, signed: SignedRoster) -> None:
-        self._missed.knows_newest.set()
         is_first = not self._news.gives_rosters
         self._news.gives_rosters = True
         version = signed.certificate.version
@@ -273,14 +307,9 @@ class Node:
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
             self._directory.add_roster(SignedRoster(signed.listing, signed.certificate, chain))
             self._archive.note_roster()
-            self._watcher.note_roster()
             self._news.announce(is_new_epoch=is_first or not known)
             self._log_change(before)
             self._write_status()
-
-    def _note_earlier(self) -> None:
-        self._archive.note_roster()
-        self._news.announce()
 
     def _log_change(self, before: Roster | None) -> None:
         roster = self._directory.newest

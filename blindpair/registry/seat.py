@@ -100,7 +100,6 @@ class Seat:
         await self._load_votes()
         if signed := agreement.certified():
             publish(signed)
-            self._attendance.suspensions.note_majority(agreement.suspended)
         self.has_read = True
         agreement.speak(self._changes)
         if self._may_call() and agreement.should_call(await self._wants_new_epoch()):

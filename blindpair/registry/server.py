@@ -5,7 +5,7 @@ import contextlib
 import math
 import random
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from functools import partial
 
 from blindpair.base.codec import encode
@@ -13,16 +13,29 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder
+from blindpair.net.follower import LOG_READERS
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.config import Role
+from blindpair.protocol.directory import Directory
 from blindpair.protocol.envelopes import Terms
-from blindpair.protocol.notices import ConflictNotice, Notice, Revocation, Verdict
+from blindpair.protocol.log import Word
+from blindpair.protocol.notices import (
+    Accusation,
+    Complaint,
+    ConflictNotice,
+    Ground,
+    Letter,
+    Notice,
+    Revocation,
+    Verdict,
+)
 from blindpair.protocol.roster import Machine
+from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
-from blindpair.registry.catching_up import Exclusions
+from blindpair.registry.news import News
 from blindpair.registry.upholding import saved_words
 
 PROBE_TIMEOUT_S = 5.0
@@ -37,24 +50,6 @@ STRANGER_GAP_S = 0.5
 _CONFIGS_ENDORSED = 5
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
 UPDATES_PER_S = 500
-
-TakeNotice = Callable[[Notice, bytes], Awaitable[None]]  # with its reporter's key
-
-
-class News:
-    """Wakes the links that wait for it: all of them for a new epoch, and else those not resting."""
-
-    def __init__(self) -> None:
-        self.changed, self.new_epoch = asyncio.Event(), asyncio.Event()
-        # Until the ledger has shown the newest, our only roster may be a handover of any age.
-        self.gives_rosters = False
-
-    def announce(self, is_new_epoch: bool = False) -> None:
-        self.changed.set()
-        self.changed = asyncio.Event()
-        if is_new_epoch:
-            self.new_epoch.set()
-            self.new_epoch = asyncio.Event()
 
 
 class Turns:
@@ -80,15 +75,15 @@ class Turns:
 
 
 class Feed:
-    """What one machine has been told on one link."""
+    """What has been told on one link: to a machine, or else to another registry."""
 
-    def __init__(self, attendance: Attendance, machine: Machine, signer: Signer) -> None:
-        self._attendance, self._directory = attendance, attendance.directory
-        self._machine, self._signer = machine, signer
-        self._suspended: tuple[bytes, ...] | None = None
+    def __init__(self, directory: Directory, machine: Machine | None, signer: Signer) -> None:
+        self._directory, self._machine, self._signer = directory, machine, signer
+        self._reads_log = machine is None or machine.role in LOG_READERS
+        self._words: dict[bytes, Word] = {}  # by the entry's name
+        self._whole_at: int | None = None  # the log's count of changes when all had been told
         self._versions: dict[int, int] = {}
         self._told: set[bytes] = set()
-        self._rumoured: set[bytes] = set()
         self._hearings: dict[bytes, Terms] = {}  # of the conflicts that it was told, by manifest
         self._chain: Chain | None = None
 
@@ -103,27 +98,24 @@ class Feed:
         notices = self._take_notices()
         chain = None if self._chain is self._directory.chain else self._directory.chain
         self._chain = self._directory.chain
-        suspended, rumour = self._take_suspended(), self._take_rumour()
-        if not (certificates or notices or chain or rumour) and suspended is None:
+        has_room = len(notices) < heartbeat.MAX_NOTICES_PER_REPLY  # Verdicts come before the log.
+        is_due = self._reads_log and has_room and self._whole_at != self._directory.log.changes
+        if not (certificates or notices or chain or is_due):
             return None
-        is_mirror = self._machine.role is Role.MIRROR
+        is_mirror = self._machine is not None and self._machine.role is Role.MIRROR
         endorsements = self._endorsements() if is_mirror and rosters else ()
-        return heartbeat.Update(certificates, notices, endorsements, chain, suspended, rumour)
+        words, is_whole = self._take_words() if is_due else ((), False)
+        return heartbeat.Update(certificates, notices, endorsements, chain, words, is_whole)
 
-    def _take_rumour(self) -> ConflictNotice | None:
-        self._rumoured &= self._directory.rumours.keys()
-        for name, heard in self._directory.rumours.items():
-            members = heard.notice.manifest.terms.committee.members
-            if self._machine.key in members and name not in self._rumoured:
-                self._rumoured.add(name)
-                return heard.notice
-        return None
-
-    def _take_suspended(self) -> tuple[bytes, ...] | None:
-        if self._machine.role is not Role.GATEWAY or self._suspended == self._attendance.suspended:
-            return None
-        self._suspended = self._attendance.suspended
-        return self._suspended[: heartbeat.MAX_SUSPENDED]
+    def _take_words(self) -> tuple[tuple[Word, ...], bool]:
+        """With whether they are the last."""
+        log = self._directory.log
+        fresh = [word for word in log.in_order() if self._words.get(word.entry.name) is not word]
+        words = tuple(fresh[: heartbeat.MAX_WORDS_PER_REPLY])
+        self._words |= {word.entry.name: word for word in words}
+        if is_whole := len(words) == len(fresh):
+            self._words, self._whole_at = dict(log.words), log.changes
+        return words, is_whole
 
     def _endorsements(self) -> tuple[launching.Endorsement, ...]:
         """Each configuration's page is endorsed until the last roster under it expires.
@@ -153,27 +145,29 @@ class Feed:
         return tuple(relevant[name] for name in fresh)
 
     def _relevant_notices(self) -> list[Notice]:
-        """Gateways start the work, and judges must not judge twice. Others go by the roster."""
-        directory = self._directory
-        if self._machine.role is Role.GATEWAY:
-            breaches = (c for c in directory.complaints.values() if c.accusation.is_deliberate)
-            return [*directory.verdicts.values(), *breaches]
-        if self._machine.role is Role.JUDGE:
-            return list(directory.lies.values())
-        heard = directory.conflicts.items()
-        conflicts = {name: each.notice for name, each in heard if self._is_to_speak(each.notice)}
-        self._hearings |= {name: notice.manifest.terms for name, notice in conflicts.items()}
-        notices: list[Notice] = [*conflicts.values(), *self._verdicts_of_hearings()]
-        if verdict := directory.verdict_on(self._machine):
+        """A volunteer is told only what names it. For the rest, it goes by the roster."""
+        directory, machine = self._directory, self._machine
+        if machine is None:
+            return list(directory.lasting)
+        if self._reads_log:
+            return list(directory.verdicts.values())
+        heard = (each.notice for each in directory.conflicts.values())
+        conflicts = [notice for notice in heard if self._is_to_speak(machine.key, notice)]
+        self._hearings |= {notice.name: notice.manifest.terms for notice in conflicts}
+        notices: list[Notice] = [*conflicts, *self._verdicts_of_hearings()]
+        notices += (each.notice for each in directory.mail.get(machine.key, {}).values())
+        if rest := directory.standing.resting.get(machine.key):
+            notices += _to_answer(machine.key, rest.entry.notice)
+        if verdict := directory.verdict_on(machine):
             notices.append(verdict)
         return notices
 
-    def _is_to_speak(self, conflict: ConflictNotice) -> bool:
+    def _is_to_speak(self, key: bytes, conflict: ConflictNotice) -> bool:
         """An evicted host would pay nothing for its partner's view, so its side is not told."""
         committee = conflict.manifest.terms.committee
-        sides = zip(committee.hosts, committee.dealers, strict=True)
-        hosts = (side[0] for side in sides if self._machine.key in side)
-        return not all(map(self._directory.is_evicted, hosts))
+        if key not in committee.members:
+            return False
+        return not self._directory.is_evicted(committee.hosts[committee.members.index(key) % 2])
 
     def _verdicts_of_hearings(self) -> Iterator[Verdict]:
         """So that the members stop sending their evidence."""
@@ -181,7 +175,7 @@ class Feed:
             if terms.epoch not in self._directory.rosters:
                 del self._hearings[manifest]
             for host in terms.committee.hosts:
-                if verdict := self._directory.lies.get((host, manifest)):
+                if verdict := self._directory.verdicts.get(host):
                     yield verdict
 
 
@@ -192,12 +186,11 @@ class Server:
         links: Links,
         attendance: Attendance,
         news: News,
-        take: TakeNotice,
-        exclusions: Callable[[], Exclusions],
+        archive: Archive,
     ) -> None:
         self._signer, self._folder, self._files = folder.signer(), folder.path, Files(folder.path)
         self._links, self._directory, self._attendance = links, attendance.directory, attendance
-        self._news, self._take_notice, self._exclusions = news, take, exclusions
+        self._news, self._archive = news, archive
         self._downloads, self._strangers_turn = asyncio.Semaphore(MAX_DOWNLOADS), asyncio.Lock()
         self._callers, self._groups = (
             Turns(1, MAX_QUEUED_PER_CALLER),
@@ -210,9 +203,10 @@ class Server:
         try:
             match await _receive(link, RateLimit()):
                 case heartbeat.Join(enrolment):
+                    self._archive.require_unsuspended(link.peer)
                     await self._attend(link, self._attendance.join(link.peer, enrolment))
                 case heartbeat.Report(Revocation() as notice):  # a group need run no machine
-                    await self._take_notice(notice, link.peer)
+                    await self._archive.take(notice, link.peer)
                     link.post(encode(heartbeat.Ruling()))
                 case heartbeat.Download(digest):
                     await self._send(link, partial(self._files.get, digest))
@@ -220,10 +214,8 @@ class Server:
                     await self._send(link, partial(encode, self._directory.newest.signed))
                 case heartbeat.Upholding() if self._is_registry(link.peer):
                     await self._send(link, lambda: encode(saved_words(self._folder)))
-                case heartbeat.Excluding() if self._is_registry(link.peer):
-                    await link.send(encode(self._exclusions()))
-                case heartbeat.Fetch(epoch) if self._is_registry(link.peer):
-                    await self._send(link, partial(self._fetched, epoch))
+                case heartbeat.Follow() if self._is_registry(link.peer):
+                    await self._lead(link)
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 
@@ -258,18 +250,40 @@ class Server:
         registries = (*self._directory.config.registries, *self._directory.latest.registries)
         return any(registry.key == key for registry in registries)
 
-    async def _attend(self, link: Link, presence: Presence) -> None:
+    @contextlib.contextmanager
+    def _only_session(self, link: Link) -> Iterator[None]:
         if earlier := self._sessions.get(link.peer):
             earlier.close()
         self._sessions[link.peer] = link
         try:
-            link.post(encode(heartbeat.Ruling()))
-            async with background(self._probe(presence), self._tell(link, presence)):
-                await self._answer(link, presence)
+            yield
         finally:
-            presence.linked = False
             if self._sessions.get(link.peer) is link:
                 del self._sessions[link.peer]
+                self._news.senders.pop(link.peer, None)
+
+    async def _attend(self, link: Link, presence: Presence) -> None:
+        machine = presence.enrolment.machine
+        feed = Feed(self._directory, machine, self._signer)
+        try:
+            with self._only_session(link):
+                link.post(encode(heartbeat.Ruling()))
+                self._news.senders[link.peer] = partial(self._tell_now, link, feed)
+                telling = self._tell(link, feed, is_paced=machine.role is Role.VOLUNTEER)
+                async with background(self._probe(presence), telling):
+                    await self._answer(link, presence)
+        finally:
+            presence.linked = False
+
+    async def _lead(self, link: Link) -> None:
+        """Another registry follows us (`peers.py`)."""
+        feed, rate_limit = Feed(self._directory, None, self._signer), RateLimit()
+        with self._only_session(link):
+            async with background(self._tell(link, feed, is_paced=False)):
+                while True:
+                    if isinstance(request := await _receive(link, rate_limit), heartbeat.Fetch):
+                        await rate_limit.pay_for(reply := self._fetched(request.epoch))
+                        await link.send(reply)
 
     async def _answer(self, link: Link, presence: Presence) -> None:
         """Never waits for the machine to read, so a slow download cannot hide its heartbeats."""
@@ -291,7 +305,9 @@ class Server:
 
     async def _rule_on(self, notice: Notice, reporter: bytes) -> heartbeat.Ruling:
         try:
-            await self._take_notice(notice, reporter)
+            await self._archive.take(notice, reporter)
+            if isinstance(notice, Letter):
+                self._require_heard(self._directory.rosters[notice.epoch].partner(reporter))
         except Unavailable as error:  # no fault of the reporter's, who keeps its link
             return heartbeat.Ruling(str(error))
         except PeerFault as fault:
@@ -301,9 +317,18 @@ class Server:
             return heartbeat.Ruling(str(fault))
         return heartbeat.Ruling()
 
-    async def _tell(self, link: Link, presence: Presence) -> None:
-        machine, clock = presence.enrolment.machine, asyncio.get_running_loop()
-        feed = Feed(self._attendance, machine, self._signer)
+    def _require_heard(self, recipient: bytes | None) -> None:
+        """A letter counts as delivered only to a machine that we would not remove."""
+        if not (recipient in self._sessions and self._attendance.is_staying(recipient)):
+            raise Unavailable("the partner is silent, or leaving")
+
+    def _tell_now(self, link: Link, feed: Feed) -> None:
+        if update := feed.take(gives_rosters=self._news.gives_rosters):
+            with contextlib.suppress(Unavailable):
+                link.post(encode(update))
+
+    async def _tell(self, link: Link, feed: Feed, *, is_paced: bool) -> None:
+        clock = asyncio.get_running_loop()
         due_s = clock.time() + heartbeat.KEEPALIVE_S
         while True:
             changed, new_epoch = self._news.changed, self._news.new_epoch
@@ -311,10 +336,10 @@ class Server:
             if update or clock.time() >= due_s:
                 await link.send(encode(update or heartbeat.Update()))
                 due_s = clock.time() + heartbeat.KEEPALIVE_S
-            if machine.role is Role.VOLUNTEER:
+            if is_paced:
                 rest_s = len(self._sessions) / UPDATES_PER_S
                 await _briefly(new_epoch, min(rest_s, due_s - clock.time()))
-            if not (update and (update.notices or update.rumour)):  # or else there may be more
+            if not (update and (update.notices or update.log)):  # or else there may be more
                 await _briefly(changed, due_s - clock.time())
 
     async def _probe(self, presence: Presence) -> None:
@@ -334,6 +359,14 @@ class Server:
         except Unavailable:
             return False
         return True
+
+
+def _to_answer(key: bytes, quarrel: Notice) -> list[Notice]:
+    """A host may deny its partner's word that a check has failed."""
+    match quarrel:
+        case Complaint(Accusation(accused=accused, ground=Ground.FAILED_CHECK)) if accused == key:
+            return [quarrel]
+    return []
 
 
 async def _briefly(event: asyncio.Event, limit_s: float) -> None:

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import aiohttp
 
+from blindpair.base.hashing import digest
 from blindpair.net.folder import Folder, Pages, write_if_room
 from blindpair.net.logs import Event, Key, log
 from blindpair.protocol.config import Role
@@ -27,7 +28,6 @@ VISIT_TIMEOUT_S = 900.0
 # An honest mirror sends none of these. With the last, browsers may read a body that we cannot.
 _FORBIDDEN_HEADERS = ("Location", "Refresh", "Transfer-Encoding")
 _MALFORMED = b"a malformed reply"
-_CAUGHT_BY_OTHERS = b"other registries caught this mirror"
 _GZIP_ONLY = 16 + zlib.MAX_WBITS
 _BROWSERS = (
     "Mozilla/5.0 (Windows NT 10.0; Win64; x64; rv:140.0) Gecko/20100101 Firefox/140.0",
@@ -55,15 +55,21 @@ class MirrorLied(Event):
 class Watcher:
     """`liars` holds operators, so a new key does not bring a mirror back.
 
-    What each one served is kept in `caught/OPERATOR`. Deleting that file forgives it.
-    `evicted` are those of them that a majority is known to have caught too.
+    What each one served is kept in `caught/OPERATOR`. Deleting that file forgives it, unless a
+    majority has evicted it. That takes a pardon.
     """
 
     def __init__(self, folder: Path, directory: Directory, proxy: str = "") -> None:
         self._directory, self._proxy = directory, proxy
         self._pages, self._caught = Pages(folder), Folder(folder / "caught").path
         self._allowed_until_s: dict[bytes, float] = {}  # by page hash, in Unix time
-        self._evicted = Folder(folder / "evicted").path
+        # Release 0.4.0 noted only the operator of an evicted mirror, and not its key.
+        noted = (path.name for path in (folder / "evicted").glob("[!.]*"))
+        self._evicted_before = {
+            name: digest("mirror", name.encode())
+            for name in noted
+            if (self._caught / name).exists()
+        }
         self._read_records()
 
     async def run(self) -> None:
@@ -85,22 +91,19 @@ class Watcher:
             self.liars.add(mirror.operator)
             write_if_room(self._caught / mirror.operator, shown)
 
-    def adopt(self, operator: str) -> None:
-        """Others caught it. We may never, since nobody visits a mirror that has been removed."""
-        if operator not in self.liars:
-            self.liars.add(operator)
-            write_if_room(self._caught / operator, _CAUGHT_BY_OTHERS)
-        if operator not in self.evicted:
-            self.evicted.add(operator)
-            write_if_room(self._evicted / operator, b"")
+    def evictions(self) -> dict[str, bytes]:
+        """The mirrors that a majority is known to have evicted, by operator. We sign for each.
 
-    def note_roster(self) -> None:
-        """Or our vote alone would list an evicted mirror, whenever another vote is missing."""
-        roster = self._directory.newest
-        for mirror in roster.listed(Role.MIRROR):
-            is_evicted = roster.removals.get(mirror.key) is Removal.EVICTED
-            if is_evicted and not self._directory.verdict_on(mirror):
-                self.adopt(mirror.operator)
+        We never sign on our own opinion: a watcher can be mistaken, and a signature never lapses.
+        """
+        directory = self._directory
+        shown = {
+            mirror.operator: mirror.key
+            for roster in directory.rosters.values()
+            for mirror in roster.listed(Role.MIRROR)
+            if roster.removals.get(mirror.key) is Removal.EVICTED
+        }
+        return self._evicted_before | shown | directory.evicted_mirrors
 
     def review(self) -> None:
         """If we were behind the other registries, what we took for a lie was the next page."""
@@ -112,10 +115,6 @@ class Watcher:
 
     def _read_records(self) -> None:
         self.liars = {path.name for path in self._caught.glob("[!.]*")}
-        for path in self._evicted.glob("[!.]*"):
-            if path.name not in self.liars:
-                path.unlink()
-        self.evicted = {path.name for path in self._evicted.glob("[!.]*")}
 
     async def _visit_within(self, round_s: float, mirror: Machine) -> None:
         await asyncio.sleep(random.SystemRandom().uniform(0, round_s))
