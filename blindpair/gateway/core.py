@@ -24,6 +24,7 @@ from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.health import Health, Volunteer
 from blindpair.gateway.messages import Delivery, Report
 from blindpair.gateway.output import Conflict
+from blindpair.gateway.rests import Rests
 from blindpair.ledger.charging import Void
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import polls, tickets
@@ -37,6 +38,7 @@ from blindpair.protocol.dispatch import (
     Outcome,
     Run,
     TagMismatch,
+    Tell,
 )
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import Expose
@@ -54,7 +56,6 @@ _OBJECTIONS_WITHIN_S = 9.0
 # Once we can serve again, for those who have been waiting to retry to go round their committees.
 _RETRIES_FIRST_S = 4.0
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
-_FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
 _A_CLIENT_CAN_CAUSE = (Outcome.BAD_ENVELOPE, Outcome.ABANDONED, Outcome.STALE)
 _POINTS = {
     Outcome.SILENT: health.STALL,
@@ -68,7 +69,7 @@ class Send:
     message: Run | Cancel | Dispute
 
 
-Effect = Send | Save | Prosecute
+Effect = Send | Save | Prosecute | Tell
 
 
 @dataclass
@@ -85,6 +86,7 @@ class Core:
         self._rules = directory.config.rules
         self._random = random
         self.health = Health()
+        self._rests = Rests(directory)
         self.admission = Admission(self._rules)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
@@ -297,9 +299,9 @@ class Core:
         self._effects += self._deferred
         self._deferred = []
         self.queue.gather(now_s)
-        cheaters = self._cheaters()
+        self._rests.update(now_s)
         for attempt in list(self.in_flight):
-            self._review(attempt, cheaters, now_s)
+            self._review(attempt, now_s)
         self._forget(now_s)
         for attempt in self.queue.release(len(self.health.volunteers)):
             attempt.leave(now_s)
@@ -330,7 +332,7 @@ class Core:
         self, save: Save, found: Mapping[TokenId, Record | Void | None] | None, now_s: float
     ) -> None:
         """The ledger's answer to a `Save`, or `None`. The tickets that it took start together."""
-        cheaters = self._cheaters()
+        self._rests.update(now_s)
         for attempt in self.writer.take_back(save, is_answered=found is not None):
             if found is None:
                 self.writer.add(attempt)
@@ -338,14 +340,14 @@ class Core:
             record = found[attempt.token]
             if isinstance(record, Record) and record.entries[-1] == attempt.use.entry:
                 self._records.forget(attempt.token)
-                self._start(attempt, save.at_s - record.charged_at_s, cheaters, now_s)
+                self._start(attempt, save.at_s - record.charged_at_s, now_s)
             elif refusal := submissions.ledger_refusal(record, attempt.use, save.at_s):
                 self._records.note(attempt.token, record)
                 self._refuse(attempt, refusal, now_s)
             else:
                 self.writer.add(attempt)  # Another gateway was changing the record.
 
-    def _start(self, attempt: Attempt, age_s: int, cheaters: set[bytes], now_s: float) -> None:
+    def _start(self, attempt: Attempt, age_s: int, now_s: float) -> None:
         attempt.start(now_s, age_s)
         if earlier := self._latest.get(attempt.holder):
             self._fail(earlier, Ending.REPLACED, now_s)
@@ -354,7 +356,7 @@ class Core:
         totals, waited_s = self.totals, now_s - attempt.left_at_s
         totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
         is_linked = list(map(self.health.volunteers.get, attempt.seats)) == attempt.members
-        if not (is_linked and cheaters.isdisjoint(attempt.seats)):
+        if not is_linked or self._rests.bar(attempt.seats):
             self._end(attempt, Ending.MEMBER_LOST, now_s)  # No member has anything to cancel.
             return
         self.queue.count_start()
@@ -364,6 +366,9 @@ class Core:
     def hear(self, volunteer: bytes, report: Report, now_s: float) -> None:
         if isinstance(report, AdvertisedCapacity):
             self.health.hear(volunteer, report, now_s)
+            return
+        if isinstance(report, Tell):
+            self._effects.append(report)
             return
         attempt = self.attempts.get(report.manifest)
         seat = attempt.seats.get(volunteer) if attempt else None
@@ -427,23 +432,17 @@ class Core:
         ending = Ending.BAD_ENVELOPE if is_unsound else Ending.MEMBER_QUIT
         self._fail(attempt, ending, now_s)
 
-    def _cheaters(self) -> set[bytes]:
-        removals = self._directory.newest.removals if self._directory.rosters else {}
-        removed = {key for key, removal in removals.items() if removal in _FOR_CHEATING}
-        return removed.union(self._directory.verdicts)
-
     def _has_lost_member(self, attempt: Attempt) -> bool:
         removals = self._directory.newest.removals if self._directory.rosters else {}
         return Removal.GONE in map(removals.get, attempt.seats)
 
-    def _review(self, attempt: Attempt, cheaters: set[bytes], now_s: float) -> None:
+    def _review(self, attempt: Attempt, now_s: float) -> None:
         if attempt.state is not State.RUNNING:
             # Every ticket gets one boundary, or a token could hold seats and never risk one.
             has_had_a_turn = now_s - attempt.queued_at_s > self._rules.acceptance_s
             if has_had_a_turn and now_s >= attempt.deadline_s:
                 self._refuse(attempt, self._refusal(Reason.STALE), now_s)
-        elif not cheaters.isdisjoint(attempt.seats):
-            # It may have an accomplice in the committee, so its work moves as if it had crashed.
+        elif self._rests.end(attempt.seats, now_s):
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
         elif attempt.is_stalled and self._has_lost_member(attempt):
             # Its silence would pass for the network's pace, and bar retries until its deadline.

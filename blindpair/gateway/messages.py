@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from blindpair.base.codec import Bytes32, Count, Message, encode
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Tokens
+from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Tell, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import GatewayStatus, Poll
 
@@ -16,6 +16,7 @@ from blindpair.protocol.polls import GatewayStatus, Poll
 _MESSAGE_FRAMES = 1.0
 _SIGNATURE_FRAMES = 4.0
 _TOKEN_FRAMES = 1 / 32
+_NOTICE_FRAMES = 32.0  # dear, since the core itself checks it, and an honest host sends few
 
 
 class Delivery(Message, tag="delivery"):
@@ -28,7 +29,7 @@ class Delivery(Message, tag="delivery"):
     encoded: bytes
 
 
-Report = AdvertisedCapacity | Delivery | Ended
+Report = AdvertisedCapacity | Delivery | Ended | Tell
 
 
 def verified(volunteer: bytes, message: FromVolunteer) -> Report:
@@ -52,6 +53,8 @@ def cost_in_frames(said: Sequence[FromVolunteer], reports: Sequence[Report]) -> 
                 cost += _SIGNATURE_FRAMES
             cost += len(message.sealed) // SEALED_TOKEN_BYTES * _TOKEN_FRAMES
             last_good = good
+        elif isinstance(message, Tell):
+            cost += _NOTICE_FRAMES
     return cost
 
 

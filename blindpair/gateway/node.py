@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 import msgspec
 from prometheus_client import REGISTRY
 
-from blindpair.base.codec import encode
+from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.gateway import messages, workers
 from blindpair.gateway.batch import Save
@@ -32,13 +32,16 @@ from blindpair.net.member import Member, MemberSettings, background, belong, mak
 from blindpair.net.metrics import until_next
 from blindpair.protocol import evidence, ohttp
 from blindpair.protocol.config import Role
+from blindpair.protocol.dispatch import Tell
 from blindpair.protocol.evidence import Canary, Finding, decode_findings
-from blindpair.protocol.notices import Attestation, Conviction, Verdict, check_notice
+from blindpair.protocol.notices import Attestation, Conviction, Logged, Verdict, check_notice
 
 MAX_WORKERS = 32
 _CANARIES_PER_JUDGE = 2  # at once: a judge hears one of ours at a time, and keeps a short line
 _ASK_AGAIN_S = 1.0
 _FINDINGS_BYTES = 2**18
+
+_decode_logged: Decoder[Logged] = Decoder(Logged)
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -154,11 +157,17 @@ class Gateway:
             case messages.Unlinked(link) if volunteer := self._volunteers.get((server, link)):
                 self._drop(volunteer)
 
+    def _take_notice(self, told: Tell) -> None:
+        with contextlib.suppress(PeerFault):
+            self._member.follower.take_notice(_decode_logged(told.notice))
+
     async def _let_in(self, server: Post, link: int, peer: bytes) -> None:
+        """Until we have read the log, any volunteer may be resting. It will call again."""
         role = None
         with contextlib.suppress(Unavailable):
             role = (await self._member.follower.identify(peer)).role
-        server(messages.Admit(link) if role is Role.VOLUNTEER else messages.Dismiss(link))
+        is_welcome = role is Role.VOLUNTEER and self._member.follower.has_read_log
+        server(messages.Admit(link) if is_welcome else messages.Dismiss(link))
 
     def _drop(self, volunteer: bytes) -> None:
         self.core.lose(volunteer, time.monotonic())
@@ -173,6 +182,8 @@ class Gateway:
                 self._tasks.create_task(self._save(effect))
             elif isinstance(effect, Prosecute):
                 self._tasks.create_task(self._prosecute(effect))
+            elif isinstance(effect, Tell):
+                self._take_notice(effect)
             elif place := self._links.get(effect.volunteer):
                 server, link = place
                 server(messages.Post(link, encode(effect.message)))

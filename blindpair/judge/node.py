@@ -35,7 +35,6 @@ from blindpair.protocol.evidence import (
     Canary,
     Charge,
     DealerCharge,
-    HostCharge,
     Referral,
     TagCharge,
     Witness,
@@ -180,14 +179,7 @@ class Node:
 
     def _is_settled(self, case: Case) -> bool:
         hosts, view = case.charge.manifest.terms.committee.hosts, case.charge.view
-        return view is not View.DEALERS and self._is_convicted(hosts[view], case)
-
-    def _is_convicted(self, key: bytes, case: Case) -> bool:
-        """A convict is tried for each conflict, which would otherwise suspend its partner."""
-        directory = self._follower.directory
-        if isinstance(case.charge, HostCharge):
-            return not directory.has_room_for(key, case.charge.manifest.id())
-        return key in directory.verdicts
+        return view is not View.DEALERS and hosts[view] in self._follower.directory.verdicts
 
     async def _hear(self, case: Case, accuser: Link, witness: Link) -> Conviction | None:
         model = await self._model_for(case.charge.manifest)
@@ -220,7 +212,7 @@ class Node:
         self._findings.append(finding)
         referring = asyncio.create_task(self._keep_referring(finding, parties))
         settling = asyncio.create_task(
-            self._follower.until(lambda: self._is_convicted(conviction.key, case))
+            self._follower.until(lambda: conviction.key in self._follower.directory.verdicts)
         )
         tasks = (referring, settling, asyncio.create_task(finding.is_dropped.wait()))
         try:

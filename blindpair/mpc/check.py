@@ -111,6 +111,7 @@ class LastCheck:
     """
 
     def __init__(self) -> None:
+        self.step = -1
         self.passed_step = -1  # the last whose check passed here
         self.is_awaited = False  # The partner has committed, and so gets our opening.
         self._own: tuple[Sequence[Statement], int, bytes, Opening] | None = None
@@ -119,7 +120,7 @@ class LastCheck:
     def note_own(
         self, batch: Sequence[Statement], index: int, signature: bytes, opening: Opening
     ) -> None:
-        self._own = batch, index, signature, opening
+        self._own, self.step = (batch, index, signature, opening), batch[index].step
 
     def note_partners(self, batch: Sequence[Statement], index: int, signature: bytes) -> None:
         self._partners, self.is_awaited = (batch, index, signature), True

@@ -98,6 +98,7 @@ class Follower:
     def __init__(self, config: Config, links: Links, enrolment: Enrolment) -> None:
         self.directory = Directory(config)
         self.draining = False  # set it, and the registries remove this machine
+        self.away_until_s = 0.0  # the same, until this time by the steady clock
         self.ready_version = config.version  # the latest that this machine is prepared for
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
@@ -168,7 +169,7 @@ class Follower:
 
     async def report(self, notice: Notice) -> None:
         """Apply a notice here, and tell the registries. `Unavailable` unless a majority took it."""
-        self._take_notice(notice)
+        self.take_notice(notice)
         await self.tell(notice)
 
     async def tell(self, notice: Notice) -> None:
@@ -207,7 +208,7 @@ class Follower:
 
         No registry takes a void one, so it is repeated: a verdict may yet give its maker a voice.
         """
-        self._take_notice(notice)
+        self.take_notice(notice)
         if isinstance(notice, Verdict):
             self._verdicts[notice.conviction.key] = notice
         for _ in range(REPORT_TRIES):
@@ -299,7 +300,8 @@ class Follower:
 
     async def _heartbeat(self, session: Session) -> None:
         while True:
-            session.link.post(encode(heartbeat.Heartbeat(self.draining, self.ready_version)))
+            is_leaving = self.draining or time.monotonic() < self.away_until_s
+            session.link.post(encode(heartbeat.Heartbeat(is_leaving, self.ready_version)))
             # The registries go by an amendment's rules a little before it is in force.
             configs = (self.directory.config, self.directory.latest)
             await asyncio.sleep(min(config.rules.heartbeat_s for config in configs))
@@ -326,7 +328,7 @@ class Follower:
         if isinstance(notice, Complaint):  # Our partner says that a check has failed.
             if self.directory.add_mail(notice, time.time()):
                 self._announce()
-        elif not isinstance(notice, Logged) and self._take_notice(notice, registry):
+        elif not isinstance(notice, Logged) and self.take_notice(notice, registry):
             if isinstance(notice, Verdict):
                 self._untold[notice.conviction.key] = notice
             elif isinstance(notice, Letter) and self._is_for_us(notice):
@@ -374,7 +376,7 @@ class Follower:
         self.directory.forget(time.time())
         self._announce()
 
-    def _take_notice(self, notice: Notice, sender: bytes = b"") -> bool:
+    def take_notice(self, notice: Notice, sender: bytes = b"") -> bool:
         if is_news := self.directory.add_notice(notice, time.time(), sender):
             self._announce()
         return is_news

@@ -261,6 +261,12 @@ class Ended(Message, tag="ended"):
     suspect: Seat | None = None
 
 
+class Tell(Message, tag="tell"):
+    """A host's notice for the log, encoded. It has told the registries too."""
+
+    notice: Annotated[bytes, msgspec.Meta(max_length=2**12)]
+
+
 class Run(Message, tag="run"):
     """Sent on the batch boundary, and never before."""
 
@@ -278,7 +284,7 @@ class Dispute(Message, tag="dispute"):
     proof: BadTag | TokenConflict
 
 
-FromVolunteer = AdvertisedCapacity | Tokens | Ended
+FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell
 FromGateway = Run | Cancel | Dispute
 
 

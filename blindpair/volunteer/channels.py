@@ -19,7 +19,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
 from blindpair.protocol.evidence import Charge, Witness
-from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.protocol.notices import ConflictNotice, Logged
 
 TICK_S = 0.25
 _LONGEST_TICK_S = 2 * TICK_S
@@ -79,7 +79,7 @@ class Submission:
 
 
 class Outbox(Protocol):
-    """No call waits, fails, or calls back."""
+    """No call waits, fails, or calls back before it has returned."""
 
     def send(self, channel: Channel, message: Message) -> None:
         """Does nothing if the channel is down."""
@@ -90,8 +90,14 @@ class Outbox(Protocol):
     def submit(self, submission: Submission) -> None:
         """Visit its judges, once there is room."""
 
-    def report(self, notice: Complaint | ConflictNotice) -> None:
-        """Tell the registries."""
+    def report(self, notice: Logged | ConflictNotice) -> None:
+        """Tell the registries: a conflict once, and any other notice until it counts."""
+
+    def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
+        """By way of the registries. `then` is told whether they hear that partner."""
+
+    def step_out(self, for_s: float) -> None:
+        """Ask to be taken off the roster, and to be listed again after so long."""
 
 
 PING_INTERVAL_S = 0.5

@@ -35,9 +35,11 @@ from blindpair.volunteer.channels import (
     Request,
     Watch,
 )
+from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.dealer import Dealing
-from blindpair.volunteer.disputes import Complaints, Disputes
+from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.host import Hosting
+from blindpair.volunteer.openings import Openings
 
 FEW_REQUESTS = 8
 """With more, news waits for the next advert. Gateways could not bear more from a busy network."""
@@ -94,8 +96,9 @@ class Volunteer:
         context = Context(signer, directory, engine, self._clock, outbox, self._watch, self._end)
         self._requests: dict[bytes, Request] = {}
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
-        self._disputes = Disputes(context, seats)
-        self._complaints = Complaints(context, equipment.enrolment, equipment.unix_time)
+        self._complaints = complaints = Complaints(context)
+        self._disputes = Disputes(context, seats, complaints)
+        self._openings = Openings(context, equipment.sealing_secret, self._disputes, complaints)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context)
         self._advertiser = Advertiser(context, capacity, self._nonces, self._requests.values())
@@ -166,6 +169,15 @@ class Volunteer:
             self._cut_for(error, channel)
         self._send_frames()
 
+    def take_letter(self, partner: bytes, sealed: bytes) -> None:
+        try:
+            self._openings.take_letter(partner, sealed)
+        except PeerFault:
+            pass  # It counts as no answer.
+        except Exception as bug:
+            log_bug(bug)
+        self._send_frames()
+
     def note_life(self, channel: Channel) -> None:
         """Part of a message has come, which counts for as much as a ping."""
         self._watch.hear(channel, None)
@@ -192,7 +204,8 @@ class Volunteer:
         self._hosting.tick()
         self._dealing.tick()
         self._disputes.tick()
-        self._complaints.tick()
+        self._openings.tick()
+        self._complaints.tick(self._openings.awaited)
         self._end_unwanted()
         self._send_frames()
         self._tell_gateways(at_once=len(self._requests) <= FEW_REQUESTS)
@@ -286,7 +299,7 @@ class Volunteer:
                 self._end(request, Outcome.ABANDONED)
 
     def _has_accused_member(self, terms: Terms) -> bool:
-        return self._directory.has_accused(self._own.signer.public, terms.committee.members)
+        return self._complaints.has_caught(terms.committee.members)
 
     def _cut(self, channel: Channel, outcome: Outcome) -> None:
         self._outbox.close(channel)

@@ -6,10 +6,10 @@
     the hosts conflict        host ─▶ registries ─▶ all members   both hosts' views
 
 A conflict opens an honest host's view too, which its cheating partner could read with the help of
-that view's judge. The detour makes this cost the cheater its machine. Each registry passes on only
-the first conflict from each host, and a member speaks only once a majority have sent it the same.
-Members also report every conflict that they hear of. So all the registries know of it, and suspend
-the committee if no verdict comes.
+that view's judge. The detour makes this cost the cheater its seat. Each registry passes on only the
+first conflict of a host that is resting, and a member speaks only once a majority have sent it the
+same. So a host reports only a conflict that it has seen and can prove: any other would waste its
+one turn.
 """
 
 from collections.abc import Callable, Iterator
@@ -17,15 +17,14 @@ from dataclasses import dataclass, field
 from itertools import chain, islice
 
 from blindpair.base.codec import encode
-from blindpair.mpc.check import Conflict
+from blindpair.mpc.check import Conflict, LastCheck
 from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.seeds import host_seed
 from blindpair.protocol.committee_messages import Contradiction
 from blindpair.protocol.dispatch import BadTag, Dispute, TokenConflict, Tokens
-from blindpair.protocol.enrolment import Enrolment
-from blindpair.protocol.envelopes import HostSecrets, Terms
+from blindpair.protocol.envelopes import HostSecrets
 from blindpair.protocol.evidence import (
     Charge,
     DealerCharge,
@@ -35,12 +34,14 @@ from blindpair.protocol.evidence import (
     ViewedInput,
     Witness,
 )
-from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, attest
+from blindpair.protocol.notices import ConflictNotice
 from blindpair.volunteer.channels import Channel, Context, Request, Submission
+from blindpair.volunteer.complaints import Complaints
 
 MEMORY_S = 30.0
 """A dealer can be asked until this long after the deadline. Proof may take a while to come."""
 
+_REPORT_AGAIN_S = 1.0
 _MOST_KEPT = 1024  # of each kind. Only a host's record is large.
 
 
@@ -52,10 +53,10 @@ class _Part:
 
 
 @dataclass(repr=False)
-class _Hosted(_Part):
+class HostedPart(_Part):
     viewed: ViewedInput  # the partner's input too, and nothing of our own seed
     record: Record | None
-    is_disputed: bool = False
+    last_check: LastCheck  # which is small, and so outlasts the record
 
 
 @dataclass(repr=False)
@@ -64,16 +65,18 @@ class _Dealt(_Part):
 
 
 class Disputes:
-    def __init__(self, context: Context, seats: int) -> None:
+    def __init__(self, context: Context, seats: int, complaints: Complaints) -> None:
         self._context, self._directory, self._seats = context, context.directory, seats
-        self._parts: dict[bytes, _Hosted | _Dealt] = {}
+        self._complaints = complaints
+        self._parts: dict[bytes, HostedPart | _Dealt] = {}
         self._hosted_until_s: dict[bytes, float] = {}  # of those that have ended
         self._dealt_until_s: dict[bytes, float] = {}
-        self._reported: set[bytes] = set()
+        self._conflicts: dict[bytes, ConflictNotice] = {}  # that we have seen, earliest first
+        self._report_at_s = 0.0
 
     def keep_hosted(self, request: Request, secrets: HostSecrets, record: Record) -> None:
         viewed = ViewedInput(secrets.input_key, secrets.masked_input)
-        self._parts[request.id] = _Hosted(request, viewed, record)
+        self._parts[request.id] = HostedPart(request, viewed, record, record.last_check)
 
     def keep_dealt(self, request: Request, master: bytes) -> None:
         self._parts[request.id] = _Dealt(request, master)
@@ -83,21 +86,35 @@ class Disputes:
         against it, by keeping that dealer busy. A host outlasts both."""
         if request.id not in self._parts:
             return
-        deadline_s = request.started_at_s + self._directory.longest_deadline_s
         if request.seat.is_host:
-            self._hosted_until_s[request.id] = deadline_s + 2 * MEMORY_S
+            self._hosted_until_s[request.id] = self._witnessed_until_s(request) + MEMORY_S
         else:
-            self._dealt_until_s[request.id] = deadline_s + MEMORY_S
+            self._dealt_until_s[request.id] = self._witnessed_until_s(request)
 
     def tick(self) -> None:
         self._forget(self._hosted_until_s, _MOST_KEPT)
         self._forget(self._dealt_until_s, _MOST_KEPT)
         self._drop_records()
+        self._report_first_conflict()
 
     def report(self, request: Request, proof: Conflict | TokenConflict) -> None:
-        if isinstance(part := self._parts[request.id], _Hosted):
-            part.is_disputed = True
-            self._context.outbox.report(ConflictNotice(request.manifest, proof))
+        """The complaint rests both hosts. Only then will the registries pass the proof on."""
+        if not (part := self.hosted_part(request.id)):
+            return
+        if isinstance(proof, Conflict):
+            self._complaints.of_failed_check(request)
+        else:
+            self._complaints.of_conflict(request)
+        if part.record:
+            self._conflicts.setdefault(request.id, ConflictNotice(request.manifest, proof))
+            self._report_first_conflict()
+
+    def hosted(self) -> Iterator[HostedPart]:
+        return (part for part in self._parts.values() if isinstance(part, HostedPart))
+
+    def hosted_part(self, manifest: bytes) -> HostedPart | None:
+        part = self._parts.get(manifest)
+        return part if isinstance(part, HostedPart) else None
 
     def request(self, manifest: bytes) -> Request | None:
         """Whether it is still running or not."""
@@ -123,24 +140,31 @@ class Disputes:
             self._take_objection(part, proof)
 
     def read_directory(self) -> None:
-        conflicts, rumours = self._directory.conflicts, self._directory.rumours
-        self._reported &= conflicts.keys() | rumours.keys()
-        for manifest, heard in (conflicts | rumours).items():
-            # Any two hosts can name us as their dealer, but a host is named only if it signed.
-            is_host = self._context.signer.public in heard.notice.manifest.terms.committee.hosts
-            may_suspend_us = manifest in rumours and len(heard.senders) > 1
-            is_ours = manifest in self._parts or is_host or may_suspend_us
-            if is_ours and manifest not in self._reported:
-                self._reported.add(manifest)
-                self._context.outbox.report(heard.notice)
-        for manifest, heard in conflicts.items():
+        for manifest, heard in self._directory.conflicts.items():
             if (part := self._parts.get(manifest)) and self._directory.is_confirmed(heard):
                 self._take_conflict(part, heard.notice)
 
-    def _take_objection(self, part: _Hosted | _Dealt, proof: BadTag) -> None:
+    def _witnessed_until_s(self, request: Request) -> float:
+        return request.started_at_s + self._directory.longest_deadline_s + MEMORY_S
+
+    def _report_first_conflict(self) -> None:
+        """The same one to every registry, again and again, until a majority has passed it on."""
+        if (now_s := self._context.clock.now_s()) < self._report_at_s:
+            return
+        for manifest, notice in list(self._conflicts.items()):
+            part, hosts = self.hosted_part(manifest), notice.manifest.terms.committee.hosts
+            can_be_judged = part and part.record and now_s < self._witnessed_until_s(part.request)
+            if part and can_be_judged and not any(map(self._directory.is_evicted, hosts)):
+                if (HostCharge, False) not in part.spoken:
+                    self._report_at_s = now_s + _REPORT_AGAIN_S
+                    self._context.outbox.report(notice)
+                return
+            del self._conflicts[manifest]
+
+    def _take_objection(self, part: HostedPart | _Dealt, proof: BadTag) -> None:
         request, accused = part.request, proof.mismatch.side
         opening: TagCharge | Witness
-        if isinstance(part, _Hosted):
+        if isinstance(part, HostedPart):
             opening = TagCharge(request.manifest, accused, proof.tokens)
             exhibit = encode(part.viewed)
         else:
@@ -148,7 +172,7 @@ class Disputes:
             exhibit = encode(Seed(host_seed(part.master, accused)))
         self._submit(part, opening, lambda _: iter([exhibit]), is_objection=True)
 
-    def _take_conflict(self, part: _Hosted | _Dealt, notice: ConflictNotice) -> None:
+    def _take_conflict(self, part: HostedPart | _Dealt, notice: ConflictNotice) -> None:
         proof, accused = notice.proof, part.request.seat.side.other
         if isinstance(part, _Dealt):
             self._bear_witness(part, accused)
@@ -157,7 +181,7 @@ class Disputes:
         elif isinstance(proof, TokenConflict) and part.record and (last := part.record.evidence()):
             self._accuse(part, last, proof.tokens[accused])
 
-    def _accuse(self, part: _Hosted, evidence: Evidence, tokens: Tokens | None) -> None:
+    def _accuse(self, part: HostedPart, evidence: Evidence, tokens: Tokens | None) -> None:
         charge = HostCharge(part.request.manifest, evidence.signed, tokens)
         self._submit(part, charge, lambda _: chain([encode(part.viewed)], evidence.received))
 
@@ -186,12 +210,14 @@ class Disputes:
             )
 
     def _drop_records(self) -> None:
-        """There is room for one a seat. The first that were disputed stay, and then the newest."""
-        ended = (self._parts[manifest] for manifest in self._hosted_until_s)
-        parts = [part for part in ended if isinstance(part, _Hosted) and part.record]
-        disputed = [part for part in parts if part.is_disputed]
-        others = [part for part in reversed(parts) if not part.is_disputed]
-        for part in (disputed + others)[self._seats :]:
+        """There is room for one a seat. Conflicts stay, then open checks, and then the newest."""
+        ended = (self._parts[manifest] for manifest in reversed(self._hosted_until_s))
+        parts = [part for part in ended if isinstance(part, HostedPart) and part.record]
+        turns = {manifest: turn for turn, manifest in enumerate(self._conflicts)}
+        parts.sort(
+            key=lambda it: (turns.get(it.request.id, len(turns)), not it.last_check.is_awaited)
+        )
+        for part in parts[self._seats :]:
             part.record = None
 
     def _forget(self, until_s: dict[bytes, float], room: int) -> None:
@@ -199,51 +225,3 @@ class Disputes:
         for manifest, due_s in list(until_s.items()):
             if len(until_s) > room or due_s < now_s:
                 del until_s[manifest], self._parts[manifest]
-
-
-class Complaints:
-    """A host's word to the registries against a member whose misconduct it cannot prove.
-
-    It complains only of what no gateway can bring about, by withholding an envelope or cancelling
-    one member. So a gateway has no means to take honest machines out of the clients' draw.
-    """
-
-    def __init__(self, context: Context, own: Enrolment, unix_time: Callable[[], float]) -> None:
-        self._context, self._directory = context, context.directory
-        self._enrolment, self._unix_time = own, unix_time
-        self._stalls: dict[bytes, tuple[Terms, bool, float]] = {}  # by the accused
-
-    def of_misconduct(self, terms: Terms, accused: bytes) -> None:
-        """We refuse the accused at once. The registries suspend it, and us with it."""
-        complaint = self._complaint(terms, accused, is_deliberate=True)
-        if self._directory.add_notice(complaint, self._unix_time()):
-            self._context.outbox.report(complaint)
-
-    def of_stall(self, terms: Terms, accused: bytes, *, is_withheld: bool) -> None:
-        """This waits until the registries would have noticed a machine that has simply gone."""
-        rules = self._directory.config.rules
-        due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
-        self._stalls.setdefault(accused, (terms, is_withheld, due_s))
-
-    def tick(self) -> None:
-        for accused, (terms, is_withheld, due_s) in list(self._stalls.items()):
-            if due_s <= self._context.clock.now_s():
-                del self._stalls[accused]
-                if self._directory.is_serving(accused):
-                    complaint = self._complaint(terms, accused, is_withheld=is_withheld)
-                    self._context.outbox.report(complaint)
-
-    def _complaint(
-        self,
-        terms: Terms,
-        accused: bytes,
-        *,
-        is_deliberate: bool = False,
-        is_withheld: bool = False,
-    ) -> Complaint:
-        signer, is_partner = self._context.signer, accused in terms.committee.hosts
-        at_s = int(self._unix_time())
-        accusation = Accusation(
-            terms.epoch, at_s, signer.public, accused, is_partner, is_deliberate, is_withheld
-        )
-        return Complaint(accusation, attest(signer, self._enrolment, accusation))

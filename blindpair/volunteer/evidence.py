@@ -26,10 +26,9 @@ from blindpair.protocol.evidence import (
     decode_proceed,
     decode_show_to,
 )
-from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.protocol.notices import ConflictNotice, Logged
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer.channels import Submission
-from blindpair.volunteer.disputes import MEMORY_S
 
 _CALLS_PER_LANE = 16
 _COLLEAGUES_PER_HEARER = 2  # one may lie; and a lying hearer must not split our line any further
@@ -46,8 +45,6 @@ class EvidenceSender:
         self._member, self._show = member, show
         self._errands: set[asyncio.Task[None]] = set()
         self._lanes = Lanes()
-        self._conflicts_turn = asyncio.Lock()
-        self._conflicts: dict[int, list[bytes]] = {}  # those that we hosted, by epoch
 
     def __len__(self) -> int:
         return len(self._errands)
@@ -57,11 +54,21 @@ class EvidenceSender:
         limit_s = KEPT_S if submission.is_objection else KEPT_S + HEARING_S
         self._start(partial(self._submit, submission), limit_s)
 
-    def report(self, notice: Complaint | ConflictNotice) -> None:
-        if isinstance(notice, Complaint):
-            self._start(partial(self._member.follower.insist, notice))
-        else:
-            self._start(partial(self._report_conflict, notice))
+    def report(self, notice: Logged | ConflictNotice) -> None:
+        follower = self._member.follower
+        tell = follower.tell if isinstance(notice, ConflictNotice) else follower.insist
+        self._start(partial(tell, notice))
+
+    def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
+        async def post() -> None:
+            try:
+                await self._member.follower.pass_on(partner, letter)
+            except Unavailable:
+                then(False)
+            else:
+                then(True)
+
+        self._start(post)
 
     def close(self) -> None:
         for task in self._errands:
@@ -80,55 +87,6 @@ class EvidenceSender:
             pass  # no judge or registry was to be had
         except Exception as bug:
             log_bug(bug)
-
-    async def _report_conflict(self, notice: ConflictNotice) -> None:
-        """One at a time, so that a majority of registries agree on which was our first.
-
-        They pass only that one on, and the next once it has convicted our partner. We repeat each
-        in its turn until they have, since one may have just started.
-        """
-        follower, terms = self._member.follower, notice.manifest.terms
-        directory, until_s = follower.directory, time.monotonic() + MEMORY_S
-        name, hosts, key = notice.name, terms.committee.hosts, self._member.signer.public
-
-        def is_due() -> bool:
-            return not directory.is_accounted_for(name, hosts) and time.monotonic() < until_s
-
-        def is_worth_repeating() -> bool:
-            heard = directory.conflicts.get(name)
-            is_confirmed = heard is not None and directory.is_confirmed(heard)
-            return not (is_confirmed or directory.is_evicted(key))
-
-        def must_wait() -> bool:
-            return is_worth_repeating() and directory.first_unaccounted(ours, hosts) not in (
-                name,
-                None,
-            )
-
-        async with self._conflicts_turn:
-            for epoch in self._conflicts.keys() - directory.rosters.keys():
-                del self._conflicts[epoch]
-            ours = self._conflicts.setdefault(terms.epoch, []) if key in hosts else []
-            if name not in ours:
-                ours.append(name)
-            while is_due() and not await self._tell(notice):  # noqa: ASYNC110
-                await asyncio.sleep(_SUBMIT_AGAIN_S)
-        if key not in hosts:
-            return
-        if ours[0] == name:
-            await asyncio.sleep(_SUBMIT_AGAIN_S)
-        else:
-            await follower.until(lambda: not must_wait())
-            until_s = time.monotonic() + MEMORY_S
-        while is_due() and is_worth_repeating():
-            await self._tell(notice)
-            await asyncio.sleep(_SUBMIT_AGAIN_S)
-
-    async def _tell(self, notice: ConflictNotice) -> bool:
-        with contextlib.suppress(Unavailable):
-            await self._member.follower.tell(notice)
-            return True
-        return False
 
     async def _submit(self, submission: Submission) -> None:
         roster = await self._member.follower.roster_of(submission.manifest.terms.epoch)
@@ -172,21 +130,13 @@ class _Suit:
 
     async def _stop_once_convicted(self) -> None:
         follower = self._member.follower
-        await follower.until(lambda: all(map(self._is_convicted, self._accused)))
+        await follower.until(lambda: all(map(follower.directory.is_evicted, self._accused)))
         for call in self._calls.values():
             call.cancel()
 
     def _is_settled(self) -> bool:
         """A proof shows that one of two has lied. Either's conviction accounts for it."""
-        return any(map(self._is_convicted, self._suspects))
-
-    def _is_convicted(self, key: bytes) -> bool:
-        """If our case is a host's conflict, only a verdict for this attempt clears its partner."""
-        directory, submission = self._member.follower.directory, self._submission
-        is_of_hosts = submission.opening.view is not View.DEALERS
-        if is_of_hosts and not submission.is_objection and key in self._accused:
-            return directory.is_accounted_for(submission.manifest.id(), [key])
-        return directory.is_evicted(key)
+        return any(map(self._member.follower.directory.is_evicted, self._suspects))
 
     def _go_to(self, judge: bytes) -> None:
         if judge not in self._calls or self._calls[judge].done():

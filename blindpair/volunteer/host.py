@@ -25,8 +25,10 @@ from blindpair.protocol.committee_messages import (
 )
 from blindpair.protocol.dispatch import Draft, Outcome, Tokens
 from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
+from blindpair.protocol.notices import DealersConflict
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
-from blindpair.volunteer.disputes import Complaints, Disputes
+from blindpair.volunteer.complaints import Complaints
+from blindpair.volunteer.disputes import Disputes
 
 # These are for a member that answers pings and does no work; a frozen one is caught far sooner.
 # The dealer's is the shorter, so that the host it starves speaks before that host's partner does.
@@ -204,11 +206,11 @@ class Hosting:
                 self._give_up(hosted, Outcome.MISBEHAVED, hosted.request.dealer_seat)
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
-        engine = self.engines.pop(channel, None)
+        self.engines.pop(channel, None)
         is_deliberate = outcome is Outcome.MISBEHAVED
         for hosted in list(self._hosted.values()):
             if channel == hosted.partner:
-                self._give_up(hosted, outcome, hosted.request.partner_seat, engine)
+                self._give_up(hosted, outcome, hosted.request.partner_seat)
             # A dealer that has sent nothing may just have closed an idle link, and dial again.
             elif channel == hosted.dealer and (hosted.has_met_dealer or is_deliberate):
                 self._give_up(hosted, outcome, hosted.request.dealer_seat)
@@ -216,7 +218,7 @@ class Hosting:
     def tick(self) -> None:
         for hosted in list(self._hosted.values()):
             if (suspect := hosted.late_member()) is not None:
-                self._give_up(hosted, Outcome.SILENT, suspect, self.engines.get(hosted.partner))
+                self._give_up(hosted, Outcome.SILENT, suspect)
 
     def _conclude(self, event: Event) -> None:
         """Blame is pursued even if the request has ended here, or a liar could sign and quit."""
@@ -229,25 +231,21 @@ class Hosting:
             case Dropped():
                 end(request, Outcome.ABANDONED, partner)
             case Aborted():
-                self._complaints.of_misconduct(request.terms, request.partner.key)
+                self._complaints.of_breach(request, partner)
                 end(request, Outcome.MISBEHAVED, partner)
             case Disputed():
                 self._disputes.report(request, event.conflict)
                 end(request, Outcome.DISPUTED, partner)
             case ChunksDiffer():
+                self._complaints.publish(DealersConflict(request.manifest, event.signed_digests))
                 outbox.send(request.feed, Contradiction(request.id, event.signed_digests))
                 end(request, Outcome.CHUNKS_DIFFER)
 
-    def _give_up(
-        self, hosted: Hosted, outcome: Outcome, suspect: Seat, engine: Host | None = None
-    ) -> None:
-        terms = hosted.request.terms
+    def _give_up(self, hosted: Hosted, outcome: Outcome, suspect: Seat) -> None:
         if outcome is Outcome.MISBEHAVED:
-            self._complaints.of_misconduct(terms, terms.committee.members[suspect])
+            self._complaints.of_breach(hosted.request, suspect)
         elif outcome is Outcome.SILENT and hosted.has_stalled(suspect):
-            accused = terms.committee.members[suspect]
-            is_withheld = suspect.is_host and engine is not None and engine.awaits_openings
-            self._complaints.of_stall(terms, accused, is_withheld=is_withheld)
+            self._complaints.of_stall(hosted.request, suspect)
         self._context.end(hosted.request, outcome, suspect)
 
     def _engine(self, partner: Channel) -> Host:

@@ -24,7 +24,7 @@ from blindpair.net.member import Member, background
 from blindpair.net.slots import SlotScheduler
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
-from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.protocol.notices import ConflictNotice, Logged
 from blindpair.volunteer.channels import DIALLED, TICK_S, Channel, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
 from blindpair.volunteer.evidence import EvidenceSender
@@ -84,12 +84,19 @@ class Switchboard:
     def submit(self, submission: Submission) -> None:
         self._evidence.submit(submission)
 
-    def report(self, notice: Complaint | ConflictNotice) -> None:
+    def report(self, notice: Logged | ConflictNotice) -> None:
         self._evidence.report(notice)
+
+    def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
+        self._evidence.pass_on(partner, letter, then)
+
+    def step_out(self, for_s: float) -> None:
+        self._member.follower.away_until_s = time.monotonic() + for_s
 
     async def run(self) -> None:
         with contextlib.closing(self._evidence):
-            async with background(self._tick(), self._follow()), asyncio.TaskGroup() as diallers:
+            jobs = (self._tick(), self._follow(), self._read_letters())
+            async with background(*jobs), asyncio.TaskGroup() as diallers:
                 while True:
                     news = self._news
                     for channel in self.core.channels() - self._dialling:
@@ -129,6 +136,10 @@ class Switchboard:
             self.core.read_directory()
             self._announce()
             await self._member.follower.changed()
+
+    async def _read_letters(self) -> None:
+        while True:
+            self.core.take_letter(*await self._member.follower.letters.get())
 
     def _announce(self) -> None:
         self._news.set()

@@ -178,7 +178,7 @@ class Liar:
         self._alter(Agreement._sign, Agreement, misdate)
         self._alter(Feed.take, Feed, forge)
         self._skip(Agreement._reveal, Agreement, "a secret kept back")
-        for take in (Archive._adopt, Archive._take_conflict):
+        for take in (Archive.adopt, Archive._append, Archive._take_conflict, Archive._take_letter):
             self._skip(take, Archive, "a report swallowed")
 
     def _alter(self, method: Callable[..., Any], owner: type, alter: Callable[..., Any]) -> None:

@@ -127,7 +127,7 @@ class _Player:
             self._now(),
             cores(),
             self._meter.looks,
-            witness.conduct(faults.stopped_at),
+            witness.conduct(faults.stopped_at, faults.blows),
             witness.evictions(),
             witness.removals(),
             faults.blows,

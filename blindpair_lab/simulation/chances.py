@@ -191,6 +191,7 @@ class Chances:
     def _exclusions(self) -> Iterator[_Outage]:
         """Whether these were deserved is for the checks of exclusion to say."""
         for each in self._history.volunteers:
+            yield from (_Outage(each.name, "", rest.at, rest.until_at) for rest in each.rests)
             if each.suspended_at is not None:
                 yield _Outage(each.name, "", each.suspended_at, math.inf)
 

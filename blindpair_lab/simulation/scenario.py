@@ -32,14 +32,9 @@ from blindpair_lab.trial.exclusion import EXCLUSION_S
 from blindpair_lab.trial.history import Books, Conduct, History, Record
 from blindpair_lab.trial.people import Person, address_of
 from blindpair_lab.trial.report import retries_of
+from blindpair_lab.trial.rests import Rests
 from blindpair_lab.trial.violations import Kind, Violation
-from blindpair_lab.trial.witness import (
-    add_reading,
-    books_of,
-    first_suspension,
-    removal_in,
-    suspensions_in,
-)
+from blindpair_lab.trial.witness import add_reading, books_of, removal_in
 from blindpair_lab.workloads.workload import Ask
 
 _BOOT_S = 30.0
@@ -209,20 +204,18 @@ class Scenario:
     def _conduct(self, volunteer: Machine) -> Conduct:
         keys = frozenset(key.hex() for key in volunteer.keys)
         evicted_at_s, stopped_at_s = self._evicted_at_s(volunteer), volunteer.stopped_at_s
-        suspensions = suspensions_in(self._log.of("Suspended"), self._schedule.registries)
-        suspended_at_s, cause = first_suspension(keys, suspensions)
+        rests = Rests(self._log.lines, self._faults.blows)
         return Conduct(
             volunteer.name,
             keys,
             volunteer.corruptions,
             evicted_at_s,
             stopped_at_s,
-            suspended_at_s,
-            suspended_for=cause,
+            rests.of(keys),
+            suspended_at=rests.suspended_at(keys),
             operator=volunteer.name,
             signs_its_lies=volunteer.orders.signs_its_lies,
             only_drops=volunteer.orders.only_drops,
-            convicted_again_at=max(self._logged_at_s("ConvictedAgain", volunteer), default=None),
             forgeries=volunteer.forgeries,
             colludes=bool(volunteer.keys & self._world.ring.members()),
             dealings=volunteer.dealings,
@@ -271,7 +264,7 @@ class Scenario:
                 each.corruptions
             )
         tally["evictions"] = sum(each.evicted_at is not None for each in history.volunteers)
-        tally["suspensions"] = sum(each.suspended_at is not None for each in history.volunteers)
+        tally["suspensions"] = sum(each.rests_from is not None for each in history.volunteers)
         tally["on the real engine"] = int(self._schedule.is_engine_real)
         tally["simulated seconds"] = round(self._ended_at_s)
         return tally

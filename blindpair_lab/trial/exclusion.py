@@ -1,28 +1,28 @@
 """Judges the promise that a cheater gets no new work 30 s after it is detected.
 
 Nodes do not say when they detect a lie, so the time runs from the lie itself, which is stricter.
-The two conditions below are the promise's own, as docs/PROMISES.md states them. In what is left
-of the known bug D9, only separation is required. The last part says which suspensions a machine may
-suffer that has not cheated.
+The two conditions below are the promise's own, as docs/PROMISES.md states them. The last part holds
+the registries to "one for one": a machine may rest only beside one that has cheated it, and only
+for as long as that one does.
 """
 
 import math
 from collections import Counter
-from collections.abc import Iterator
-from itertools import permutations
+from collections.abc import Iterable, Iterator
+from itertools import pairwise, permutations
 from statistics import median_low
-from typing import NamedTuple
 
-from blindpair_lab.trial.history import Attempt, Blow, Conduct, Corruption, History
+from blindpair_lab.trial.history import Attempt, Blow, Conduct, Corruption, History, Rest
 from blindpair_lab.trial.violations import Findings, Kind
 
 EXCLUSION_S = 30.0
 CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
-VERDICT_DUE_S = 20.0
-QUARRELS_PER_MACHINE = 2
-LEAST_ALLOWANCE = 4
-_HEARING_S = 15.0  # a run that ends sooner after a verdict may have cut the next one short
+RUNS_ON_S = 15.0  # at most, a resting machine's attempts: the wait for a verdict, and a batch
+HOST_PRICE = 3  # in seats, of a host in a failed check
+_LOGGED_WITHIN_S = 2.0  # of one another, the lines that one registry logs for one change
 _HARMLESS = ("cheat", "collude", "join", "leave", "starve")
+
+Span = tuple[float, float]
 
 
 def check_conduct(history: History, volunteer: Conduct) -> Findings:
@@ -30,37 +30,48 @@ def check_conduct(history: History, volunteer: Conduct) -> Findings:
     first_at = min((lie.at for lie in [*lies, *volunteer.forgeries]), default=math.inf)
     if volunteer.evicted_at is not None and volunteer.evicted_at < first_at:
         yield Kind.HONEST_EVICTED, "had corrupted nothing"
-    if not _may_be_suspended(history, volunteer):
-        yield Kind.HONEST_SUSPENDED, f"had no part in any {volunteer.suspended_for}"
+    if objection := next(_objections_to_rests(history, volunteer), None):
+        yield Kind.HONEST_SUSPENDED, objection
     if (took_s := exclusion_s(history, volunteer)) is not None and took_s > EXCLUSION_S:
         yield Kind.LATE_EXCLUSION, f"could get work {took_s:.1f} s after it lied"
 
 
 def exclusion_s(history: History, volunteer: Conduct) -> float | None:
-    """A lie costs a machine all its work. An unsigned one also parts it from its victim."""
+    """A lie costs a machine all its work. A signed one also evicts it, and any other parts it from
+    its victim."""
     if volunteer.only_drops:
         return None
     lies = [lie for lie in volunteer.corruptions if _was_checked(history, volunteer, lie)]
+    times_s = [_until_out_s(history, volunteer, lie) for lie in lies]
     if volunteer.signs_its_lies:
-        return _until_evicted_s(history, volunteer, lies)
-    parted_s = [_until_separated_s(history, volunteer, lie) for lie in lies]
-    return max(_until_suspended_s(history, volunteer, lies), *parted_s) if lies else None
+        times_s += _until_evicted_s(history, volunteer, lies)
+    else:
+        times_s += [_until_separated_s(history, volunteer, lie) for lie in lies]
+    return max(times_s, default=None)
 
 
-def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption]) -> float | None:
-    """Until it is both evicted (or gone), and given no more work."""
-    # Even if each lie might have gone unchecked, an eviction shows that one did not.
-    evicted_at = -math.inf if volunteer.evicted_at is None else volunteer.evicted_at
-    convicting = [each for each in volunteer.corruptions if each.at <= evicted_at][-1:]
-    heard = [lie for lie in lies if not _lacks_two_judges(history.blows, lie)] or convicting
-    if not heard:
-        return None
-    ends = [volunteer.evicted_at, volunteer.stopped_at, history.ended_at]
-    if _is_beyond_the_judges(history, volunteer, heard[0]):
-        ends.append(volunteer.suspended_at)
-    worked_at = (attempt.at for attempt in history.attempts_with(volunteer))
+def _until_out_s(history: History, liar: Conduct, lie: Corruption) -> float:
+    """Until it is both out and given no more work. That needs neither judges nor the ledger."""
+    ends = (liar.rests_from, liar.evicted_at, liar.stopped_at, history.ended_at)
+    worked_at = (attempt.at for attempt in history.attempts_with(liar))
     out_at = max([min(at for at in ends if at is not None), *worked_at])
-    return _counted_s(history, heard[0].at, out_at)
+    return _counted_s(history, lie.at, out_at, _void_spans(history, liar, lie))
+
+
+def _until_evicted_s(history: History, liar: Conduct, lies: list[Corruption]) -> Iterator[float]:
+    ends = (liar.evicted_at, liar.stopped_at, history.ended_at)
+    out_at = min(at for at in ends if at is not None)
+    for lie in lies:
+        if not (_lacks_two_judges(history.blows, lie) or _is_beyond_the_judges(history, liar, lie)):
+            # The dealers' view opens without any rest.
+            is_host = liar.keys.intersection(_committee(history, liar, lie)[:2])
+            void_spans = _void_spans(history, liar, lie) if is_host else []
+            yield _counted_s(history, lie.at, out_at, void_spans)
+    # Even if each lie might have gone unchecked, an eviction shows that one did not.
+    if liar.evicted_at is not None:
+        worked_at = max([out_at, *(attempt.at for attempt in history.attempts_with(liar))])
+        for lie in [each for each in liar.corruptions if each.at <= liar.evicted_at][-1:]:
+            yield _counted_s(history, lie.at, worked_at, _void_spans(history, liar, lie))
 
 
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
@@ -80,21 +91,43 @@ def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> b
 
 
 def _had_forging_dealers(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """Judges then give no verdict, so it ends in suspensions, like a lie that was not signed."""
+    """Judges then give no verdict, so it ends in a rest, like a lie that was not signed."""
     keys = _committee(history, liar, lie)[2:]
     dealers = (each for each in history.volunteers if each.keys.intersection(keys))
     return sum(any(it.manifest == lie.manifest for it in each.forgeries) for each in dealers) == 2
 
 
-def _until_suspended_s(history: History, liar: Conduct, lies: list[Corruption]) -> float:
-    """Until it is both out and given no more work."""
-    heard = [lie for lie in lies if not _had_victim_no_say(history, liar, lie)]
-    if not heard:
-        return 0.0
-    ends = (liar.suspended_at, liar.evicted_at, liar.stopped_at, history.ended_at)
-    worked_at = (attempt.at for attempt in history.attempts_with(liar))
-    out_at = max([min(at for at in ends if at is not None), *worked_at])
-    return _counted_s(history, heard[0].at, out_at)
+def _void_spans(history: History, liar: Conduct, lie: Corruption) -> list[Span]:
+    """While a party to its quarrel was out for another's lie, which is the known bug D9.
+
+    That one must have gone out just then. Had it been earlier, the attempt should have ended.
+    """
+    others, spans = _parties(history, liar, lie) - liar.keys, list[Span]()
+    for party in (each for each in history.volunteers if each.keys & others):
+        rests = (it for it in party.rests if not any(map(liar.has_key, it.parties[:2])))
+        spans += [(rest.at, rest.until_at) for rest in rests]
+        spans += [] if party.evicted_at is None else [(party.evicted_at, math.inf)]
+        spans += _without_seats(history, party)
+    void, due_at = list[Span](), lie.at + CHECKED_WITHIN_S
+    # A verdict on the liar's partner frees the liar, and leaves nobody to complain of it.
+    spans += [(rest.at, rest.until_at) for rest in liar.rests if _was_freed(liar, rest)]
+    for from_at, until_at in sorted(spans):
+        if lie.at - RUNS_ON_S <= from_at <= due_at:
+            void.append((from_at, until_at))
+            due_at = max(due_at, until_at + CHECKED_WITHIN_S)
+    return void
+
+
+def _was_freed(volunteer: Conduct, rest: Rest) -> bool:
+    return rest.until_at < (math.inf if volunteer.evicted_at is None else volunteer.evicted_at)
+
+
+def _parties(history: History, liar: Conduct, lie: Corruption) -> set[str]:
+    """Of the quarrel that the lie should lead to."""
+    committee = _committee(history, liar, lie)
+    if not liar.signs_its_lies or lie.is_output:
+        return _couple(history, liar, lie)
+    return set(committee if liar.keys.intersection(committee[:2]) else committee[2:])
 
 
 def _until_separated_s(history: History, liar: Conduct, lie: Corruption) -> float:
@@ -115,21 +148,6 @@ def _couple(history: History, liar: Conduct, lie: Corruption) -> set[str]:
 def _committee(history: History, liar: Conduct, lie: Corruption) -> list[str]:
     lied_in = (each for each in history.attempts_with(liar) if each.manifest == lie.manifest)
     return next((each.committee for each in lied_in), [])
-
-
-def _had_victim_no_say(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """It had used that up against others. Or it was evicted, which ends its attempts."""
-    others, until_at = _couple(history, liar, lie) - liar.keys, lie.at + CHECKED_WITHIN_S
-    for victim in (each for each in history.volunteers if each.keys & others):
-        if victim.evicted_at is not None and victim.evicted_at <= until_at:
-            return True
-        if victim.suspended_at is not None and victim.suspended_for != "quarrel":
-            return victim.suspended_at <= until_at
-        if victim.suspended_at is not None:
-            quarrels = (each for each in _quarrels(history, victim) if each.at <= until_at)
-            parts = {each.part for each in quarrels if each.liar != liar.name}
-            return "accuser" in parts or len(parts) >= QUARRELS_PER_MACHINE
-    return False
 
 
 # The first condition: the lie is detected, and those who detected it last long enough to say so.
@@ -201,124 +219,100 @@ def _is_down(blow: Blow, lie: Corruption) -> bool:
     return _is_near(blow, lie) or (blow.fault.do == "kill" and blow.at < lie.at)
 
 
-def _counted_s(history: History, from_at: float, until_at: float) -> float:
-    """The time between these, less that in which the roster could not change."""
+def _counted_s(
+    history: History, from_at: float, until_at: float, excused: Iterable[Span] = ()
+) -> float:
+    """The time between these, less that in which too few registries were up."""
     counted_s = 0.0
-    for down_at, up_at in sorted(history.roster_outages):
+    for down_at, up_at in sorted([*history.roster_outages, *excused]):
         counted_s += max(0.0, min(down_at, until_at) - from_at)
         from_at = max(from_at, up_at)
     return counted_s + max(0.0, until_at - from_at)
 
 
-# Suspensions. Each must have the cause that the registries gave for it.
+# One for one. Nothing else rests a machine: not slowness, nor a fault of any node.
 
 
-class _Quarrel(NamedTuple):
-    """As it concerns one of its parties."""
-
-    at: float  # the earliest that it can have suspended anyone
-    liar: str
-    part: str
-    places: int  # how many machines that liar can take with it in that part
-
-
-def _may_be_suspended(history: History, volunteer: Conduct) -> bool:
-    """Nothing else suspends: not slowness, nor a fault of any node."""
-    if (at := volunteer.suspended_at) is None:
-        return True
-    if volunteer.suspended_for == "quarrel":
-        return bool(_grounds(history, volunteer)) and not _is_one_too_many(history, volunteer)
-    present = (each for each in history.volunteers if (each.stopped_at or math.inf) > at)
-    sizes = Counter(each.group for each in present).values()
-    allowance, spent = max(LEAST_ALLOWANCE, median_low(sizes or [0])), Counter[str]()
-    for each in history.volunteers:
-        spent[each.operator] += _spent_by(history, each, at) if each.group == volunteer.group else 0
-    if volunteer.suspended_for == "operator":
-        return spent[volunteer.operator] >= allowance - 1
-    by_group = sum(min(count, allowance - 1) for count in spent.values())
-    return volunteer.suspended_for == "group" and by_group >= allowance
+def _objections_to_rests(history: History, volunteer: Conduct) -> Iterator[str]:
+    for rest in volunteer.rests:
+        parties = [each for key in rest.parties for each in history.volunteers if each.has_key(key)]
+        cheaters = list(_cheaters_among(history, parties, rest)) if volunteer in parties else []
+        if not cheaters:
+            yield f"rested at {rest.at:.1f} s, with nobody who had cheated it"
+        elif not any(_outlasts(its, rest) for each in cheaters for its in each.rests):
+            yield f"rested from {rest.at:.1f} s, and for longer than its cheater"
+        elif _lacks_its_denial(history, parties, cheaters, rest) and volunteer in parties[2:]:
+            yield f"rested from {rest.at:.1f} s as a dealer, though no check had failed"
+    if (at := volunteer.suspended_at) is not None:
+        spans = [(it.at, it.until_at) for it in volunteer.rests] + _without_seats(
+            history, volunteer
+        )
+        if not any(from_at <= at for from_at, _ in spans):
+            yield f"was suspended at {at:.1f} s, in no quarrel, and its group had seats left"
 
 
-def _spent_by(history: History, volunteer: Conduct, until_at: float) -> int:
-    """Of its group's allowance: one for each part that it had in a quarrel, or for its eviction."""
-    until_at += CHECKED_WITHIN_S  # registries log the one and the other in any order
-    is_evicted = volunteer.evicted_at is not None and volunteer.evicted_at <= until_at
-    is_held = volunteer.suspended_for == "quarrel" and (volunteer.suspended_at or 0) <= until_at
-    quarrels = [each for each in _quarrels(history, volunteer) if each.at <= until_at]
-    count = min(len({each.part for each in quarrels}), len({each.at for each in quarrels}))
-    return max(1, count) if is_evicted or is_held else 0
+def _cheaters_among(history: History, parties: list[Conduct], rest: Rest) -> Iterator[Conduct]:
+    """Those who had by then done something that leads to just this quarrel."""
+
+    def are_all_of(keys: Iterable[str]) -> bool:
+        keys = set(keys)
+        return len(keys) == len(parties) and all(each.keys & keys for each in parties)
+
+    for liar in parties[:2]:
+        for lie in (each for each in liar.corruptions if each.at <= rest.at):
+            if not liar.only_drops:
+                yield from [liar] * are_all_of(_parties(history, liar, lie))
+            elif liar is parties[0]:  # a false accuser
+                yield from [liar] * are_all_of(_committee(history, liar, lie))
+    # A forgery fails its check if the forgers fall out of step.
+    forged = (it for each in parties for it in each.forgeries if it.at <= rest.at)
+    for forgery in forged:
+        if all(_committee(history, each, forgery) for each in parties):
+            yield from (each for each in parties if each.colludes or forgery in each.forgeries)
 
 
-def _grounds(history: History, party: Conduct) -> list[_Quarrel]:
-    """The quarrels that can have brought about its suspension."""
-    if party.suspended_at is None or party.suspended_for != "quarrel":
-        return []
-    return [each for each in _quarrels(history, party) if each.at <= party.suspended_at]
-
-
-def _is_one_too_many(history: History, party: Conduct) -> bool:
-    """Whether the liars' places are too few for all who were suspended, with it among those.
-
-    Each registry gives a liar so many, so no more can have a majority. One that restarts may have
-    forgotten whom it took.
-    """
-    if any(blow.fault.role == "registry" for blow in history.blows):
-        return False
-    wishes = {
-        each.name: [(it.liar, it.part, place) for it in grounds for place in range(it.places)]
-        for each in history.volunteers
-        if (grounds := _grounds(history, each)) and all(it.liar != each.name for it in grounds)
-    }
-    holders: dict[object, str] = {}
-
-    def seat(name: str, tried: set[object]) -> bool:
-        for place in (each for each in wishes[name] if each not in tried):
-            tried.add(place)
-            if place not in holders or seat(holders[place], tried):
-                holders[place] = name
-                return True
-        return False
-
-    for name in wishes.keys() - {party.name}:
-        seat(name, set())
-    return party.name in wishes and not seat(party.name, set())
-
-
-def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
-    for liar in (each for each in history.volunteers if not each.only_drops):
-        for lie in liar.corruptions:
-            committee, keys = _committee(history, liar, lie), len(liar.keys)
-            if not liar.signs_its_lies and party.keys & _couple(history, liar, lie):
-                yield _Quarrel(lie.at, liar.name, "accused" if party is liar else "accuser", keys)
-                if liar.keys.intersection(committee[:2]):  # Its own check fails, so it accuses too.
-                    part = "accuser" if party is liar else "accused"
-                    yield _Quarrel(lie.at, liar.name, part, keys)
-            if not (party.keys.intersection(committee) and liar.keys.intersection(committee[:2])):
-                continue
-            due_at = lie.at + VERDICT_DUE_S
-            hosts = (each for each in history.volunteers if each.keys.intersection(committee[:2]))
-            convicts = [each for each in hosts if (each.evicted_at or math.inf) <= due_at]
-            if not party.keys.intersection(committee[:2]):
-                if not convicts:
-                    yield _Quarrel(due_at, liar.name, "dealer", 2 * keys)
-            elif liar not in convicts or _may_lack_its_verdict(history, liar, lie):
-                yield _Quarrel(due_at, liar.name, "host", keys)
-
-
-def _may_lack_its_verdict(history: History, convict: Conduct, lie: Corruption) -> bool:
-    """A convict's lies are judged one by one. That may be late, or lose its accuser or witness."""
-    if _had_forging_dealers(history, convict, lie):
-        return True
-    due_at = lie.at + VERDICT_DUE_S
-    if sum(each.at <= due_at for each in convict.corruptions) < 2:
-        return False
-    last_at = convict.convicted_again_at or convict.evicted_at or 0.0
-    if last_at > min(due_at, history.ended_at - _HEARING_S):
-        return True
-    committee = _committee(history, convict, lie)
-    names = {each.name for each in history.volunteers if each.keys.intersection(committee)}
-    blows = (each for each in history.blows if (names - {convict.name}).intersection(each.victims))
-    return _lacks_two_judges(history.blows, lie) or any(
-        _is_near(blow, lie) or (blow.fault.do not in _HARMLESS and lie.at <= blow.at <= due_at)
-        for blow in blows
+def _outlasts(cheaters: Rest, other: Rest) -> bool:
+    """A registry gives a machine one rest at a time, so no cheater can pay for two quarrels."""
+    return (
+        (cheaters.registry, cheaters.parties) == (other.registry, other.parties)
+        and cheaters.at <= other.at + _LOGGED_WITHIN_S
+        and other.until_at <= cheaters.until_at + _LOGGED_WITHIN_S
     )
+
+
+def _lacks_its_denial(
+    history: History, parties: list[Conduct], cheaters: list[Conduct], rest: Rest
+) -> bool:
+    """A false accuser may hold the dealers only until its partner has answered, if that one can."""
+    is_false = all(each.only_drops for each in cheaters) and parties[1] not in cheaters
+    blows = (each for each in history.blows if each.fault.do not in _HARMLESS)
+    could_answer = parties[1].stopped_at is None and all(
+        parties[1].name not in blow.victims for blow in blows
+    )
+    held_s = _counted_s(history, rest.at, min(rest.until_at, history.ended_at))
+    return is_false and could_answer and held_s > EXCLUSION_S
+
+
+def _without_seats(history: History, volunteer: Conduct) -> list[Span]:
+    """When its kin may have used up their cap, which is no less than a usual group."""
+    present = (each for each in history.volunteers if each.operator and each.stopped_at is None)
+    cap = max(2, median_low(Counter(each.group for each in present).values() or [0]))
+    kin = [
+        _seats_spent(each)
+        for each in history.volunteers
+        if each.operator and each.group == volunteer.group and each is not volunteer
+    ]
+
+    def spent_at(at: float) -> int:
+        return sum(max((n for (a, b), n in its if a <= at < b), default=0) for its in kin)
+
+    moments = sorted({at for its in kin for span, _ in its for at in span})
+    return [span for span in pairwise(moments) if spent_at(span[0]) >= cap]
+
+
+def _seats_spent(volunteer: Conduct) -> list[tuple[Span, int]]:
+    spent = [] if volunteer.evicted_at is None else [((volunteer.evicted_at, math.inf), 1)]
+    for rest in volunteer.rests:
+        has_failed_a_check = rest.parties[2:] and any(map(volunteer.has_key, rest.parties[:2]))
+        spent.append(((rest.at, rest.until_at), HOST_PRICE if has_failed_a_check else 1))
+    return spent

@@ -159,6 +159,16 @@ class Corruption:
 
 
 @dataclass(frozen=True)
+class Rest:
+    """As one registry logged it."""
+
+    at: float
+    parties: tuple[str, ...]  # the starts of their keys: any accuser, the accused, then any dealers
+    until_at: float = math.inf
+    registry: str = ""
+
+
+@dataclass(frozen=True)
 class Conduct:
     """A volunteer, over all the keys that it has had."""
 
@@ -167,12 +177,11 @@ class Conduct:
     corruptions: list[Corruption]  # in order of time
     evicted_at: float | None
     stopped_at: float | None = None  # for good
-    suspended_at: float | None = None
+    rests: list[Rest] = field(default_factory=list)
     signs_its_lies: bool = True
     only_drops: bool = False  # then its corruptions are attempts that it gave up, and fail no check
-    suspended_for: str = ""  # as the registries logged it
+    suspended_at: float | None = None  # when a roster first removed it, other than as a convict
     operator: str = ""
-    convicted_again_at: float | None = None  # the last time, if it was convicted of several lies
     # With a colluder's help. No check fails, so only a canary convicts it, and no time is promised.
     forgeries: list[Corruption] = field(default_factory=list)
     colludes: bool = False  # even if it forged nothing itself, and only gave a seed away
@@ -181,6 +190,14 @@ class Conduct:
     @property
     def group(self) -> str:
         return self.operator.partition("/")[0]
+
+    @property
+    def rests_from(self) -> float | None:
+        """The start of a rest that no verdict or denial has ended."""
+        return min((rest.at for rest in self.rests if rest.until_at == math.inf), default=None)
+
+    def has_key(self, start: str) -> bool:
+        return any(key.startswith(start) for key in self.keys)
 
 
 @dataclass(frozen=True)

@@ -127,7 +127,7 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
     outcomes = Counter(record.outcome for record in records)
     subjects = Counter(kind for kind, _ in {(each.kind, each.subject) for each in violations})
     charged = history.books[-1].charges if history.books else {}
-    suspended = [each for each in volunteers if each.suspended_at is not None]
+    suspended = [each for each in volunteers if each.rests_from is not None]
     exclusions_s = [s for each in volunteers if (s := exclusion_s(history, each)) is not None]
     answers = outcomes["finished"]
     finish_s = service.finish_s(records)
@@ -218,7 +218,7 @@ def add_linking(report: Report, linking: Linking) -> None:
 def _career(history: History, cheater: Conduct) -> Career:
     first_at = cheater.corruptions[0].at
     last_at = max([first_at, *(attempt.at for attempt in history.attempts_with(cheater))])
-    is_out = cheater.suspended_at is not None
+    is_out = cheater.rests_from is not None
     return Career(len(cheater.corruptions), round(last_at - first_at, 3), is_out)
 
 

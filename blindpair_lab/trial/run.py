@@ -216,7 +216,7 @@ class _Trial:
             records=records,
             books=self._witness.books,
             is_settled=is_settled,
-            volunteers=self._witness.conduct(self._faults.stopped_at),
+            volunteers=self._witness.conduct(self._faults.stopped_at, self._faults.blows),
             ended_at=self._now(),
             blows=self._faults.blows,
             removals=self._witness.removals(),

@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import json
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from blindpair.base.errors import Unavailable
@@ -20,6 +19,7 @@ from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.trial.history import (
     Attempt,
+    Blow,
     Books,
     Charge,
     Conduct,
@@ -28,13 +28,12 @@ from blindpair_lab.trial.history import (
     Ticket,
     Wait,
 )
+from blindpair_lab.trial.rests import Rests
 
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
 _SETTLE_EVERY_S = 0.5
 _LAST_WRITE_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
-
-Suspension = tuple[float, str, str]  # its time, the start of the machine's key, and the cause
 
 
 class Witness:
@@ -88,17 +87,15 @@ class Witness:
             if "evicted" in (line.get("removal"), line.get("event", "").lower())
         ]
 
-    def conduct(self, stopped_at: Mapping[str, float]) -> list[Conduct]:
-        registries, evictions = self._network.of_role("registry"), self.evictions()
-        lines = (
+    def conduct(self, stopped_at: Mapping[str, float], blows: Sequence[Blow] = ()) -> list[Conduct]:
+        lines = [
             (line["at"] - self._origin_unix_s, registry.name, line)
-            for registry in registries
+            for registry in self._network.of_role("registry")
             for line in self._log(registry)
-            if line.get("event") == "Suspended"
-        )
-        suspensions = suspensions_in(lines, len(registries))
+        ]
+        evictions, rests = self.evictions(), Rests(lines, blows)
         return [
-            self._conduct(node, evictions, suspensions, stopped_at.get(node.name))
+            self._conduct(node, evictions, rests, stopped_at.get(node.name))
             for node in self._network.of_role("volunteer")
         ]
 
@@ -106,37 +103,28 @@ class Witness:
         self,
         node: Node,
         evictions: list[tuple[float, str]],
-        suspensions: list[Suspension],
+        rests: Rests,
         stopped_at: float | None,
     ) -> Conduct:
         notes = Notes(self._network.layout, node.name)
         keys = notes.known_keys()
         origin_s, outputs = self._origin_unix_s, notes.false_outputs()
         lies = [Corruption(at - origin_s, lie, lie in outputs) for at, lie in notes.corruptions()]
-        suspended_at, cause = first_suspension(keys, suspensions)
         return Conduct(
             node.name,
             keys,
             lies,
             first_eviction(keys, evictions),
             stopped_at,
-            suspended_at,
+            rests.of(keys),
             notes.orders.signs_its_lies,
             notes.orders.only_drops,
-            cause,
+            rests.suspended_at(keys),
             operator=node.site.operator,
-            convicted_again_at=max(self._convicted_again_at(keys), default=None),
             forgeries=[Corruption(at - origin_s, lie) for at, lie in notes.forgeries()],
             colludes=any(key.hex() in keys for key in Ring(self._network.layout.ring).members()),
             dealings=[(at - origin_s, manifest) for at, manifest in notes.dealings()],
         )
-
-    def _convicted_again_at(self, keys: frozenset[str]) -> Iterator[float]:
-        for registry in self._network.of_role("registry"):
-            for line in self._log(registry):
-                is_further = line.get("event") == "ConvictedAgain"
-                if is_further and any(key.startswith(line["machine"]) for key in keys):
-                    yield line["at"] - self._origin_unix_s
 
     def cover_tokens(self) -> frozenset[str]:
         notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))
@@ -183,23 +171,6 @@ class Witness:
 def first_eviction(keys: frozenset[str], evictions: list[tuple[float, str]]) -> float | None:
     times = (at for at, prefix in evictions if any(key.startswith(prefix) for key in keys))
     return min(times, default=None)
-
-
-def suspensions_in(
-    lines: Iterable[tuple[float, str, dict[str, Any]]], registries: int
-) -> list[Suspension]:
-    """From each `Suspended` line, with its time and its registry. It takes a majority of them."""
-    voters, found = defaultdict[str, set[str]](set), list[Suspension]()
-    for at, registry, line in sorted(lines, key=lambda each: each[0]):
-        voters[line["machine"]].add(registry)
-        if 2 * len(voters[line["machine"]]) > registries:
-            found.append((at, line["machine"], line["cause"]))
-    return found
-
-
-def first_suspension(keys: frozenset[str], found: list[Suspension]) -> tuple[float | None, str]:
-    its_own = ((at, why) for at, prefix, why in found if any(k.startswith(prefix) for k in keys))
-    return next(its_own, (None, ""))
 
 
 def removal_in(at: float, line: dict[str, Any]) -> Removal | None:

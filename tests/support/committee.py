@@ -14,7 +14,7 @@ from blindpair.net.links import Link, Links
 from blindpair.net.member import Member
 from blindpair.protocol.assignment import FEWEST_JUDGES, Committee
 from blindpair.protocol.config import Role
-from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import ConflictNotice, Notice
 from blindpair.volunteer import node as volunteer
@@ -136,7 +136,7 @@ class LiveCommittee:
 
     def _show(self, member: bytes, *conflicts: ConflictNotice) -> None:
         for notice, registry in itertools.product(conflicts, self.federation.config.registries):
-            self.nodes[member].member.follower._take_notice(notice, registry.key)
+            self.nodes[member].member.follower.take_notice(notice, registry.key)
 
     async def _listen(self, link: Link) -> None:
         self._links[link.peer] = link
@@ -144,5 +144,5 @@ class LiveCommittee:
             for message in decode_from_volunteer(await link.receive()):
                 if isinstance(message, AdvertisedCapacity):
                     self.adverts[link.peer] = message
-                else:
+                elif not isinstance(message, Tell):
                     self._askings[message.manifest].hear(link.peer, message)

@@ -14,9 +14,9 @@ from blindpair.base.codec import Message, encode
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.protocol.notices import Complaint, ConflictNotice, Logged
 from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.channels import TICK_S, Channel, Engine, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
@@ -40,7 +40,10 @@ class Machine:
         self.key, self.is_frozen, self.deals = key, False, True
         self.ends: dict[Channel, End] = {}
         self.submissions: list[Submission] = []
-        self.complaints: list[Complaint] = []
+        self.notices: list[Logged] = []
+        self.letters: deque[tuple[bytes, bytes]] = deque()  # unread, with their senders
+        self.away_until_s = 0.0
+        self._rig = rig
         self.conflicts: list[ConflictNotice] = []
         self.sent: list[tuple[Channel, Message]] = []
         equipment = Equipment(
@@ -69,11 +72,23 @@ class Machine:
     def submit(self, submission: Submission) -> None:
         self.submissions.append(submission)
 
-    def report(self, notice: Complaint | ConflictNotice) -> None:
-        if isinstance(notice, Complaint):
-            self.complaints.append(notice)
-        else:
+    def report(self, notice: Logged | ConflictNotice) -> None:
+        if not isinstance(notice, ConflictNotice):
+            self.notices.append(notice)
+        elif notice not in self.conflicts:
             self.conflicts.append(notice)
+
+    def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
+        if other := self._rig.machines.get(partner):
+            other.letters.append((self.key, letter))
+        then(other is not None and not other.is_frozen and other.away_until_s <= self._rig.now_s)
+
+    def step_out(self, for_s: float) -> None:
+        self.away_until_s = self._rig.now_s + for_s
+
+    @property
+    def complaints(self) -> list[Complaint]:
+        return [notice for notice in self.notices if isinstance(notice, Complaint)]
 
     def attach(self, channel: Channel, end: End) -> None:
         if channel in self.ends:
@@ -82,6 +97,8 @@ class Machine:
         self.core.connect(channel)
 
     def work(self) -> None:
+        while self.letters:
+            self.core.take_letter(*self.letters.popleft())
         for channel, end in list(self.ends.items()):
             while end.inbox and self.ends.get(channel) is end:
                 data = end.inbox.popleft()
@@ -202,5 +219,7 @@ class Rig:
                 for message in decode_from_volunteer(data):
                     if isinstance(message, AdvertisedCapacity):
                         self.adverts[gateway, volunteer] = message
+                    elif isinstance(message, Tell):
+                        continue
                     elif asking := self._askings.get(message.manifest):
                         asking.hear(volunteer, message)

@@ -1,0 +1,100 @@
+"""What a host says of the other members: complaints, stalls and denials.
+
+A complaint rests its maker beside the accused (`protocol/standing.py`). So a host complains only of
+what no third party can bring about. A gateway can withhold an envelope or cancel one member, and
+neither leads to any notice.
+"""
+
+from collections.abc import Container
+
+from blindpair.base.codec import encode
+from blindpair.protocol.dispatch import Tell
+from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.notices import Accusation, Complaint, Ground, Logged, complain, deny
+from blindpair.volunteer.channels import Context, Peer, Request
+
+
+class Complaints:
+    def __init__(self, context: Context) -> None:
+        self._context, self._directory = context, context.directory
+        self._key = context.signer.public
+        # Each of these is kept for as long as its epoch, in which a notice can still count.
+        self._made: set[Accusation] = set()
+        self._caught: set[bytes] = set()  # the accused of those, if they have surely cheated
+        self._denied: set[Accusation] = set()
+        self._stalls: dict[Accusation, float] = {}  # when each is due
+
+    def has_caught(self, members: tuple[bytes, ...]) -> bool:
+        """We refuse such a machine at once, whatever the gateways and registries do."""
+        return not self._caught.isdisjoint(members)
+
+    def of_breach(self, request: Request, suspect: Seat) -> None:
+        self._make(self._accusation(request, suspect, Ground.BREACH))
+
+    def of_conflict(self, request: Request) -> None:
+        self._make(self._accusation(request, request.partner_seat, Ground.CONFLICT))
+
+    def of_failed_check(self, request: Request) -> None:
+        epoch, dealers = request.terms.epoch, request.terms.committee.dealers
+        partner, ground = request.partner.key, Ground.FAILED_CHECK
+        self._make(Accusation(epoch, self._key, partner, ground, request.id, dealers))
+
+    def of_stall(self, request: Request, suspect: Seat) -> None:
+        """This waits until the registries would have noticed a machine that has simply gone."""
+        rules = self._directory.config.rules
+        due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
+        ground = Ground.SILENT_PARTNER if suspect.is_host else Ground.SILENT_DEALER
+        self._stalls.setdefault(self._accusation(request, suspect, ground), due_s)
+
+    def publish(self, notice: Logged) -> None:
+        """Gateways get it too, so that they can act while no registry answers."""
+        self._context.outbox.report(notice)
+        for gateway in self._context.watch.channels(Peer.GATEWAY):
+            self._context.outbox.send(gateway, Tell(encode(notice)))
+
+    def tick(self, open_checks: Container[bytes]) -> None:
+        """`open_checks` are the attempts of which we cannot yet say whether their check failed."""
+        self._send_stalls()
+        self._deny_false_failures(open_checks)
+        epochs = self._directory.rosters
+        self._made = {each for each in self._made if each.epoch in epochs}
+        self._denied = {each for each in self._denied if each.epoch in epochs}
+        self._caught &= {each.accused for each in self._made}
+
+    def _accusation(self, request: Request, suspect: Seat, ground: Ground) -> Accusation:
+        accused = request.terms.committee.members[suspect]
+        return Accusation(request.terms.epoch, self._key, accused, ground)
+
+    def _make(self, accusation: Accusation) -> None:
+        if accusation in self._made:
+            return
+        self._made.add(accusation)
+        if accusation.ground is not Ground.FAILED_CHECK:  # which two dealers can cause
+            self._caught.add(accusation.accused)
+        self.publish(complain(self._context.signer, accusation))
+
+    def _send_stalls(self) -> None:
+        for stall, due_s in list(self._stalls.items()):
+            if due_s <= self._context.clock.now_s():
+                del self._stalls[stall]
+                if self._directory.is_serving(stall.accused):
+                    self._context.outbox.report(complain(self._context.signer, stall))
+
+    def _deny_false_failures(self, open_checks: Container[bytes]) -> None:
+        """A partner's word that a check failed rests both dealers, until we deny it.
+
+        A check fails for both honest hosts or for neither. To deny one that failed here, or still
+        may, would free two forging dealers and leave two honest hosts at rest.
+        """
+        for mail in self._directory.mail.get(self._key, {}).values():
+            claim = mail.notice.accusation if isinstance(mail.notice, Complaint) else None
+            if claim is None or claim.manifest is None or claim in self._denied:
+                continue
+            has_failed = any(
+                (each.epoch, each.accused, each.manifest, each.dealers)
+                == (claim.epoch, claim.accuser, claim.manifest, claim.dealers)
+                for each in self._made
+            )
+            if not (has_failed or claim.manifest in open_checks):
+                self._denied.add(claim)
+                self.publish(deny(self._context.signer, claim.epoch, claim.manifest))
