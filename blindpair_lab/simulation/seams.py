@@ -50,7 +50,7 @@ def replace_network(wires: Wires, etcd: Etcd) -> None:
 
 def _replace_links(wires: Wires) -> None:
     def create(self: Any, signer: Signer) -> None:
-        self.key = signer.public
+        self.key, self.signer = signer.public, signer
 
     def dial(
         self: Any,
