@@ -10,7 +10,8 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from typing import Any
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, PeerFault, Unavailable
@@ -54,6 +55,19 @@ class Session:
         self._turn = asyncio.Lock()
         self._rate_limit = RateLimit()
         self._replies: asyncio.Queue[heartbeat.Reply] = asyncio.Queue(1)
+
+    async def run(self, *jobs: Coroutine[Any, Any, None]) -> None:
+        """Until one of the jobs fails, as each does when the link breaks."""
+        tasks = [asyncio.create_task(job) for job in jobs]
+        try:
+            # A TaskGroup would drop our own cancellation if the link broke at the same moment.
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            self.end()
+            for task in tasks:
+                task.cancel()
+            outcomes = await asyncio.gather(*tasks, return_exceptions=True)
+        raise next(each for each in outcomes if isinstance(each, Exception))
 
     async def ask(self, request: heartbeat.Request) -> heartbeat.Reply:
         try:
@@ -286,17 +300,10 @@ class Follower:
         for verdict in list(self._verdicts.values()):
             self.keep_reporting(verdict)
         jobs = (self._heartbeat, self._listen, self._download)
-        tasks = [asyncio.create_task(job(session)) for job in jobs]
         try:
-            # A TaskGroup would drop our own cancellation if the link broke at the same moment.
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            await session.run(*(job(session) for job in jobs))
         finally:
             del self._sessions[registry]
-            session.end()
-            for task in tasks:
-                task.cancel()
-            outcomes = await asyncio.gather(*tasks, return_exceptions=True)
-        raise next(each for each in outcomes if isinstance(each, Exception))
 
     async def _heartbeat(self, session: Session) -> None:
         while True:

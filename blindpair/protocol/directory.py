@@ -3,6 +3,7 @@
 import contextlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable
+from itertools import combinations
 from typing import NamedTuple
 
 from blindpair.base.errors import PeerFault, Unavailable
@@ -256,7 +257,7 @@ class Directory:
             self.is_honoured(epoch)
             and self.newest.allows(members)
             and all(map(self.is_serving, members))
-            and self.standing.parted.isdisjoint(map(frozenset, committee.couples))
+            and self.standing.parted.isdisjoint(map(frozenset, combinations(members, 2)))
         )
 
     def is_confirmed(self, heard: HeardConflict) -> bool:

@@ -1,9 +1,9 @@
 """One for one: who is out, as a pure function of the log. There is no clock here, and no I/O.
 
 "B sent garbage" and "A lies that B did" look alike to everyone else. So a *quarrel* names machines
-of which at least one has cheated, and they all *rest* for the same hour. A quarrel is *void* if the
-cheater among them might be out already. So no honest machine rests unless a cheater gives up a seat
-for it, and that holds for any part of the log, in any order.
+of which at least one has cheated, and they all *rest* for the same hour. A quarrel is *void* if any
+of them is out already, since that one may be the cheater. So no honest machine rests unless a
+cheater gives up a seat for it, and that holds for any part of the log, in any order.
 
 Signatures and seats are checked before an entry gets here. See docs/protocol/disputes.md.
 """
@@ -129,14 +129,12 @@ class Standing:
         if isinstance(notice, Forfeit):
             is_due = notice.convict in self._convicts and notice.convict not in self.resting
             return {notice.convict: 1} if is_due else {}
-        free = [key for key in parties if not self._has_paid(key, group_of(parties[key]))]
-        couple, dealers = notice.parties[:2], free[2:]
-        if tuple(free[:2]) != couple:
-            return {}
-        if not (isinstance(notice, Complaint) and self._blames_dealers(notice.accusation)):
-            return dict.fromkeys(couple, 1)
-        # If neither host has cheated, both dealers have. So one that is still free will do.
-        return dict.fromkeys(couple, HOST_PRICE) | dict.fromkeys(dealers, 1) if dealers else {}
+        couple, dealers = notice.parties[:2], notice.parties[2:]
+        prices = dict.fromkeys(couple, 1)
+        if isinstance(notice, Complaint) and self._blames_dealers(notice.accusation):
+            prices = dict.fromkeys(couple, HOST_PRICE) | dict.fromkeys(dealers, 1)
+        is_void = any(self._has_paid(key, group_of(parties[key])) for key in prices)
+        return {} if is_void else prices
 
     def _blames_dealers(self, accusation: Accusation) -> bool:
         is_denied = (accusation.epoch, accusation.manifest, accusation.accused) in self._denied

@@ -13,7 +13,6 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault
 from blindpair.net.follower import Session
 from blindpair.net.links import Links
-from blindpair.net.member import background
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Registry
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
@@ -73,8 +72,7 @@ class Peers:
         with await self._links.dial(registry.address, registry.key, _DIALLING_S) as link:
             link.post(encode(heartbeat.Follow()))
             session, offered = Session(link), set[int]()
-            async with background(self._fetch_earlier(session, offered)):
-                await self._listen(session, offered)
+            await session.run(self._listen(session, offered), self._fetch_earlier(session, offered))
 
     async def _listen(self, session: Session, offered: set[int]) -> None:
         directory, peer = self._directory, session.link.peer

@@ -119,17 +119,18 @@ def test_a_watcher_that_saw_no_lie_keeps_out_a_mirror_that_the_others_evicted(
     watch = Watch(tmp_path)
     listing = watch.federation.listing(epoch=2)
     watch.directory.add_roster(watch.federation.sign(listing))
-    watch.watcher.note_roster()
-    assert not watch.watcher.liars
+    assert not watch.watcher.evictions()
     watch.directory.add_roster(watch.federation.sign(listing, {watch.mirror.key: Removal.EVICTED}))
-    watch.watcher.note_roster()
-    watch.watcher.review()
-    assert Watcher(tmp_path, watch.directory).liars == {"front"}
-    assert Watcher(tmp_path, watch.directory).evicted == {"front"}
+    assert watch.watcher.evictions() == {"front": watch.mirror.key}
+
+
+def test_a_watcher_signs_no_eviction_on_its_own_opinion(tmp_path: Path) -> None:
+    watch = Watch(tmp_path)
+    assert watch.catches(b"<script>")
+    assert not watch.watcher.evictions()
     (tmp_path / "caught/front").unlink()
     watch.watcher.review()
-    assert watch.catches(b"<script>")
-    assert not Watcher(tmp_path, watch.directory).evicted
+    assert not watch.watcher.liars
 
 
 def test_a_watcher_without_the_new_page_accuses_nobody(tmp_path: Path) -> None:

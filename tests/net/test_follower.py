@@ -19,9 +19,11 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.notices import (
     Accusation,
     Complaint,
+    Ground,
     Notice,
     Verdict,
     attest,
+    complain,
     convict,
     revoke,
 )
@@ -169,9 +171,8 @@ async def test_a_registry_cannot_fill_us_with_made_up_accusers(federation: Feder
     listed, made_up = roster[roster.pairs[0][0]], federation.add(Role.VOLUNTEER, "gate/nobody")
 
     def complaint(by: Machine) -> Complaint:
-        accusation = Accusation(1, int(time.time()), by.key, roster.pairs[0][1], True, True)
-        signer, enrolment = federation.signers[by.key], federation.enrolment(by)
-        return Complaint(accusation, attest(signer, enrolment, accusation))
+        accusation = Accusation(1, by.key, roster.pairs[0][1], Ground.BREACH)
+        return complain(federation.signers[by.key], accusation)
 
     update = heartbeat.Update(notices=(complaint(made_up), complaint(listed)))
     async with (
@@ -179,9 +180,9 @@ async def test_a_registry_cannot_fill_us_with_made_up_accusers(federation: Feder
         registry(federation, 0, telling(update)),
         background(follower.run()),
     ):
-        await follower.until(lambda: follower.directory.complaints)
-    kept = follower.directory.complaints.values()
-    assert [each.accusation.accuser for each in kept] == [listed.key]
+        await follower.until(lambda: follower.directory.mail)
+    kept = (mail for box in follower.directory.mail.values() for mail in box.values())
+    assert [mail.sender for mail in kept] == [listed.key]
 
 
 async def test_a_verdict_is_told_again_to_a_registry_that_comes_back(

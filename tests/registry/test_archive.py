@@ -1,7 +1,7 @@
-"""What a registry believes of the ledger, to which every other registry can write."""
+"""What a registry takes from reporters, and believes of the ledger, where the others write too."""
 
 import asyncio
-import time
+import contextlib
 from pathlib import Path
 from typing import cast
 
@@ -9,30 +9,32 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.mpc.job import Side
 from blindpair.net.folder import Folder
 from blindpair.net.member import background
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Role
-from blindpair.protocol.directory import Directory
+from blindpair.protocol.directory import MAX_MAIL_PER_SENDER, Directory
 from blindpair.protocol.dispatch import TokenConflict, Tokens
 from blindpair.protocol.notices import (
     Accusation,
     Complaint,
     ConflictNotice,
+    Ground,
     Notice,
     Verdict,
-    attest,
-    convict,
+    complain,
+    write_letter,
 )
 from blindpair.protocol.roster import Machine
 from blindpair.registry.archive import PREFIX, Archive
-from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
+from blindpair.registry.news import News
+from blindpair.registry.server import Feed
 from tests.support.asking import Asking
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
+from tests.support.quarrels import verdict_on
 from tests.support.waiting import eventually
 
 
@@ -61,12 +63,14 @@ class Town:
     def __init__(self, folder: Path) -> None:
         self.folder, self.federation = Folder(folder), Federation().populate(8)
         self.roster = self.federation.roster()
-        self.host, self.partner = (self.roster[key] for key in self.roster.pairs[0])
+        self.committee = draw_committee(self.roster, bytes(32))
+        self.host, self.partner, *self.dealers = (
+            self.roster[key] for key in self.committee.members
+        )
 
     def start(self, ledger: Ledger) -> tuple[Archive, Directory]:
         directory = Directory(self.federation.config)
-        self.suspensions = Suspensions(directory)
-        archive = Archive(self.folder, cast(Store, ledger), self.suspensions, lambda: None)
+        archive = Archive(self.folder, cast(Store, ledger), directory, News())
         directory.add_roster(self.roster.signed)
         return archive, directory
 
@@ -76,36 +80,39 @@ class Town:
             await archive.is_read.wait()
         return directory
 
-    def complaint(self, by: Machine, of: Machine, *, is_partner: bool = True) -> Complaint:
-        accusation = Accusation(1, int(time.time()), by.key, of.key, is_partner, False)
-        signer, enrolment = self.federation.signers[by.key], self.federation.enrolment(by)
-        return Complaint(accusation, attest(signer, enrolment, accusation))
+    def complaint(self, by: Machine, of: Machine, ground: Ground = Ground.BREACH) -> Complaint:
+        accusation = Accusation(1, by.key, of.key, ground)
+        if ground is Ground.FAILED_CHECK:
+            accusation = replace(accusation, manifest=bytes(32), dealers=self.committee.dealers)
+        return complain(self.federation.signers[by.key], accusation)
 
-    def verdict(self, manifest: bytes = bytes(32)) -> Verdict:
-        conviction = convict(self.roster, self.host.key, bytes(32), manifest=manifest)
-        federation = self.federation
-        first, second = (
-            attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
-            for judge in federation.machines[:2]
-        )
-        return Verdict(conviction, (first, second))
+    def verdict(self) -> Verdict:
+        return verdict_on(self.federation, [self.roster], self.host.key)
+
+    def told(self, directory: Directory) -> dict[bytes, list[Notice]]:
+        """What each volunteer is sent, if anything. None gets the log."""
+        told = {}
+        for machine in self.roster.listed(Role.VOLUNTEER):
+            update = Feed(directory, machine, self.federation.registries[0]).take()
+            assert update
+            assert not update.log
+            told[machine.key] = list(update.notices)
+        return {key: notices for key, notices in told.items() if notices}
 
     def conflict(self) -> ConflictNotice:
-        committee = draw_committee(self.roster, bytes(32))
+        """Of a new attempt."""
+        committee = self.committee
         asking = Asking(self.roster, committee, dict.fromkeys(committee.members, bytes(8)))
         signers = [self.federation.signers[host] for host in committee.hosts]
         a, b = (Tokens.signed(signers[side], asking.id, 0, bytes([side]) * 6) for side in Side)
         return ConflictNotice(asking.sealed.question.manifest, TokenConflict((a, b)))
 
 
-async def test_a_complaint_in_the_ledger_needs_standing_like_any_other(tmp_path: Path) -> None:
+async def test_a_complaint_in_the_ledger_counts_for_nothing(tmp_path: Path) -> None:
     town = Town(tmp_path)
     made_up = town.federation.add(Role.VOLUNTEER, "gate/nobody")
-    renamed = replace(town.host, operator="gate/another")
-    stranger = town.roster[town.roster.pairs[1][0]]
-    false = [town.complaint(by, town.partner) for by in (made_up, renamed, stranger)]
-    true = town.complaint(town.host, town.partner)
-    assert list((await town.read(Ledger(*false, true))).complaints.values()) == [true]
+    complaints = [town.complaint(by, town.partner) for by in (made_up, town.host)]
+    assert not (await town.read(Ledger(*complaints))).log.words
 
 
 async def test_a_host_cannot_accuse_a_dealer_of_its_own_group(tmp_path: Path) -> None:
@@ -115,62 +122,87 @@ async def test_a_host_cannot_accuse_a_dealer_of_its_own_group(tmp_path: Path) ->
     for _ in range(4):  # so that the group's cap leaves room for it
         town.federation.add(Role.VOLUNTEER, "lender9/other")
     town.roster = town.federation.roster()
-    stranger = town.roster[town.roster.partner(town.host.key) or b""]
-    assert {neighbour.key, stranger.key} <= set(town.roster.dealers)
-    made = [town.complaint(town.host, each, is_partner=False) for each in (neighbour, stranger)]
-    assert list((await town.read(Ledger(*made))).complaints.values()) == made[1:]
+    assert neighbour.key in town.roster.dealers
+    archive, directory = town.start(Ledger())
+    with pytest.raises(PeerFault):
+        await archive.take(town.complaint(town.host, neighbour), town.host.key)
+    await archive.take(town.complaint(town.host, town.dealers[0]), town.host.key)
+    assert directory.standing.resting.keys() == {town.host.key, town.dealers[0].key}
 
 
 @pytest.mark.parametrize("is_judged", [False, True])
 async def test_no_view_is_opened_by_a_conflict_that_may_be_void(
     tmp_path: Path, is_judged: bool
 ) -> None:
-    """An accomplice has a conflict beside the same dealers, who may thus have caused both."""
+    """An accomplice has a quarrel with one of the dealers, who may thus have caused both."""
     town = Town(tmp_path)
     archive, directory = town.start(Ledger())
-    conflict = town.conflict()
-    members = [town.roster[key] for key in conflict.manifest.terms.committee.members]
-    town.host, partner, *_ = (m for m in town.roster.listed(Role.VOLUNTEER) if m not in members)
-    town.suspensions.note_conflict([town.host, partner, *members[2:]], bytes(32))
-    await archive.take(conflict, members[0].key)
-    assert not directory.conflicts
+    volunteers = town.roster.listed(Role.VOLUNTEER)
+    accomplice = next(each for each in volunteers if each.key not in town.committee.members)
+    await archive.take(town.complaint(accomplice, town.dealers[0]), accomplice.key)
     if is_judged:
-        await archive.take(town.verdict(), b"")
-    town.suspensions.tick(1, members)
-    await archive.take(conflict, members[0].key)
-    town.suspensions.tick(VERDICT_DUE_S, members)
-    assert bool(directory.conflicts) == town.suspensions.holds(members[0]) == is_judged
+        await archive.take(verdict_on(town.federation, [town.roster], accomplice.key), b"")
+    for notice in (town.complaint(town.host, town.partner, Ground.FAILED_CHECK), town.conflict()):
+        with contextlib.nullcontext() if is_judged else pytest.raises(Unavailable):
+            await archive.take(notice, town.host.key)
+    assert bool(directory.conflicts) == directory.is_out(town.host) == is_judged
+
+
+async def test_a_quarrel_opens_the_views_of_two_attempts_at_most(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    await archive.take(town.complaint(town.host, town.partner, Ground.FAILED_CHECK), b"")
+    reports = [(town.conflict(), member) for member in town.committee.members * 3]
+    for conflict, member in reports:
+        with contextlib.suppress(Unavailable):
+            await archive.take(conflict, member)
+    assert list(directory.conflicts) == [conflict.name for conflict, _ in reports[:2]]
+    await archive.take(town.verdict(), b"")
+    await archive.take(town.conflict(), town.host.key)
+    assert len(directory.conflicts) == 2, "a convict pays nothing more for a view"
+
+
+async def test_a_volunteer_is_told_only_what_it_must_act_on(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    complaint = town.complaint(town.partner, town.host, Ground.FAILED_CHECK)
+    await archive.take(complaint, town.partner.key)
+    assert town.told(directory) == {town.host.key: [complaint]}
+    await archive.take(conflict := town.conflict(), town.partner.key)
+    assert town.told(directory).keys() == set(town.committee.members)
+    await archive.take(verdict := town.verdict(), b"")
+    honest_side = dict.fromkeys((town.partner.key, town.dealers[1].key), [conflict, verdict])  # noqa: RUF024
+    assert town.told(directory) == {town.host.key: [verdict], **honest_side}
+
+
+async def test_a_hosts_last_few_letters_reach_its_partner_alone(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    signer = town.federation.signers[town.host.key]
+    letters = [write_letter(signer, 1, bytes([number])) for number in range(20)]
+    with pytest.raises(Unavailable):
+        await archive.take(letters[0], town.dealers[0].key)
+    with pytest.raises(PeerFault):
+        await archive.take(replace(letters[0], body=b"forged"), town.host.key)
+    for letter in letters:
+        await archive.take(letter, town.host.key)
+    assert town.told(directory) == {town.partner.key: letters[-MAX_MAIL_PER_SENDER:]}
+
+
+async def test_a_verdict_costs_the_convicts_group_a_seat(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    await archive.take(town.verdict(), b"")
+    assert directory.standing.spent == {town.host.group: 1}
 
 
 async def test_a_complaint_outlasts_a_restart_on_our_own_disk(tmp_path: Path) -> None:
     town = Town(tmp_path)
-    archive, _ = town.start(Ledger())
-    await archive.take(complaint := town.complaint(town.host, town.partner), town.host.key)
-    async with background(archive.keep_complaints()):
-        await eventually(lambda: town.start(Ledger())[1].complaints, 10)
-    assert list(town.start(Ledger())[1].complaints.values()) == [complaint]
-
-
-@known_bug("N-check-1", "the cheater is not held")
-async def test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch(tmp_path: Path) -> None:
-    """Even if only one other registry can tell of it. For two, see `test_catching_up.py`."""
-    town, ledger = Town(tmp_path / "first"), Ledger()
-    stall = town.complaint(town.host, town.partner)
-    accusation = replace(stall.accusation, is_deliberate=True)
-    signer, enrolment = town.federation.signers[town.host.key], stall.accuser.enrolment
-    first, _ = town.start(ledger)
-    await first.take(Complaint(accusation, attest(signer, enrolment, accusation)), town.host.key)
-    async with background(first.keep_notices()):
-        await eventually(lambda: ledger.values, 10)
-
-    directory = Directory(town.federation.config)
-    suspensions = Suspensions(directory)
-    wiped = Archive(Folder(tmp_path / "wiped"), cast(Store, ledger), suspensions, lambda: None)
-    directory.add_roster(town.federation.roster(epoch=2).signed)
-    async with background(wiped.keep_notices()):
-        await wiped.is_read.wait()
-    suspensions.tick(1, town.roster.listed(Role.VOLUNTEER))
-    assert suspensions.holds(town.partner), "the cheater is not held"
+    archive, directory = town.start(Ledger())
+    await archive.take(town.complaint(town.host, town.partner), town.host.key)
+    async with background(archive.keep_log()):
+        await eventually(lambda: town.start(Ledger())[1].is_out(town.partner), 10)
+    assert town.start(Ledger())[1].log.words == directory.log.words
 
 
 async def test_a_conflict_in_the_ledger_is_not_passed_on(tmp_path: Path) -> None:
@@ -196,21 +228,10 @@ async def test_a_verdict_that_is_overwritten_in_the_ledger_is_put_back(tmp_path:
 async def test_a_report_that_comes_before_its_roster_is_not_lost(tmp_path: Path) -> None:
     town = Town(tmp_path)
     directory = Directory(town.federation.config)
-    archive = Archive(town.folder, cast(Store, Ledger()), Suspensions(directory), lambda: None)
+    archive = Archive(town.folder, cast(Store, Ledger()), directory, News())
     complaint = town.complaint(town.host, town.partner)
     with pytest.raises(Unavailable):
         await archive.take(complaint, town.host.key)
     asyncio.get_running_loop().call_soon(directory.add_roster, town.roster.signed)
     await archive.take(complaint, town.host.key)
-    assert directory.complaints
-
-
-async def test_the_ledgers_complaints_are_read_again_once_there_is_a_roster(tmp_path: Path) -> None:
-    town = Town(tmp_path)
-    directory = Directory(town.federation.config)
-    ledger = cast(Store, Ledger(town.complaint(town.host, town.partner)))
-    archive = Archive(town.folder, ledger, Suspensions(directory), lambda: None)
-    async with background(archive.keep_notices()):
-        await archive.is_read.wait()
-        directory.add_roster(town.roster.signed)
-        await eventually(lambda: directory.complaints, 10)
+    assert directory.is_out(town.partner)

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import re
-import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -21,10 +20,18 @@ from blindpair.protocol import amendments, heartbeat
 from blindpair.protocol.assignment import Committee, check_committee, draw_committee
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.dispatch import TokenConflict, Tokens
-from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, Verdict, convict
+from blindpair.protocol.notices import (
+    Accusation,
+    Complaint,
+    ConflictNotice,
+    Ground,
+    Verdict,
+    complain,
+    convict,
+)
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry.amendments import CHAIN_FILE
-from blindpair.registry.archive import REREAD_S, WRITE_S
+from blindpair.registry.archive import WRITE_S
 from tests.support.asking import Asking
 from tests.support.federation import JUDGES, operator_of
 from tests.support.ledger import LocalLedger, ledger
@@ -68,19 +75,41 @@ class World:
         first, second, *_ = (judge.attest(conviction) for judge in self.judges)
         return Verdict(conviction, (first, second))
 
-    async def complain(self, accuser: Member, accused: Member, ago_s: int = 0) -> None:
-        roster, at_s = self.roster, int(time.time()) - ago_s
-        is_partner = roster.partner(key(accuser)) == key(accused)
-        accusation = Accusation(roster.epoch, at_s, key(accuser), key(accused), is_partner, True)
-        await accuser.follower.report(Complaint(accusation, accuser.attest(accusation)))
+    def complaint(
+        self, accuser: Member, accused: Member, ground: Ground = Ground.BREACH
+    ) -> Complaint:
+        accusation = Accusation(self.roster.epoch, key(accuser), key(accused), ground)
+        return complain(accuser.signer, accusation)
+
+    async def complain(
+        self, accuser: Member, accused: Member, ground: Ground = Ground.BREACH
+    ) -> None:
+        await accuser.follower.tell(self.complaint(accuser, accused, ground))
+
+    async def fail_check(self, committee: Committee) -> None:
+        accusation = Accusation(
+            self.roster.epoch, *committee.hosts, Ground.FAILED_CHECK, bytes(32), committee.dealers
+        )
+        host = self.volunteer(committee.hosts[0])
+        await host.follower.tell(complain(host.signer, accusation))
 
     async def accuse_six(self, liar: Member, honest: list[Member]) -> Member:
-        """Returns the first, whom the liar takes with it. No complaint is dated truly."""
+        """Returns the first, whom the liar takes with it."""
         partner = next(each for each in honest if key(each) == self.roster.partner(key(liar)))
-        accused = [*[each for each in honest if each is not partner][:5], partner]
-        for number, each in enumerate(accused):
-            await self.complain(liar, each, ago_s=3000 + 10 * number)
-        return accused[0]
+        first, *others = [*[each for each in honest if each is not partner][:5], partner]
+        further = [self.complaint(liar, each) for each in others]
+        await self.complain(liar, first)
+        for complaint in further:
+            with pytest.raises(Unavailable):
+                await liar.follower.tell(complaint)
+        await self.until(lambda: not self.roster.allows((key(liar), key(partner))), EXCLUSION_S)
+        return first
+
+    def out(self, members: list[Member]) -> set[bytes]:
+        """By the roster, with which the gateway's own reading of the log must agree."""
+        out = {key(each) for each in members if not self.roster.is_serving(key(each))}
+        assert out == {key(each) for each in members if not self.directory.is_serving(key(each))}
+        return out
 
     def conflict(self, committee: Committee) -> ConflictNotice:
         """Of a new attempt."""
@@ -221,7 +250,7 @@ async def test_a_false_accuser_is_suspended_with_only_the_first_that_it_accuses(
 ) -> None:
     liar, *honest = world.volunteers
     listing = world.roster[key(liar)]
-    honest.remove(victim := await world.accuse_six(liar, honest))
+    victim = await world.accuse_six(liar, honest)
     # That idles a quarter of the pairs, so a new epoch may leave it out first.
     await world.until(lambda: not world.roster.is_serving(key(liar)), EXCLUSION_S)
     is_listed = world.roster.machine(key(liar)) is not None
@@ -235,12 +264,13 @@ async def test_a_false_accuser_is_suspended_with_only_the_first_that_it_accuses(
     reborn = world.registries.join(Role.VOLUNTEER, "gate/v0")
     await world.until(lambda: reborn.follower.directory.rosters)
     await world.until_later_epoch()
-    await world.until_serving(*honest)
+    await world.until_serving(*(each for each in honest if each is not victim))
+    assert world.out(honest) == {key(victim)}
     assert not world.roster.machine(key(liar))
     assert not world.roster.machine(key(reborn))
-    suspended = re.findall(r'"Suspended", "machine": "(\w{8})"', capfd.readouterr().err)
+    suspended = re.findall(r'"Rested", "machine": "(\w{8})"', capfd.readouterr().err)
     assert suspended.count(key(liar).hex()[:8]) >= world.registries.federation.config.majority
-    assert not {key(each).hex()[:8] for each in honest} & set(suspended)
+    assert set(suspended) == {key(each).hex()[:8] for each in (liar, victim)}
 
 
 async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: World) -> None:
@@ -249,13 +279,16 @@ async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: Wo
     await world.until_serving(*more)
     everyone = [*world.volunteers, *more]
     liar, *honest = everyone
-    honest.remove(await world.accuse_six(liar, honest))
+    victim = await world.accuse_six(liar, honest)
     await world.until_removed(liar, Removal.SUSPENDED)
+    await world.until_removed(victim, Removal.SUSPENDED)
+    assert world.out(everyone) == {key(liar), key(victim)}
 
     reborn = world.registries.join(Role.VOLUNTEER, liar.enrolment.machine.operator)
     await world.until(lambda: reborn.follower.directory.rosters)
     await world.until_later_epoch()
-    await world.until_serving(*honest)
+    await world.until_serving(*(each for each in honest if each is not victim))
+    assert world.out(honest) == {key(victim)}
     assert not world.roster.machine(key(liar))
     assert not world.roster.machine(key(reborn))
 
@@ -278,13 +311,17 @@ async def test_a_complaint_counts_only_from_a_host_and_of_the_partner_that_it_wa
 ) -> None:
     roster, (liar, *others) = world.roster, world.volunteers
     stranger, dealer, *_ = (each for each in others if key(each) != roster.partner(key(liar)))
-    accusation = Accusation(roster.epoch, int(time.time()), key(liar), key(stranger), True, True)
-    await liar.follower.tell(Complaint(accusation, liar.attest(accusation)))
+    with pytest.raises(Unavailable):
+        await world.complain(liar, stranger, Ground.SILENT_PARTNER)
+    await liar.follower.insist(world.complaint(liar, dealer, Ground.SILENT_DEALER))
+    await world.until(lambda: world.roster.separated)
+    assert world.roster.separated == {frozenset((key(liar), key(dealer)))}
+    assert not world.roster.allows((key(liar), key(dealer)))
+    assert world.out(world.volunteers) == set()
+
     await world.complain(liar, dealer)
-    await world.until(lambda: not world.roster.is_serving(key(dealer)))
-    assert roster.separated | world.roster.separated <= {frozenset((key(liar), key(dealer)))}
-    out = {key(each) for each in world.volunteers if not world.roster.is_serving(key(each))}
-    assert out == {key(liar), key(dealer)}
+    await world.until(lambda: not any(world.roster.is_serving(key(it)) for it in (liar, dealer)))
+    assert world.out(world.volunteers) == {key(liar), key(dealer)}
 
 
 @pytest.mark.parametrize("down", [(), (2,)])
@@ -296,6 +333,7 @@ async def test_one_conflict_of_a_pair_reaches_its_whole_committee_and_nobody_els
     cheater, partner = (world.volunteer(host).follower for host in committee.hosts)
     await world.registries.stop(*down)
     await world.until(lambda: cheater.registries_linked == 3 - len(down))
+    await world.fail_check(committee)
     notices = [world.conflict(committee) for _ in cheater._sessions]
     for notice, session in zip(notices, cheater._sessions.values(), strict=True):
         assert await session.ask(heartbeat.Report(notice)) == heartbeat.Ruling()
@@ -317,33 +355,41 @@ async def test_one_conflict_of_a_pair_reaches_its_whole_committee_and_nobody_els
     assert all(world.roster.is_serving(key(each)) for each in others)
 
 
-async def test_a_committee_hears_of_a_conflict_that_is_held_against_it_and_not_passed_on(
-    world: World,
-) -> None:
-    """Or a liar and its dealer could have the other two held at just the registries they choose."""
-    committee = draw_committee(world.roster, bytes(32))
-    dealer, notice = world.volunteer(committee.dealers[0]).follower, world.conflict(committee)
-    registry, session = next(iter(dealer._sessions.items()))
-    await session.ask(heartbeat.Report(notice))
-    members = [world.volunteer(member).follower.directory for member in committee.members]
-    await world.until(lambda: all(notice.name in each.rumours for each in members))
-    assert all(each.rumours[notice.name].senders == {registry.key} for each in members)
-    assert not any(each.conflicts for each in members)
-    others = [each for each in world.volunteers if key(each) not in committee.members]
-    assert not any(each.follower.directory.rumours for each in (world.gateway, *others))
-
-
+@pytest.mark.parametrize("is_to_gateway", [False, True])
 async def test_a_complaint_that_reaches_one_registry_suspends_its_maker_at_all(
-    world: World,
+    world: World, is_to_gateway: bool
 ) -> None:
     """Or a liar could put its victim out at one registry after another, and stay in itself."""
-    roster, liar = world.roster, world.volunteers[0]
-    partner = roster.partner(key(liar))
-    assert partner
-    accusation = Accusation(roster.epoch, int(time.time()), key(liar), partner, True, True)
-    session = next(iter(liar.follower._sessions.values()))
-    await session.ask(heartbeat.Report(Complaint(accusation, liar.attest(accusation))))
-    await world.until(lambda: not world.roster.is_serving(key(liar)), REREAD_S + EXCLUSION_S)
+    liar, victim = world.volunteers[:2]
+    complaint = world.complaint(liar, victim)
+    if is_to_gateway:
+        world.gateway.follower.take_notice(complaint)
+    else:
+        await next(iter(liar.follower._sessions.values())).ask(heartbeat.Report(complaint))
+    await world.until(lambda: not world.roster.is_serving(key(liar)), EXCLUSION_S)
+
+
+async def test_a_letter_is_passed_on_only_while_the_partner_cannot_be_removed(
+    world: World, ledger: LocalLedger
+) -> None:
+    host, partner = map(world.volunteer, world.roster.pairs[0])
+    await world.until(
+        lambda: all(world.roster.epoch in it.follower.directory.rosters for it in (host, partner))
+    )
+    ledger.kill(0, 1)
+    await host.follower.pass_on(key(partner), b"open it")
+    assert await partner.follower.letters.get() == (key(host), b"open it")
+    await world.registries.stop(key(partner))
+
+    async def keep_writing() -> None:
+        while True:
+            await host.follower.pass_on(key(partner), b"open it")
+
+    with pytest.raises(Unavailable):
+        await asyncio.wait_for(keep_writing(), PATIENCE_S)
+    assert partner.follower.letters.empty()
+    ledger.start(0, 1)
+    await ledger.leader()
 
 
 async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> None:

@@ -1,15 +1,15 @@
 """Who stays out, and who stays in, while registries restart one after another."""
 
 import pytest
+from blindpair.registry.suspension import VERDICT_DUE_S, Record
+from tests.registry.test_suspension import Town
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry.agenda import Agenda, Call, Opening, Signed
 from blindpair.registry.attendance import STARTUP_S, Attendance
-from blindpair.registry.suspension import VERDICT_DUE_S, Record
 from blindpair.registry.votes import Vote, derive_listing, held_by_majority
-from tests.registry.test_suspension import Town
 from tests.support.known_bugs import known_bug
 
 CHEATER = 1

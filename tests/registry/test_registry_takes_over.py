@@ -1,12 +1,10 @@
 """One group with a registry cannot put honest volunteers out, by complaints in the ledger.
 
-The liar uses only its own group's key and its own registry's ledger certificate.
+The liar uses only its own registry's ledger certificate.
 """
 
 import asyncio
 import contextlib
-import os
-import time
 from pathlib import Path
 
 from blindpair.base.codec import encode
@@ -20,26 +18,18 @@ from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.protocol.config import Role
-from blindpair.protocol.enrolment import enrol, invite
-from blindpair.protocol.notices import Accusation, Complaint, attest
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.notices import Accusation, Complaint, Ground, complain
 from blindpair.registry import archive
 from blindpair.registry.pages import Pages
 from blindpair_lab.cheating.colluders import Coalition, Ring
 from blindpair_lab.local.network import launch
-from blindpair_lab.local.office import group_signer
 from blindpair_lab.local.plan import Plan
 
 
-def made_up_complaint(group: Signer, name: str, victim: bytes, ago_s: int) -> Complaint:
+def made_up_complaint(victim: bytes, ground: Ground) -> Complaint:
     """By a machine that has never run."""
     signer = Signer.generate()
-    machine = Machine(
-        signer.public, os.urandom(32), f"{name}/{signer.public.hex()[:8]}", Role.VOLUNTEER
-    )
-    enrolment = enrol(invite(group, machine.operator, 1), signer, machine)
-    accusation = Accusation(1, int(time.time()) - ago_s, signer.public, victim, True, True)
-    return Complaint(accusation, attest(signer, enrolment, accusation))
+    return complain(signer, Accusation(1, signer.public, victim, ground))
 
 
 async def plant(store: Store, complaint: Complaint) -> None:
@@ -62,10 +52,9 @@ async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> Non
         victims = [each.key for each in volunteers if each.group != liar.operator]
         replicas = tuple(each.client for each in office.config.replicas)
         async with Store(StoreSettings(replicas, str(liar.folder))) as store:
-            group = group_signer(office.path, liar.operator)
-            for victim, ago_s in ((victim, ago_s) for victim in victims for ago_s in (0, 10, 20)):
-                complaint = made_up_complaint(group, liar.operator, victim, ago_s)
-                await plant(store, complaint)
+            for victim in victims:
+                for ground in (Ground.BREACH, Ground.CONFLICT, Ground.SILENT_PARTNER):
+                    await plant(store, made_up_complaint(victim, ground))
 
         await asyncio.sleep(archive.REREAD_S + 15)
         roster = await office.roster()

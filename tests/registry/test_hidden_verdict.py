@@ -15,8 +15,8 @@ from blindpair.net.member import Member
 from blindpair.protocol.config import Role
 from blindpair.protocol.notices import Notice, Verdict, convict
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.catching_up import Exclusions
-from blindpair.registry.server import Feed, News, Server
+from blindpair.registry.news import News
+from blindpair.registry.server import Feed, Server
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.seams import substitute
@@ -41,7 +41,8 @@ def _with_verdict(schedule: Schedule, *, is_hidden: bool) -> Schedule:
             conviction = convict(directory.newest, directory.newest.pairs[0][0], bytes(32))
             first, second = (each.attest(conviction) for each in judges[:2])
             verdicts.append(Verdict(conviction, (first, second)))
-        is_told = is_liar and (feed._machine.role is Role.VOLUNTEER or not is_hidden)
+        role = feed._machine and feed._machine.role
+        is_told = is_liar and role and (role is Role.VOLUNTEER or not is_hidden)
         return [*relevant(feed), *(verdicts if is_told else ())]
 
     substitute(judge.Node, run=note)
@@ -74,7 +75,7 @@ async def test_a_verdict_that_does_not_hold_costs_its_reporter_no_link(tmp_path:
     town = Town(tmp_path)
     archive, directory = town.start(Ledger())
     links, attendance = Links(town.folder.signer()), Attendance(directory, 0)
-    server = Server(town.folder, links, attendance, News(), archive.take, Exclusions)
-    forged = Verdict(town.verdict(bytes([1]) * 32).conviction, town.verdict().judges)
+    server = Server(town.folder, links, attendance, News(), archive)
+    forged = Verdict(convict(town.roster, town.partner.key, bytes(32)), town.verdict().judges)
     assert (await server._rule_on(forged, town.partner.key)).objection
     assert not directory.verdicts
