@@ -270,7 +270,8 @@ def test_a_group_that_makes_up_machines_loses_them_all_once_its_seats_are_spent(
     evicted: int,
 ) -> None:
     town = Town()  # forty groups of one, of which one has made up a dozen more
-    made_up = [town.add(f"gate/m{number}") for number in range(12)]
+    operators = (f"{group}/m{number}" for number in range(12) for group in ("gate", "lender39"))
+    made_up = list(map(town.add, operators))[::2]  # Each has a partner.
     town.turn(300)
     with_cap(town, 4)
     for number in made_up[:evicted]:
