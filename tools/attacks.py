@@ -27,15 +27,17 @@ from blindpair.client.wallet import Wallet
 from blindpair.ledger import layout, records
 from blindpair.ledger.connection import Replica, call_once, through_log
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.store import Entry, Store, StoreSettings
+from blindpair.ledger.dated import dated
+from blindpair.ledger.store import ABSENT, Entry, Store, StoreSettings
 from blindpair.mpc import seeds
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.ops.office import Office
+from blindpair.protocol import standing
 from blindpair.protocol.config import Role
-from blindpair.protocol.enrolment import enrol, invite
-from blindpair.protocol.notices import Accusation, Complaint, attest
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.enrolment import invite
+from blindpair.protocol.notices import Accusation, Ground, complain
+from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import decode_record
 from blindpair.registry.pages import Pages
 from blindpair.volunteer import node as volunteer
@@ -96,6 +98,7 @@ def _poisons(registry: str) -> Iterator[tuple[str, str, Any]]:
         (_ISSUER, f"{records.GROUPS}nobody"),
         (_REGISTRY, f"{layout.NOTICES}{registry}/0"),
         (_REGISTRY, f"{layout.UPHELD}{registry}/0"),
+        (_REGISTRY, f"{layout.ORDER}{_REGISTRY.partition('/')[0]}:0"),
     ):
         yield node, f"junk in {key.removesuffix(name)}", _write(key.encode(), None, b"junk")
 
@@ -155,31 +158,34 @@ async def _send(founded: Path, node: str, part: Any) -> str:
 
 @app.command()
 def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
-    """A registry writes complaints against every volunteer, by machines that it has made up."""
-    group = _REGISTRY.split("/")[0]
-    group_signer = Folder(founded / group).signer()
+    """A registry makes up complaints against every volunteer, by machines that have no seat.
 
-    def complaint(epoch: int, victim: bytes, ago_s: int) -> Complaint:
+    It writes them among the ledger's notices, and gives them places in the log's order.
+    """
+    group, slots = _REGISTRY.split("/")[0], iter(reversed(range(layout.ORDER_SLOTS)))
+
+    def entry(roster: Roster, victim: bytes) -> standing.Entry:
         signer = Signer.generate()
-        operator = f"{group}/{signer.public.hex()[:8]}"
-        machine = Machine(signer.public, os.urandom(32), operator, Role.VOLUNTEER)
-        enrolment = enrol(invite(group_signer, operator, 1), signer, machine)
-        accusation = Accusation(epoch, int(time.time()) - ago_s, signer.public, victim, True, True)
-        return Complaint(accusation, attest(signer, enrolment, accusation))
+        notice = complain(signer, Accusation(roster.epoch, signer.public, victim, Ground.BREACH))
+        operators = (f"{group}/{signer.public.hex()[:8]}", roster[victim].operator)
+        return standing.Entry(notice, operators, roster.listing.expires_at_s + 3600)
+
+    async def write(store: Store, entries: list[standing.Entry]) -> None:
+        await Pages(store, layout.NOTICES, is_kept=bool).add([encode(it.notice) for it in entries])
+        for start in range(0, len(entries), layout.ORDER_NAMES):
+            names = b"".join(each.name for each in entries[start : start + layout.ORDER_NAMES])
+            key = f"{layout.ORDER}{group}:{next(slots, 0)}"
+            await store.compare_and_set(key, ABSENT, dated(time.time(), names))
 
     async def attack() -> None:
         while True:
             with contextlib.suppress(Unavailable):
                 roster = await Office(founded / "office").roster()
-                items = [
-                    encode(complaint(roster.epoch, victim.key, ago_s))
-                    for victim in roster.listed(Role.VOLUNTEER)
-                    for ago_s in (0, 10, 20)
-                ]
+                entries = [entry(roster, it.key) for it in 3 * roster.listed(Role.VOLUNTEER)]
                 replicas = tuple(each.client for each in roster.config.replicas)
                 async with Store(StoreSettings(replicas, str(founded / _REGISTRY))) as store:
-                    await Pages(store, layout.NOTICES, is_kept=bool).add(items)
-                for _ in items:
+                    await write(store, entries)
+                for _ in entries:
                     note("attack", name="complaints", tried="a complaint: taken")
             await asyncio.sleep(20)
 

@@ -31,7 +31,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
-from statistics import median, median_low
+from statistics import median
 from typing import Any, NamedTuple
 
 from blindpair.model import catalogue
@@ -41,8 +41,9 @@ DEADLINE_S = 90
 ACCEPTANCE_S = 47  # 45 s, which a client looks at once a poll, and that poll may be late
 UNSEALED_S = 27  # 25 s, likewise
 EXCLUSION_S = 30
-VERDICT_DUE_S = 20
-LEAST_ALLOWANCE = 4
+VERDICT_DUE_S = 20  # A roster waits so long before it suspends anyone for a signed lie.
+GROUP_SHARE = 0.05  # of the seats, or twice an even share. These two are copied from the documents.
+HOST_PRICE = 3  # in seats, of a host in a failed check
 WORK_IN_HAND_S = 10
 REVOCATION_S = 5
 # When each of a token's tickets opens, after its charge. This is the whole bound on a liar: 7
@@ -700,8 +701,13 @@ def stallers(record: Record) -> Iterator[str]:
 
 
 def unsigned_cheaters(record: Record) -> Iterator[str]:
-    """Such a lie counts as detected once the roster parts its teller from anyone, or removes it."""
+    """Such a lie counts as detected as it is told, unless its victim was in another's quarrel just
+    then. In any case it does once the roster parts its teller from anyone, or removes it."""
     work = list(_work_given(record))
+    heard = (line for line in reversed(record.of["stall"]) if _had_its_victim_a_voice(record, line))
+    for machine, lied_at in {line["machine"]: line["at"] for line in heard}.items():
+        if (lasted_s := _last_work_at(work, machine) - lied_at) > EXCLUSION_S:
+            yield f"staller: {machine[:8]} got work {lasted_s:.1f} s after it lied"
     first_lies = {line["machine"]: line["at"] for line in reversed(record.of["stall"])}
     for machine, lied_at in first_lies.items():
         noticed = (
@@ -712,6 +718,18 @@ def unsigned_cheaters(record: Record) -> Iterator[str]:
         )
         if (lasted_s := _last_work_at(work, machine) - next(noticed, math.inf)) > EXCLUSION_S:
             yield f"staller: {machine[:8]} got work {lasted_s:.1f} s after it was detected"
+
+
+def _had_its_victim_a_voice(record: Record, stall: Line) -> bool:
+    """A forging dealer's line marks only the start of its attempt, and not any lie's detection."""
+    if not stall.get("committee") or stall["machine"] in _forging_dealers(record):
+        return False
+    victim = _victim_of(stall)
+    others = (each for each in _quarrels(record) if each.liar != stall["machine"])
+    return punished_at(record).get(victim, math.inf) > stall["at"] and not any(
+        victim in {each.liar, *each.others} and abs(each.at - stall["at"]) < VERDICT_DUE_S
+        for each in others
+    )
 
 
 def _last_work_at(work: list[tuple[float, list[str]]], machine: str) -> float:
@@ -726,77 +744,128 @@ def punished_at(record: Record) -> dict[str, float]:
     return {key: line["at"] for line in reversed(record.of["roster"]) for key in _punished(line)}
 
 
+class Quarrel(NamedTuple):
+    """Whom one lie may rest beside its teller, by docs/protocol/disputes.md."""
+
+    at: float
+    liar: str
+    others: frozenset[str]
+    is_signed: bool
+    dear: frozenset[str] = frozenset()  # the hosts of a failed check
+
+
+def _quarrels(record: Record) -> Iterator[Quarrel]:
+    for line in (it for it in (*record.of["stall"], *record.of["lie"]) if it.get("committee")):
+        at, liar, committee = line["at"], line["machine"], line["committee"]
+        hosts, dealers = frozenset(committee[:2]), frozenset(committee[2:])
+        if line["is"] == "stall":
+            yield Quarrel(at, liar, frozenset([_victim_of(line)]), is_signed=False)
+        elif liar in hosts:
+            yield Quarrel(at, liar, (hosts | dealers) - {liar}, is_signed=True, dear=hosts)
+        if liar in dealers and (line["is"] == "lie" or liar in _forging_dealers(record)):
+            yield Quarrel(at, liar, dealers - {liar}, is_signed=True)
+
+
+def _victim_of(stall: Line) -> str:
+    a, b, *dealers = stall["committee"]
+    return str({a: b, b: a, dealers[0]: a, dealers[1]: b}[stall["machine"]])
+
+
+def _forging_dealers(record: Record) -> set[str]:
+    return {line["machine"] for line in record.of["falsehood"] if line["role"] == "dealer"}
+
+
 def suspensions(record: Record) -> Iterator[str]:
-    """A suspension outlasts any record. One who never lied must have a place in a quarrel."""
+    """One for one: whoever never lied may be suspended only in a quarrel, and each liar has one."""
     work, punished = list(_work_given(record)), punished_at(record)
     for machine, at in punished.items():
-        if (lasted_s := _last_work_at(work, machine) - at) > EXCLUSION_S:
+        freed_at = _freed_at(record, machine) - ROSTER_LAG_S
+        unfreed = [each for each in work if each[0] < freed_at]
+        if (lasted_s := _last_work_at(unfreed, machine) - at) > EXCLUSION_S:
             yield f"exclusion: {machine[:8]} got work {lasted_s:.1f} s after it was struck off"
-    holders: dict[object, str] = {}
-
-    def seat(machine: str, tried: set[object]) -> bool:
-        for place in (each for each in _places_in_quarrels(record, machine) if each not in tried):
-            tried.add(place)
-            if place not in holders or seat(holders[place], tried):
-                holders[place] = machine
-                return True
-        return False
-
-    honest = sorted(honest_suspended(record), key=lambda key: (punished[key], key))
-    unseated = [machine for machine in honest if not seat(machine, set())]
-    for machine in unseated:
-        out = (key for key, at in punished.items() if at <= punished[machine])
-        if not _has_spent_its_allowance(record, machine, set(out).difference(unseated)):
+    paid_for: dict[str, list[Quarrel]] = {}
+    for machine in sorted(honest_suspended(record), key=lambda key: (punished[key], key)):
+        if _has_no_seat_left(record, machine):
+            continue
+        wishes = paid_for | {machine: _grounds(record, machine)}
+        if _can_be_paid_for(wishes):
+            paid_for = wishes
+        else:
             yield f"suspension: {machine[:8]} was suspended, and never lied"
 
 
-def _places_in_quarrels(record: Record, machine: str) -> Iterator[tuple[str, str]]:
-    """Nobody can tell an unsigned lie from a false report of one, so its teller may take out one
-    who accuses it, and one whom it accuses. A host's signed lie may take the committee, once, if
-    its verdict is late. Judges who never give one are at fault.
+def _grounds(record: Record, machine: str) -> list[Quarrel]:
+    """The quarrels that can have had it suspended. Their liars must have gone out no later.
+
+    A signed lie does so only if its verdict is late. Judges who never give one are at fault.
     """
-    punished, evicted = punished_at(record), evicted_at(record)
-    for line in (*record.of["stall"], *record.of["lie"]):
-        liar, committee = line["machine"], line.get("committee", ())
-        if liar not in punished or machine not in committee or line["at"] >= punished[machine]:
-            continue
-        a, b, *dealers = committee
-        due_at = line["at"] + VERDICT_DUE_S
-        if line["is"] == "stall":
-            if machine == {a: b, b: a, dealers[0]: a, dealers[1]: b}[liar]:
-                yield liar, "accuser"
-                if liar in (a, b):  # Its own check fails, so it accuses its partner too.
-                    yield liar, "accused"
-        elif liar in (a, b) and liar in evicted and due_at <= punished[machine]:
-            convicts = [host for host in (a, b) if evicted.get(host, math.inf) <= due_at]
-            if machine in dealers and not convicts:
-                yield from ((liar, "dealer A"), (liar, "dealer B"))
-            elif machine not in dealers and liar not in convicts:
-                yield liar, "host"
+    punished, evicted, found = punished_at(record), evicted_at(record), []
+    for each in (it for it in _quarrels(record) if machine in it.others):
+        due_at = each.at + VERDICT_DUE_S * each.is_signed
+        is_paid = punished.get(each.liar, math.inf) <= punished[machine] + ROSTER_LAG_S
+        is_open = not each.is_signed or evicted.get(each.liar, -math.inf) > due_at
+        found += [each] * (is_paid and is_open and due_at <= punished[machine])
+    return found
 
 
-def _has_spent_its_allowance(record: Record, machine: str, out: set[str]) -> bool:
-    """Its operator, or its group. `out` are those that are out on their own account."""
-    listed, groups = record.listed, record.groups
-    if machine not in listed:
+def _can_be_paid_for(wishes: dict[str, list[Quarrel]]) -> bool:
+    """Whether there is a choice of one quarrel for each liar, by which all these machines rest."""
+    if not wishes:
+        return True
+    for liar, others in {(each.liar, each.others) for each in min(wishes.values(), key=len)}:
+        left = {
+            machine: [each for each in grounds if each.liar != liar]
+            for machine, grounds in wishes.items()
+            if all((each.liar, each.others) != (liar, others) for each in grounds)
+        }
+        if _can_be_paid_for(left):
+            return True
+    return False
+
+
+def _freed_at(record: Record, machine: str) -> float:
+    """A rest outlasts any record, unless a verdict ends its quarrel, or gives its group seats."""
+    evicted, punished = evicted_at(record), punished_at(record)
+    held = _kin_out(record, machine) if _has_no_seat_left(record, machine) else []
+    liars = [it.liar for key in (machine, *held) for it in _grounds(record, key)] + held
+    times = (evicted[key] for key in liars if evicted.get(key, -math.inf) > punished[machine])
+    return math.inf if machine in evicted else min(times, default=math.inf)
+
+
+def _kin_out(record: Record, machine: str) -> list[str]:
+    """The others of its group that went out no later, each for a lie or a quarrel of its own."""
+    punished, liars = punished_at(record), _liars(record, "lie", "stall", "falsehood")
+    kin = (key for key, group in record.groups.items() if group == record.groups.get(machine))
+    out = (key for key in kin if punished.get(key, math.inf) <= punished[machine])
+    return [key for key in out if key != machine and (key in liars or _grounds(record, key))]
+
+
+def _has_no_seat_left(record: Record, machine: str) -> bool:
+    """Its group's cap is the most seats that are within its share of all that the cap leaves."""
+    at, evicted = punished_at(record)[machine], evicted_at(record)
+    listings = [line["machines"] for line in record.of["listing"] if line["at"] <= at]
+    if not (listings and (kin := _kin_out(record, machine))):
         return False
-    sizes = Counter(groups[key] for key, (_, role) in listed.items() if role == "volunteer")
-    allowance, spent = max(LEAST_ALLOWANCE, median_low(sizes.values())), Counter[str]()
-    for key in (each for each in out if groups.get(each) == groups[machine]):
-        liars = {liar for liar, _ in _places_in_quarrels(record, key)}
-        spent[listed[key][0]] += max(1, len(liars))
-    by_group = sum(min(count, allowance - 1) for count in spent.values())
-    return spent[listed[machine][0]] >= allowance - 1 or by_group >= allowance
+    seated = (key for key, (_, role) in listings[-1].items() if role == "volunteer")
+    sizes = Counter(record.groups[key] for key in {*seated, *kin}).values()
+    share = max(GROUP_SHARE, 2 / max(MEMBERS, len(sizes)))
+    fits = (n for n in range(sum(sizes)) if n <= share * sum(min(size, n) for size in sizes))
+    unjudged = (each for each in _quarrels(record) if evicted.get(each.liar, math.inf) > at)
+    dear = {key for each in unjudged if each.at <= at for key in each.dear}
+    return sum(HOST_PRICE if key in dear else 1 for key in kin) >= max(fits)
 
 
 def returns(record: Record) -> Iterator[str]:
-    """No later roster may have them in service, even for a moment."""
+    """No later roster may have them in service, even for a moment, unless a verdict freed them."""
     first = {
         key: line["version"] for line in reversed(record.of["roster"]) for key in _punished(line)
     }
     listings = {line.get("epoch"): line["machines"] for line in record.of["listing"]}
     for machine, version in first.items():
-        later = (line for line in record.of["roster"] if line["version"] > version)
+        freed_at = _freed_at(record, machine)
+        later = (
+            it for it in record.of["roster"] if it["version"] > version and it["at"] < freed_at
+        )
         if any(
             machine in listings.get(line["version"][0], ()) and machine not in line["struck"]
             for line in later

@@ -5,7 +5,7 @@ what no third party can bring about. A gateway can withhold an envelope or cance
 neither leads to any notice.
 """
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from blindpair.base.codec import encode
 from blindpair.protocol.dispatch import Tell
@@ -13,11 +13,13 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Accusation, Complaint, Ground, Logged, complain, deny
 from blindpair.volunteer.channels import Context, Peer, Request
 
+_DRAW_S = 10  # by which a listing's date may come before the start of a machine that is new in it
+
 
 class Complaints:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, unix_time: Callable[[], float]) -> None:
         self._context, self._directory = context, context.directory
-        self._key = context.signer.public
+        self._key, self._started_at_unix_s = context.signer.public, unix_time()
         # Each of these is kept for as long as its epoch, in which a notice can still count.
         self._made: set[Accusation] = set()
         self._caught: set[bytes] = set()  # the accused of those, if they have surely cheated
@@ -84,7 +86,8 @@ class Complaints:
         """A partner's word that a check failed rests both dealers, until we deny it.
 
         A check fails for both honest hosts or for neither. To deny one that failed here, or still
-        may, would free two forging dealers and leave two honest hosts at rest.
+        may, would free two forging dealers and leave two honest hosts at rest. So we deny nothing
+        of an epoch in which we have restarted.
         """
         for mail in self._directory.mail.get(self._key, {}).values():
             claim = mail.notice.accusation if isinstance(mail.notice, Complaint) else None
@@ -95,6 +98,12 @@ class Complaints:
                 == (claim.epoch, claim.accuser, claim.manifest, claim.dealers)
                 for each in self._made
             )
-            if not (has_failed or claim.manifest in open_checks):
+            if self._has_seen_all_of(claim.epoch) and not (
+                has_failed or claim.manifest in open_checks
+            ):
                 self._denied.add(claim)
                 self.publish(deny(self._context.signer, claim.epoch, claim.manifest))
+
+    def _has_seen_all_of(self, epoch: int) -> bool:
+        roster = self._directory.rosters.get(epoch)
+        return bool(roster and self._started_at_unix_s < roster.listing.starts_at_s + _DRAW_S)

@@ -96,7 +96,7 @@ class Volunteer:
         context = Context(signer, directory, engine, self._clock, outbox, self._watch, self._end)
         self._requests: dict[bytes, Request] = {}
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
-        self._complaints = complaints = Complaints(context)
+        self._complaints = complaints = Complaints(context, equipment.unix_time)
         self._disputes = Disputes(context, seats, complaints)
         self._openings = Openings(context, equipment.sealing_secret, self._disputes, complaints)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
@@ -146,7 +146,8 @@ class Volunteer:
     @property
     def is_drained(self) -> bool:
         may_get_more = self._watch.channels(Peer.GATEWAY) and not self._advertiser.is_closed
-        return not (self._requests or may_get_more) and self._clock.now_s() >= self._needed_until_s
+        has_work = self._requests or self._openings.awaited
+        return not (has_work or may_get_more) and self._clock.now_s() >= self._needed_until_s
 
     def connect(self, channel: Channel) -> None:
         self._watch.add(channel)

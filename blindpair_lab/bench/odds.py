@@ -7,7 +7,7 @@ from random import Random
 import msgspec
 
 from blindpair.ops.odds import Coalition, Odds, Size, measure
-from blindpair.registry.stalls import DEALERS_PER_ACCUSER, POINTS_TO_REST
+from blindpair.protocol.standing import DEALERS_PER_HOST, GROUPS_TO_BENCH
 from blindpair_lab.local.plan import GROUP_NAMES
 
 MACHINES, OPERATORS = 2500, 900
@@ -17,7 +17,7 @@ PUNCHABLE = 0.7  # of the machines that cannot be dialled
 FULL = Size(MACHINES, OPERATORS, GROUP_NAMES[:54], GROUP_NAMES[:12])
 TEN_LENDERS = Size(120, 120, GROUP_NAMES[:10], GROUP_NAMES[10:16])
 PILOT = Size(120, 120, GROUP_NAMES[:4], GROUP_NAMES[4:10])
-_SLANDERED = int(0.03 * MACHINES * DEALERS_PER_ACCUSER // POINTS_TO_REST)
+_SLANDERED = int(0.03 * MACHINES * DEALERS_PER_HOST // GROUPS_TO_BENCH)
 
 
 def _one_operator(_: int) -> str:

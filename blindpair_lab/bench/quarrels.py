@@ -1,152 +1,191 @@
-"""What an hour of false quarrels gains, by the real draw and the real rule of suspensions.
+"""What an hour of false quarrels gains, by the real draw and the real rule of rests.
 
-The registries agree. Each attacker that is drawn beside an honest host causes a conflict that
-nobody judges, with dealers of the largest groups. A scattered one adds a false complaint.
+The attackers see the roster, and have a client that seats any dealers beside any pair. A whole
+group makes up new machines in every epoch. They aim at wholly honest pairs, which leaves their own
+the work, and at the largest groups, whose caps are soonest used up.
 """
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from random import Random
 from statistics import mean
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
-from blindpair.ops.odds import signed_roster
-from blindpair.protocol.assignment import MEMBERS, draw_committee, has_committee
-from blindpair.protocol.config import Role
-from blindpair.protocol.directory import Directory
-from blindpair.protocol.enrolment import Enrolment
-from blindpair.protocol.notices import Accusation, Attestation, Complaint
-from blindpair.protocol.roster import Machine, Roster
-from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
+import msgspec
+
+from blindpair.protocol.assignment import draw_committee, has_committee
+from blindpair_lab.bench.paper import Paper
 
 EPOCHS = 12
 RUNS = 3
-_DRAWS, _QUESTIONS = 4, 1000  # for each share
+_CALM_EPOCHS, _QUESTIONS = 4, 2000  # for each share that is read
 
 
 class Attack(NamedTuple):
     name: str
     groups: int = 0  # whole ones, which make up `made_up` machines each in every epoch
-    allowance: float = 1.0  # the part of it that those spend
     share: float = 0.0  # of the other groups' machines, at random
-    spending: float = 1.0  # the part of those that quarrel
+    spending: float = 1.0  # the part of its seats that it gives up
+    jams_judges: bool = False  # so that a host's signed lie gets no verdict
     made_up: int = 200
-    lenders: int = 60
-    size: int = 40  # of a group, on average
+    lenders: int = 54
+    machines: int = 2500
 
 
-class Harm(NamedTuple):
-    honest_out: float
+class Harm(msgspec.Struct):
+    """Shares of 1: of the honest machines, and then of all questions' first committees."""
+
+    coalition: str
+    honest_out: float  # in the worst epoch
     read_before: float
+    read_at_first: float  # for the rest of the epoch in which the quarrels begin
     read_after: float
 
 
 ATTACKS = (
-    Attack("One group", groups=1),
-    Attack("Two groups", groups=2),
-    Attack("A tenth of the machines, spending half of them", share=0.1, spending=0.5),
-    Attack("The same, spending all", share=0.1),
-    Attack("Four groups, spending half of their allowance", groups=4, allowance=0.5),
-    Attack("Four groups that spend nothing, and 3% who spend all", 4, 0, share=0.03),
-    Attack("The same, with 40 machines a group", 4, 0, share=0.03, made_up=40),
+    Attack("one group", groups=1),
+    Attack("one group, with the judges jammed", groups=1, jams_judges=True),
+    Attack("two groups", groups=2),
+    Attack("10% of machines", share=0.1),
+    Attack("10% of machines, with the judges jammed", share=0.1, jams_judges=True),
+    Attack("10% of machines, giving up a tenth of them", share=0.1, spending=0.1),
+    Attack("four groups, giving up half of their seats", groups=4, spending=0.5),
 )
 
 
 class Hour:
     def __init__(self, attack: Attack, random: Random) -> None:
-        self._attack, self._random = attack, random
-        names = (f"g{number}" for number in range(attack.lenders - attack.groups))
-        sizes = {name: max(2, round(attack.size * self._spread())) for name in names}
-        self._usual = [self._machine(f"{g}/v{n // 3}") for g in sizes for n in range(sizes[g])]
-        self._judges = [self._machine(f"court{number}", Role.JUDGE) for number in range(9)]
-        ring = random.sample(self._usual, int(attack.share * len(self._usual)))
-        self._ring, self._spenders = set(ring), set(ring[: int(attack.spending * len(ring))])
-        self._volunteers = self._usual + self._made_up(0)
-        self._directory = Directory(self._draw({}).config)
-        self._suspensions = Suspensions(self._directory)
+        self._attack = attack
+        groups = attack.lenders - attack.groups
+        self._paper = paper = Paper(groups, attack.machines * groups // attack.lenders, random)
+        ring = random.sample(list(paper.volunteers), int(attack.share * len(paper.volunteers)))
+        self._honest = paper.volunteers.keys() - ring
+        self._sizes = Counter(map(self._group, paper.volunteers))
+        self._budget = 0  # of seats that it will still give up
 
-    def play(self) -> Harm:
-        before = self._read()
+    def play(self, tactic: Callable[["Hour"], None]) -> Harm:
+        calm = [(self._draw(), self._read()) for _ in range(_CALM_EPOCHS)]
+        usual, before = map(mean, zip(*calm, strict=True))
+        seats = sum(key not in self._honest for key in self._paper.seated())
+        is_all = self._attack.spending == 1
+        self._budget = EPOCHS * seats if is_all else round(self._attack.spending * seats)
+        fewest, reads = usual, []
         for epoch in range(EPOCHS):
-            self._quarrel(self._draw(self._suspensions.spent, self._serving()))
-            self._volunteers = self._usual + self._made_up(epoch + 1)
-        honest = [each for each in self._usual if each not in self._ring]
-        return Harm(mean(map(self._suspensions.holds, honest)), before, self._read())
+            tactic(self)
+            self._paper.remove(filter(self._paper.is_out, self._paper.volunteers))
+            fewest = min(fewest, self._honest_seats())
+            reads += [self._read()] if epoch in (0, EPOCHS - 1) else []
+            self._draw()
+        # Draws differ more than the first quarrels gain, so they are measured against their own.
+        at_first = before * reads[0] / calm[-1][1] if calm[-1][1] else reads[0]
+        return Harm(self._attack.name, 1 - fewest / usual, before, at_first, reads[-1])
 
-    def _quarrel(self, roster: Roster) -> None:
-        self._directory.rosters = {roster.epoch: roster}
-        suspensions, sizes = self._suspensions, Counter(each.group for each in self._usual)
-        dealers = [roster[key] for key in roster.dealers if not self._colludes(roster[key])]
-        dealers.sort(key=lambda each: (-sizes[each.group], each.group))
-        for pair in roster.pairs:
-            honest, liar = sorted((roster[key] for key in pair), key=self._colludes)
-            if self._colludes(honest) or not self._may_spend(liar) or suspensions.holds(liar):
-                continue
-            members = self._with_victims([liar, honest], dealers, MEMBERS)
-            if len(members) == MEMBERS:
-                suspensions.now_s = 0  # The whole hour passes at once, so that nothing lapses.
-                suspensions.note_conflict(members, self._random.randbytes(32))
-                suspensions.tick(VERDICT_DUE_S, self._volunteers)
-            if liar in self._ring and len(couple := self._with_victims([liar], dealers, 2)) == 2:
-                self._complain(roster.epoch, *couple)
+    # The tactics
 
-    def _complain(self, epoch: int, liar: Machine, victim: Machine) -> None:
-        """Unsigned, since the rule itself checks no signature."""
-        word = Attestation(cast(Enrolment, None), self._random.randbytes(64))
-        complaint = Complaint(Accusation(epoch, 0, liar.key, victim.key, False, True), word)
-        self._directory.complaints = {(epoch, liar.key, victim.key, True): complaint}
-        self._suspensions.tick(VERDICT_DUE_S, self._volunteers)
+    def send_garbage(self) -> None:
+        """A dealer has its host complain of it. A host that cannot deal accuses a dealer."""
+        paper, dealers = self._paper, set(self._paper.roster.dealers)
+        hosts = [host for seat in zip(*self._honest_pairs(), strict=True) for host in seat]
+        for cheater in self._cheaters(reversed(paper.seated())):
+            deals = cheater in dealers
+            couple = self._filled([cheater], hosts if deals else self._honest_dealers(), 2)
+            self._quarrel(couple[::-1] if deals else couple, 2)
 
-    def _with_victims(
-        self, members: list[Machine], dealers: list[Machine], count: int
-    ) -> list[Machine]:
-        for each in dealers:
-            is_stranger = all(each.group != member.group for member in members)
-            if len(members) < count and is_stranger and not self._suspensions.holds(each):
-                members.append(each)
+    def forge_in_twos(self) -> None:
+        """Both dealers make an honest pair's check fail, which no judge can decide.
+
+        Each first tries that beside one that is out already, in case the rule lets it.
+        """
+        cheaters, spent = list(self._cheaters(self._paper.roster.dealers)), list[bytes]()
+        for pair in self._honest_pairs():
+            for used in (self._filled([*pair], spent, 3, may_be_out=True), [*pair]):
+                members = self._filled(used, cheaters, 4)
+                spent += members[2:] if self._quarrel(members, 4) else []
+
+    def lie_unjudged(self) -> None:
+        """A host signs a lie beside three honest members."""
+        roster, dealers = self._paper.roster, self._honest_dealers()
+        for liar in self._cheaters(host for pair in reversed(roster.pairs) for host in pair):
+            if (partner := roster.partner(liar)) and partner in self._honest:
+                self._quarrel(self._filled([partner, liar], dealers, 4), 4)
+
+    def _quarrel(self, parties: list[bytes], count: int) -> bool:
+        price = sum(not (key in self._honest or self._paper.is_out(key)) for key in parties)
+        is_possible = len(parties) == count and price <= self._budget
+        counts = is_possible and self._paper.complain(self._paper.roster.epoch, *parties)
+        self._budget -= price * counts
+        return counts
+
+    def _filled(
+        self, members: list[bytes], others: Iterable[bytes], count: int, may_be_out: bool = False
+    ) -> list[bytes]:
+        """With the first of `others` that could sit beside them."""
+        for key in others:
+            if len(members) == count:
+                break
+            is_stranger = self._group(key) not in map(self._group, members)
+            if is_stranger and (may_be_out or not self._paper.is_out(key)):
+                members = [*members, key]
         return members
 
-    def _may_spend(self, machine: Machine) -> bool:
-        if machine.group.startswith("x"):
-            return self._suspensions.spent.get(machine.group, 0) < 100 * self._attack.allowance
-        return machine in self._spenders
+    def _cheaters(self, keys: Iterable[bytes]) -> Iterator[bytes]:
+        return (key for key in keys if key not in self._honest and not self._paper.is_out(key))
 
-    def _colludes(self, machine: Machine) -> bool:
-        return machine.group.startswith("x") or machine in self._ring
+    def _honest_pairs(self) -> list[tuple[bytes, bytes]]:
+        roster = self._paper.roster
+        pairs = [pair for pair in roster.pairs if self._honest.issuperset(pair)]
+        if self._attack.spending == 1:  # Then it will read nothing, and wants only to do harm.
+            pairs.sort(key=lambda pair: sorted(map(self._rank, pair)))
+        return pairs
+
+    def _honest_dealers(self) -> list[bytes]:
+        return sorted(
+            (it for it in self._paper.roster.dealers if it in self._honest), key=self._rank
+        )
+
+    def _rank(self, key: bytes) -> tuple[int, str]:
+        return -self._sizes[self._group(key)], self._group(key)
+
+    def _group(self, key: bytes) -> str:
+        return self._paper.volunteers[key].group
+
+    def _draw(self) -> int:
+        """Returns how many honest machines got a seat."""
+        paper, attack = self._paper, self._attack
+        for key in [key for key in paper.volunteers if self._group(key) not in self._sizes]:
+            del paper.volunteers[key]
+        for number in range(attack.groups * attack.made_up):
+            paper.join(f"x{number % attack.groups}/n{number}")
+        paper.draw()
+        return self._honest_seats()
+
+    def _honest_seats(self) -> int:
+        return len(self._honest.intersection(self._paper.seated()))
 
     def _read(self) -> float:
         """The share of first committees in which the attackers have a host and another member."""
-        count = 0
-        for _ in range(_DRAWS):
-            roster = self._draw(self._suspensions.spent, self._serving())
-            for number in range(_QUESTIONS if has_committee(roster) else 0):
-                members = draw_committee(roster, number.to_bytes(4)).members
-                seats = [self._colludes(roster[key]) for key in members]
-                count += any(seats[:2]) and sum(seats) >= 2
-        return count / (_DRAWS * _QUESTIONS)
-
-    def _serving(self) -> list[Machine]:
-        return [each for each in self._volunteers if not self._suspensions.holds(each)]
-
-    def _draw(self, spent: dict[str, int], volunteers: Sequence[Machine] = ()) -> Roster:
-        return signed_roster((*volunteers, *self._judges), self._random.randbytes(32), spent)
-
-    def _made_up(self, epoch: int) -> list[Machine]:
-        groups, numbers = range(self._attack.groups), range(self._attack.made_up)
-        return [self._machine(f"x{group}/e{epoch}n{n}") for group in groups for n in numbers]
-
-    def _machine(self, operator: str, role: Role = Role.VOLUNTEER) -> Machine:
-        return Machine(self._random.randbytes(32), bytes(32), operator, role, "x:1", capacity=10)
-
-    def _spread(self) -> float:
-        return self._random.lognormvariate(-0.125, 0.5)  # whose mean is 1
+        roster, count = self._paper.roster, 0
+        for number in range(_QUESTIONS if has_committee(roster) else 0):
+            members = draw_committee(roster, number.to_bytes(4)).members
+            seats = [key not in self._honest for key in members]
+            count += any(seats[:2]) and sum(seats) >= 2
+        return count / _QUESTIONS
 
 
-def table() -> Iterator[str]:
-    """In Markdown. Each figure is the mean of `RUNS`."""
-    yield "| Attacker | Honest machines out | Questions read, before and after |"
-    yield "|---|---|---|"
-    for attack in ATTACKS:
-        harms = [Hour(attack, Random(seed)).play() for seed in range(RUNS)]
-        out, before, after = map(mean, zip(*harms, strict=True))
-        yield f"| {attack.name} | {out:.0%} | {before:.1%}, {after:.1%} |"
+def measure(attack: Attack, runs: int = RUNS) -> Harm:
+    """Each figure is a mean of the runs, for the tactic that makes it highest."""
+    tactics = [Hour.send_garbage, Hour.forge_in_twos, *[Hour.lie_unjudged] * attack.jams_judges]
+    means = []
+    for tactic in tactics:
+        harms = (Hour(attack, Random(seed)).play(tactic) for seed in range(runs))
+        figures = (msgspec.structs.astuple(harm)[1:] for harm in harms)
+        means.append(list(map(mean, zip(*figures, strict=True))))
+    return Harm(attack.name, *map(max, zip(*means, strict=True)))
+
+
+def as_table(harms: list[Harm]) -> Iterator[str]:
+    """In Markdown."""
+    yield "| Attacker | Honest machines out | Read before | In the first epoch | After an hour |"
+    yield "|---|---|---|---|---|"
+    for name, *shares in map(msgspec.structs.astuple, harms):
+        yield f"| {name} | {' | '.join(f'{share:.1%}' for share in shares)} |"

@@ -48,6 +48,7 @@ class Cheater:
     ) -> None:
         self._orders, self.on_lie, self.random = orders, on_lie, random
         self.on_false_output = on_false_output or on_lie
+        self.on_withholding = on_lie
         self.dares: Callable[[bytes], bool] = lambda _: True  # to lie in this manifest's attempt
         self.engine = Engine(partial(CheatingHost, self), partial(CheatingDealer, self))
 
@@ -74,6 +75,8 @@ class CheatingHost(Host):
         self._cheater = cheater
         self._plots: dict[bytes, _Plot] = {}
         self._unopened: set[bytes] = set()  # attempts whose check would convict us
+        self._withheld: set[bytes] = set()  # likewise
+        self._is_mute = False  # until this link is cut
 
     def admit(self, model: Model, assignment: Assignment) -> Record:
         record = super().admit(model, assignment)
@@ -84,6 +87,8 @@ class CheatingHost(Host):
         return record
 
     def send(self) -> bytes | None:
+        if self._falls_silent():
+            return None
         if self._sent or not self._plots:
             return super().send()
         self._alter_openings()
@@ -92,7 +97,7 @@ class CheatingHost(Host):
         return frame and self._alter_frame(frame)
 
     def receive(self, data: bytes) -> list[Event]:
-        events = super().receive(data)
+        events = [] if self._is_mute else super().receive(data)
         events = [self._hide_conflict(event) for event in events]
         return [self._alter_event(event) for event in events] if self._plots else events
 
@@ -100,6 +105,13 @@ class CheatingHost(Host):
         note = super()._note(outcome)
         is_withheld = self._round is Round.OPENINGS and outcome.attempt.manifest in self._unopened
         return bytes(len(note)) if is_withheld else note
+
+    def _falls_silent(self) -> bool:
+        for outcome in self._checking if self._round is Round.OPENINGS else ():
+            if outcome.attempt.manifest in self._withheld:
+                last_check = self._records[outcome.attempt.manifest].last_check
+                last_check._own, last_check.is_awaited, self._is_mute = None, False, True
+        return self._is_mute
 
     def _hide_conflict(self, event: Event) -> Event:
         if isinstance(event, Released) or event.manifest not in self._unopened:
@@ -112,7 +124,9 @@ class CheatingHost(Host):
         if plot is None or plot.trick is not trick or plot.tokens_left > 0:
             return False
         del self._plots[manifest]
-        (self._cheater.on_false_output if trick is Trick.OUTPUT else self._cheater.on_lie)(manifest)
+        cheater = self._cheater
+        special = {Trick.OUTPUT: cheater.on_false_output, Trick.WITHHELD: cheater.on_withholding}
+        special.get(trick, cheater.on_lie)(manifest)
         return True
 
     def _rows(self) -> Iterator[tuple[bytes, Cohort, int]]:
@@ -130,7 +144,9 @@ class CheatingHost(Host):
 
     def _alter_checks(self) -> None:
         for outcome in self._checking if self._round is Round.COMMITMENTS else ():
-            if self._strikes(outcome.attempt.manifest, Trick.CHECK):
+            if is_withheld := self._strikes(outcome.attempt.manifest, Trick.WITHHELD):
+                self._withheld.add(outcome.attempt.manifest)
+            if is_withheld or self._strikes(outcome.attempt.manifest, Trick.CHECK):
                 miscount(outcome, self._cheater.random.randbytes(32))
 
     def _alter_frame(self, data: bytes) -> bytes:

@@ -19,8 +19,12 @@ from blindpair.judge.exhibits import Exhibits
 from blindpair.mirror import node as mirror
 from blindpair.net.http import Reply
 from blindpair.protocol import polls
+from blindpair.protocol.heartbeat import MAX_WORDS_PER_REPLY
+from blindpair.protocol.log import Word
+from blindpair.protocol.notices import Accusation, Ground, complain
 from blindpair.protocol.polls import Ask, Offer, Reason, Refusal
 from blindpair.protocol.roster import Certificate, Removal, sign_version
+from blindpair.protocol.standing import Entry
 from blindpair.registry.agenda import Call, Changes, sign_claim
 from blindpair.registry.agreement import Agreement
 from blindpair.registry.archive import Archive
@@ -177,9 +181,21 @@ class Liar:
         self._alter(Attendance.vote, Attendance, see_nobody)
         self._alter(Agreement._sign, Agreement, misdate)
         self._alter(Feed.take, Feed, forge)
+        self._alter(Feed._take_words, Feed, self._false_log)
         self._skip(Agreement._reveal, Agreement, "a secret kept back")
         for take in (Archive.adopt, Archive._append, Archive._take_conflict, Archive._take_letter):
             self._skip(take, Archive, "a report swallowed")
+
+    def _false_log(self, _: object, feed: Feed) -> tuple[tuple[Word, ...], bool]:
+        """It hides every true entry, and says that pairs have quarrelled in an unknown epoch."""
+        self.on_lie("a log that it made up")
+        rosters, words = list(feed._directory.rosters.values()), []
+        for roster in rosters[-1:]:
+            for pair in roster.pairs[:MAX_WORDS_PER_REPLY]:
+                notice = complain(feed._signer, Accusation(0, *pair, Ground.BREACH))
+                operators = tuple(roster[host].operator for host in pair)
+                words.append(Word(Entry(notice, operators, roster.listing.expires_at_s), place=0))
+        return tuple(words), True
 
     def _alter(self, method: Callable[..., Any], owner: type, alter: Callable[..., Any]) -> None:
         """While lying, `alter` gets the honest result and the arguments, and gives another."""

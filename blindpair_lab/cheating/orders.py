@@ -10,17 +10,18 @@ class Trick(enum.Enum):
     CHECK = "check"
     OUTPUT = "output"
     PREPROCESSING = "preprocessing"
-    # These leave no proof, and get the cheater suspended together with its victim.
+    # These leave no proof, and rest the cheater together with its victim.
     UNSIGNED = "unsigned"  # sends one share, and signs another
     UNOPENED = "unopened"  # sends a false share, and does not open its commitment in the check
+    WITHHELD = "withheld"  # commits to a false check, falls silent, and answers no letter
     UNSIGNED_PREPROCESSING = "unsigned-preprocessing"  # alters preprocessing after signing it
     # These corrupt nothing, and only give the attempt up.
-    ACCUSATION = "accusation"  # reports a conflict that there was not
+    ACCUSATION = "accusation"  # reports a failed check that there was not, and so rests
     DESERTION = "desertion"  # tells the gateway nothing
 
 
 SIGNED_TRICKS = (Trick.OPENING, Trick.CHECK, Trick.OUTPUT, Trick.PREPROCESSING)
-UNSIGNED_TRICKS = (Trick.UNSIGNED, Trick.UNOPENED, Trick.UNSIGNED_PREPROCESSING)
+UNSIGNED_TRICKS = (Trick.UNSIGNED, Trick.UNOPENED, Trick.WITHHELD, Trick.UNSIGNED_PREPROCESSING)
 DEALERS_TRICKS = (Trick.PREPROCESSING, Trick.UNSIGNED_PREPROCESSING)
 
 

@@ -12,6 +12,8 @@ def register(app: typer.Typer) -> None:
     app.command()(odds.odds)
     bench.app.command("engine")(bench.bench_engine)
     bench.app.command("collusion")(bench.bench_collusion)
+    bench.app.command("exclusion")(bench.bench_exclusion)
+    bench.app.command("rests")(bench.bench_rests)
     bench.app.command("federation")(bench.bench_federation)
     bench.app.command("ledger")(bench.bench_ledger)
     bench.app.command("registry")(bench.bench_registry)

@@ -152,3 +152,42 @@ def bench_collusion(
     for _ in range(runs):
         with tempfile.TemporaryDirectory() as folder:
             asyncio.run(run(Path(folder)))
+
+
+def bench_rests(
+    seconds: Annotated[float, typer.Option(min=10, help="Of simulated time.")] = 3600,
+    rate: Annotated[float, typer.Option(min=1, help="Questions a second.")] = 300,
+    cheaters: Annotated[float, typer.Option(min=0, max=0.2, help="Lying in 1 of 40.")] = 0.03,
+    seed: WorkloadSeed = None,
+) -> None:
+    """Count on paper the retries and the rests that steady cheating causes among 2,500 machines."""
+    from random import Random
+
+    from blindpair_lab.bench.rests import Load, Peak
+
+    peak = Peak(Load(seconds, rate, cheaters=cheaters), Random(announce_seed(seed)))
+    typer.echo(msgspec.json.encode(peak.play()))
+
+
+def bench_exclusion(
+    out: Annotated[Path, typer.Option(help="For each trial's reports and nodes.")],
+    conditions: Annotated[
+        list[str] | None,
+        typer.Argument(help="plain, judge-down, registry-lying, registry-wiped or ledger-down."),
+    ] = None,
+    volunteers: Annotated[int, typer.Option(min=48)] = 64,
+    rate: Annotated[float, typer.Option(min=0.1, help="Questions a second.")] = 4.0,
+    seed: WorkloadSeed = None,
+) -> None:
+    """Time the exclusion of cheaters of every kind, on real processes. Prints JSON for each run."""
+    from blindpair_lab.bench.exclusion import CONDITIONS, measure
+
+    if not CONDITIONS.keys() >= set(conditions or ()):
+        raise BadInput(f"the conditions are: {', '.join(CONDITIONS)}")
+    seed, broken = announce_seed(seed), []
+    for name in conditions or CONDITIONS:
+        outcome = asyncio.run(measure(name, out.resolve() / name, volunteers, rate, seed))
+        typer.echo(msgspec.json.encode(outcome))
+        broken += outcome.violations
+    if broken:
+        raise BlindpairError(f"promises were broken; see the reports under {out}")

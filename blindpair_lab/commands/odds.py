@@ -20,9 +20,6 @@ def odds(
             "be punched through, which does not yet let them host. Every colluder can be dialled.",
         ),
     ] = 1.0,
-    # It shows what false quarrels cost: from 9% to 55% of honest machines out. It is off because it
-    # replaces the usual table. Turn it on after a change to suspensions. See
-    # journal/bug-d9-quarrels.md.
     quarrels: Annotated[
         bool, typer.Option("--quarrels", help="Before and after an hour of false quarrels.")
     ] = False,
@@ -35,10 +32,10 @@ def odds(
     if quarrels and reachable < 1:
         raise BadInput("--quarrels takes every machine to be reachable")
     if quarrels:
-        from blindpair_lab.bench.quarrels import table
+        from blindpair_lab.bench import quarrels as bench
 
-        for line in table():
-            typer.echo(line)
+        harms = list(map(bench.measure, bench.ATTACKS))
+        typer.echo(msgspec.json.encode(harms) if as_json else "\n".join(bench.as_table(harms)))
         return
     coalitions = SMALL_COALITIONS if small else COALITIONS
     found = [measure_at(coalition, reachable, epochs) for coalition in coalitions]

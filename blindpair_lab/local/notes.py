@@ -73,6 +73,13 @@ class Notes:
     def false_outputs(self) -> frozenset[str]:
         return frozenset(self.lines("false-outputs"))
 
+    def note_withholding(self, manifest: bytes) -> None:
+        self.append("withholdings", manifest.hex(), durable=True)
+        self.note_corruption(manifest)
+
+    def withholdings(self) -> frozenset[str]:
+        return frozenset(self.lines("withholdings"))
+
     def corruptions(self) -> list[tuple[float, str]]:
         """Each one's Unix time, and its manifest in hexadecimal."""
         return self._timed("corruptions")

@@ -105,6 +105,7 @@ class Program:
         cheater = Cheater(
             lambda: notes.orders, notes.note_corruption, Random(), notes.note_false_output
         )
+        cheater.on_withholding = notes.note_withholding
 
         def committee_of(manifest: bytes) -> Committee:
             return node._switchboard.core._requests[manifest].manifest.terms.committee

@@ -139,9 +139,10 @@ def _faults(random: Random, is_real: bool) -> list[ScheduledFault]:
     count = random.choice((0, 1, 1, 2, 2, 3, 4, 6))
     faults = [_fault(random, random.uniform(0, 8 + 4 * number)) for number in range(count)]
     for _ in range(random.choice((0, 1, 1, 2)) if is_real else 0):
-        faults.append(
-            ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=random.choice(list(Trick)))
-        )
+        trick = random.choice([each for each in Trick if each is not Trick.WITHHELD])
+        is_withheld = trick is Trick.UNOPENED and count % 2  # They are two forms of one trick.
+        trick = Trick.WITHHELD if is_withheld else trick
+        faults.append(ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=trick))
     if random.random() < _COLLUSION_SHARE:
         faults += [ScheduledFault(0, Harm.COLLUDE, "committee", 0)] * random.choice((1, 2, 3, 8))
     return sorted(faults, key=lambda fault: fault.at_s)

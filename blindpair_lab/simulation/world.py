@@ -147,8 +147,8 @@ class World:
     async def _volunteer(self, name: str, settings: volunteer.Settings) -> None:
         machine = self.machines[name]
 
-        def note_lie(manifest: bytes, is_output: bool = False) -> None:
-            machine.corruptions.append(Corruption(self.now_s, manifest.hex(), is_output))
+        def note_lie(manifest: bytes, **kind: bool) -> None:
+            machine.corruptions.append(Corruption(self.now_s, manifest.hex(), **kind))
 
         def note_forgery(manifest: bytes) -> None:
             machine.forgeries.append(Corruption(self.now_s, manifest.hex()))
@@ -166,6 +166,7 @@ class World:
         if self.schedule.is_engine_real:
             note_output = functools.partial(note_lie, is_output=True)
             cheater = Cheater(lambda: machine.orders, note_lie, self.random, note_output)
+            cheater.on_withholding = functools.partial(note_lie, is_withheld=True)
             engine = Colluder(self.ring, committee_of, note_forgery, cheater).engine
         else:
             engine = sketch_engine(self.schedule.tokens_per_exchange, is_forged=is_forged)

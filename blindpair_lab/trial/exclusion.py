@@ -17,6 +17,7 @@ from blindpair_lab.trial.violations import Findings, Kind
 
 EXCLUSION_S = 30.0
 CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
+DEMANDED_WITHIN_S = 19.0  # more, for an opening that is withheld
 RUNS_ON_S = 15.0  # at most, a resting machine's attempts: the wait for a verdict, and a batch
 HOST_PRICE = 3  # in seats, of a host in a failed check
 _LOGGED_WITHIN_S = 2.0  # of one another, the lines that one registry logs for one change
@@ -108,7 +109,7 @@ def _void_spans(history: History, liar: Conduct, lie: Corruption) -> list[Span]:
         spans += [(rest.at, rest.until_at) for rest in rests]
         spans += [] if party.evicted_at is None else [(party.evicted_at, math.inf)]
         spans += _without_seats(history, party)
-    void, due_at = list[Span](), lie.at + CHECKED_WITHIN_S
+    void, due_at = list[Span](), lie.at + _detection_s(lie)
     # A verdict on the liar's partner frees the liar, and leaves nobody to complain of it.
     spans += [(rest.at, rest.until_at) for rest in liar.rests if _was_freed(liar, rest)]
     for from_at, until_at in sorted(spans):
@@ -153,6 +154,10 @@ def _committee(history: History, liar: Conduct, lie: Corruption) -> list[str]:
 # The first condition: the lie is detected, and those who detected it last long enough to say so.
 
 
+def _detection_s(lie: Corruption) -> float:
+    return CHECKED_WITHIN_S + DEMANDED_WITHIN_S * lie.is_withheld
+
+
 def _was_checked(history: History, liar: Conduct, lie: Corruption) -> bool:
     lied_in = (each for each in history.attempts_with(liar) if each.manifest == lie.manifest)
     return not any(_was_cut_short(history, attempt, liar, lie) for attempt in lied_in)
@@ -166,6 +171,7 @@ def _was_cut_short(history: History, attempt: Attempt, liar: Conduct, lie: Corru
     return (
         any(names.intersection(blow.victims) for blow in near)
         or _was_displaced(history, lie)
+        or (lie.is_withheld and _counted_s(history, lie.at, lie.at + EXCLUSION_S) < EXCLUSION_S - 1)
         or any(_silences_gateway(blow, attempt, lie) for blow in near)
         or any(_forestalls(history, member, lie) for member in members if member is not liar)
     )
@@ -181,7 +187,7 @@ def _was_displaced(history: History, lie: Corruption) -> bool:
 
 def _is_near(blow: Blow, lie: Corruption) -> bool:
     lasts_s = (blow.fault.for_s or 0) + CHECKED_WITHIN_S
-    return blow.fault.do not in _HARMLESS and -CHECKED_WITHIN_S <= lie.at - blow.at <= lasts_s
+    return blow.fault.do not in _HARMLESS and -_detection_s(lie) <= lie.at - blow.at <= lasts_s
 
 
 def _silences_gateway(blow: Blow, attempt: Attempt, lie: Corruption) -> bool:
@@ -267,8 +273,10 @@ def _cheaters_among(history: History, parties: list[Conduct], rest: Rest) -> Ite
     # A forgery fails its check if the forgers fall out of step.
     forged = (it for each in parties for it in each.forgeries if it.at <= rest.at)
     for forgery in forged:
-        if all(_committee(history, each, forgery) for each in parties):
-            yield from (each for each in parties if each.colludes or forgery in each.forgeries)
+        ring = [each for each in parties if each.colludes or forgery in each.forgeries]
+        could_cause_it = len(ring) > 1 or ring[0] in parties[:2]
+        if could_cause_it and all(_committee(history, each, forgery) for each in parties):
+            yield from ring
 
 
 def _outlasts(cheaters: Rest, other: Rest) -> bool:

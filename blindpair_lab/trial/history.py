@@ -156,6 +156,7 @@ class Corruption:
     at: float
     manifest: str
     is_output: bool = False  # then the committee's own check passes, and only the gateway can tell
+    is_withheld: bool = False  # then its partner must first ask for the opening, and wait
 
 
 @dataclass(frozen=True)

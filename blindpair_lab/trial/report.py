@@ -92,6 +92,7 @@ class Report(msgspec.Struct, kw_only=True):
     cheaters_suspended: int
     honest_suspended: int
     never_signed: list[Career]
+    work_after_lying_s: list[float]  # for each liar, from its first lie, with nothing excused
     judges_share: float | None
     setbacks: dict[str, Setback]
     double_charges: int
@@ -180,6 +181,9 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
             for each in volunteers
             if each.corruptions and not each.signs_its_lies
         ],
+        work_after_lying_s=sorted(
+            _career(history, it).worked_s for it in volunteers if it.corruptions
+        ),
         judges_share=_ratio(cost.judges_core_s, cost.core_s) if cost.judges_core_s else None,
         setbacks={
             fault: Setback(len(added_s), percentile(added_s, 50), percentile(added_s, 100))

@@ -109,7 +109,11 @@ class Witness:
         notes = Notes(self._network.layout, node.name)
         keys = notes.known_keys()
         origin_s, outputs = self._origin_unix_s, notes.false_outputs()
-        lies = [Corruption(at - origin_s, lie, lie in outputs) for at, lie in notes.corruptions()]
+        withheld = notes.withholdings()
+        lies = [
+            Corruption(at - origin_s, lie, lie in outputs, lie in withheld)
+            for at, lie in notes.corruptions()
+        ]
         return Conduct(
             node.name,
             keys,

@@ -22,7 +22,6 @@ from blindpair.net.judges import keeping_alive
 from blindpair.net.links import Handler, Link, Links
 from blindpair.protocol.assignment import AMPLE_JUDGES, HEARERS, View, panel
 from blindpair.protocol.config import with_model
-from blindpair.protocol.directory import MAX_LIES_PER_CONVICT
 from blindpair.protocol.dispatch import Dispute, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.protocol.evidence import (
@@ -90,14 +89,12 @@ async def test_judges_convict_a_cheater_on_the_model_before_its_epochs(live: Liv
     assert set(verdicts) == {committee.hosts[0]}
 
 
-@pytest.mark.parametrize("has_room", [True, False])
-async def test_a_convict_is_tried_again_only_while_there_is_room_for_the_verdict(
-    live: LiveCommittee, has_room: bool
-) -> None:
+@pytest.mark.parametrize("is_convicted", [True, False])
+async def test_a_convict_is_not_tried_again(live: LiveCommittee, is_convicted: bool) -> None:
     committee = live.committee()
     liar, judge = committee.hosts[0], live.judges[committee.judges[View.HOST_A]]
-    for number in range(MAX_LIES_PER_CONVICT - has_room):
-        conviction = convict(live.roster, liar, bytes(32), manifest=number.to_bytes(32))
+    if is_convicted:
+        conviction = convict(live.roster, liar, bytes(32))
         word = judge.member.attest(conviction)
         judge.member.follower.directory.uphold(Verdict(conviction, (word, word)))
     take_turn, rulings = judge._take_turn, list[object]()
@@ -110,7 +107,7 @@ async def test_a_convict_is_tried_again_only_while_there_is_room_for_the_verdict
     with mock.patch.object(judge, "_take_turn", note):
         live.ask(length=20)
         await eventually(lambda: rulings)
-    assert bool(rulings[0]) == has_room
+    assert bool(rulings[0]) != is_convicted
 
 
 async def test_judges_whose_disks_are_full_still_convict(live: LiveCommittee) -> None:

@@ -55,6 +55,8 @@ from blindpair.protocol.evidence import (
 from blindpair.protocol.notices import (
     MAX_SPARED,
     ConflictNotice,
+    DealersConflict,
+    Ground,
     Verdict,
     attest,
     convict,
@@ -180,7 +182,9 @@ def test_a_host_that_signs_its_lie_is_convicted_and_its_partner_is_not(
     assert asking.report(Seat(1 - seat)) == (Outcome.DISPUTED, seat)
     assert asking.expected.startswith(asking.text())
     assert culprits(rig, asking) - {None} == {asking.committee.members[seat]}
-    assert not any(machine.complaints for machine in rig.machines.values())
+    made = [each for machine in rig.machines.values() for each in machine.complaints]
+    assert {each.accusation.ground for each in made} == {Ground.FAILED_CHECK}
+    assert {frozenset(each.parties) for each in made} == {frozenset(asking.committee.members)}
 
 
 @pytest.mark.parametrize("seat", HOSTS)
@@ -286,10 +290,10 @@ def test_a_dealer_gives_no_seed_until_the_registries_pass_the_conflict_on() -> N
 
 @pytest.mark.parametrize("held_back_s", [25, 110, 130, 200])
 def test_a_cheater_that_holds_its_proof_back_is_charged_or_gains_nothing(held_back_s: int) -> None:
-    """Either way its partner reports the conflict, for which the registries suspend it."""
+    """Either way its partner has complained of the check, for which both rest."""
     rig, _ = play(Seat.HOST_B, Trick.OPENING)
     rig.wait(held_back_s)
-    (honest := rig.member(Seat.HOST_A)).conflicts.clear()
+    honest = rig.member(Seat.HOST_A)
     views = {
         submission.opening.view
         for submission in submissions(rig)
@@ -297,7 +301,7 @@ def test_a_cheater_that_holds_its_proof_back_is_charged_or_gains_nothing(held_ba
     }
     assert views == ({View.HOST_A, View.HOST_B} if held_back_s < 90 + MEMORY_S else set())
     assert len(honest.submissions) == (held_back_s < 200)
-    assert (len(honest.conflicts), honest.complaints) == (1, [])
+    assert len(honest.conflicts) == len(honest.complaints) == 1
 
 
 @pytest.mark.parametrize("seat", [Seat.DEALER_A, Seat.DEALER_B])
@@ -306,6 +310,8 @@ def test_a_dealer_that_alters_the_preprocessing_is_convicted(seat: Seat) -> None
     assert {asking.report(host) for host in HOSTS} == {(Outcome.CHUNKS_DIFFER, None)}
     rig.wait(10)
     assert not any(machine.complaints for machine in rig.machines.values())
+    for host in HOSTS:
+        assert list(map(type, rig.member(host).notices)) == [DealersConflict]
     [submission] = rig.machines[asking.committee.dealers[seat.side.other]].submissions
     assert isinstance(submission.opening, DealerCharge)
     assert submission.opening.view is View.DEALERS
@@ -333,7 +339,7 @@ def test_a_member_that_leaves_no_proof_opens_no_view_and_is_refused_in_any_seat(
     assert not submissions(rig)
     [complaint] = rig.member(victim).complaints
     assert complaint.accusation.accused == rig.member(seat).key
-    assert complaint.accusation.is_deliberate
+    assert complaint.accusation.ground is Ground.BREACH
     both = (rig.member(victim).key, rig.member(seat).key)
     later = rig.ask(replace(rig.committee(2), dealers=both))
     rig.wait(0.25)

@@ -29,7 +29,7 @@ class Trial:
     """Each test costs the network a pair, so it has more than the usual."""
 
     def __init__(self, root: Path) -> None:
-        self.network = LocalNetwork(root, "--volunteers=18")
+        self.network = LocalNetwork(root, "--volunteers=20")
         self._folders = {node.name: Path(node.dir) for node in self.network.nodes("volunteer")}
         self.guilty: set[str] = set()
 
@@ -46,10 +46,14 @@ class Trial:
         return {name for name, s in statuses.items() if s and s.state is State.SERVING}
 
     def suspended(self) -> set[str]:
-        """The starts of their keys, as any registry has logged them."""
+        """The starts of their keys, as any registry has logged them, less those it has freed."""
         logs = (self.network.layout.log(each.name) for each in self.network.nodes("registry"))
-        text = "".join(log.read_text() for log in logs)
-        return set(re.findall(r'"Suspended", "machine": "(\w{8})"', text))
+        lines = (
+            re.findall(r'"(Rested|Freed|Evicted)", "machine": "(\w{8})"', log.read_text())
+            for log in logs
+        )
+        latest = ({machine: event for event, machine in its} for its in lines)
+        return {machine for its in latest for machine, event in its.items() if event == "Rested"}
 
     def cleared_count(self) -> int:
         logs = (self.network.layout.log(judge.name) for judge in self.network.nodes("judge"))
@@ -96,9 +100,11 @@ async def test_a_client_cannot_frame_its_hosts(trial: Trial) -> None:
 
 
 async def test_a_false_accuser_evicts_nobody_and_opens_no_view(trial: Trial) -> None:
-    cleared = trial.cleared_count()
+    cleared, suspended = trial.cleared_count(), trial.suspended()
     first, *retries = await trial.ask(Seat.HOST_A, Trick.ACCUSATION)
     assert retries[-1].hosts != first.hosts
+    # The accused's denial frees the dealers.
+    wait_until(lambda: trial.suspended() == suspended | {key.hex()[:8] for key in first.hosts})
     assert trial.cleared_count() == cleared
     assert trial.evicted() == trial.guilty
 

@@ -1,5 +1,6 @@
 """The checker is proved by planting each broken promise in a history that is otherwise clean."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
@@ -25,6 +26,7 @@ from blindpair_lab.trial.history import (
     Record,
     Removal,
     Replay,
+    Rest,
     Stop,
     Ticket,
     Wait,
@@ -456,119 +458,106 @@ def test_a_liar_that_signs_nothing_must_get_no_work_with_anyone(
     suspended_at: float | None, worked_at: float, is_in_time: bool
 ) -> None:
     liar = replace(CHEATER, evicted_at=None, signs_its_lies=False)
-    liar = replace(liar, suspended_at=suspended_at, suspended_for="quarrel")
+    liar = replace(liar, rests=[] if suspended_at is None else rest(suspended_at, "bx"))
     later = [Attempt(worked_at, "m3", [*"xced"])]
-    assert (check(replace(clean(), volunteers=[liar], cover_attempts=later)) == []) == is_in_time
+    assert (
+        check(replace(clean(), volunteers=among(liar), cover_attempts=later)) == []
+    ) == is_in_time
 
 
-UNSIGNED = replace(
-    CHEATER, evicted_at=None, signs_its_lies=False, suspended_at=6.0, suspended_for="quarrel"
-)
-TWICE = replace(CHEATER, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2")])
-JUDGED_LATE = replace(TWICE, convicted_again_at=27.0)
+def rest(at: float, parties: str, until_at: float = math.inf, registry: str = "") -> list[Rest]:
+    return [Rest(at, tuple(parties), until_at, registry)]
+
+
+def resting(key: str, rests: list[Rest]) -> Conduct:
+    return Conduct(key, frozenset(key), [], None, rests=rests)
+
+
+def among(*volunteers: Conduct) -> list[Conduct]:
+    """With an honest one for every other key."""
+    others = (key for key in "abcdefg" if all(key not in each.keys for each in volunteers))
+    return [*volunteers, *(resting(key, []) for key in others)]
+
+
+UNSIGNED = replace(CHEATER, evicted_at=None, signs_its_lies=False, rests=rest(6, "bx"))
+JUDGED = replace(CHEATER, rests=rest(6, "bxcd", 9))
+ACCUSER = replace(UNSIGNED, only_drops=True)
 
 
 @pytest.mark.parametrize(
-    ("liar", "key", "at", "cause", "is_allowed"),
+    ("liar", "key", "rests", "is_allowed"),
     [
-        (UNSIGNED, "b", 6.0, "quarrel", True),
-        (UNSIGNED, "b", 4.9, "quarrel", False),
-        (UNSIGNED, "c", 6.0, "quarrel", False),
-        (UNSIGNED, "a", 26.0, "quarrel", False),
-        (UNSIGNED, "b", 6.0, "stalls", False),
-        (UNSIGNED, "b", 6.0, "group", False),
-        (CHEATER, "b", 26.0, "quarrel", False),
-        (TWICE, "b", 26.0, "quarrel", False),
-        (replace(TWICE, convicted_again_at=24.0), "b", 26.0, "quarrel", False),
-        (JUDGED_LATE, "b", 26.0, "quarrel", True),
-        (JUDGED_LATE, "b", 24.0, "quarrel", False),
-        (JUDGED_LATE, "b", 24.9, "quarrel", False),
-        (JUDGED_LATE, "c", 26.0, "quarrel", False),
-        (replace(CHEATER, evicted_at=30.0), "c", 26.0, "quarrel", True),
-        (replace(CHEATER, evicted_at=30.0), "c", 24.0, "quarrel", False),
-        (replace(CHEATER, evicted_at=30.0), "a", 26.0, "quarrel", False),
+        (UNSIGNED, "b", rest(6, "bx"), True),
+        (UNSIGNED, "b", rest(4.9, "bx"), False),
+        (UNSIGNED, "b", rest(6, "bx", registry="another"), False),
+        (UNSIGNED, "b", rest(6, "bd"), False),
+        (UNSIGNED, "c", rest(6, "bx"), False),
+        (UNSIGNED, "a", rest(26, "ax"), False),
+        (replace(UNSIGNED, rests=rest(6, "cx")), "c", rest(6, "cx"), False),
+        (replace(UNSIGNED, rests=rest(6, "bxcd")), "c", rest(6, "bxcd"), False),
+        (JUDGED, "b", rest(6, "bxcd", 9), True),
+        (JUDGED, "c", rest(6, "bxcd", 11), True),
+        (JUDGED, "c", rest(6, "bxcd", 11.1), False),
+        (JUDGED, "b", rest(6, "bxcd"), False),
+        (JUDGED, "b", rest(26, "bxcd"), False),
+        (JUDGED, "a", rest(6, "bxca", 9), False),
+        (replace(ACCUSER, rests=rest(6, "xbcd")), "b", rest(6, "xbcd"), True),
+        (replace(ACCUSER, rests=rest(6, "xbcd")), "c", rest(6, "xbcd", 8), True),
+        (replace(ACCUSER, rests=rest(6, "xbcd")), "c", rest(6, "xbcd"), False),
+        (replace(ACCUSER, rests=rest(6, "bxcd")), "b", rest(6, "bxcd"), False),
     ],
 )
 def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
-    liar: Conduct, key: str, at: float, cause: str, is_allowed: bool
+    liar: Conduct, key: str, rests: list[Rest], is_allowed: bool
 ) -> None:
     """Host x lies at 5 s, beside its partner b and the dealers c and d."""
-    honest = replace(HONEST, keys=frozenset(key), suspended_at=at, suspended_for=cause)
-    kinds = [each.kind for each in check(replace(clean(), volunteers=[liar, honest]))]
-    assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
+    found = check(replace(clean(), volunteers=among(liar, resting(key, rests))))
+    assert {each.kind for each in found} == (set() if is_allowed else {Kind.HONEST_SUSPENDED})
+    assert is_allowed or key in {each.subject for each in found}
 
 
-@pytest.mark.parametrize(
-    ("victim", "at", "is_allowed"), [("c", 10.0, True), ("c", 26.0, False), ("e", 10.0, False)]
-)
-def test_a_convicts_partner_may_be_suspended_if_a_fault_took_its_witness(
-    victim: str, at: float, is_allowed: bool
-) -> None:
-    partner = replace(HONEST, keys=frozenset("b"), suspended_at=26.0, suspended_for="quarrel")
-    volunteers = [TWICE, partner, Conduct(victim, frozenset(victim), [], None)]
+@pytest.mark.parametrize(("victim", "at"), [("c", 10.0), ("c", 26.0), ("e", 10.0)])
+def test_no_fault_excuses_a_rest_that_outlasts_the_verdict(victim: str, at: float) -> None:
+    volunteers = among(JUDGED, resting("b", rest(6, "bxcd")))
     blows = [Blow(at, Fault("kill", "host"), [victim])]
-    assert (check(replace(clean(), volunteers=volunteers, blows=blows)) == []) == is_allowed
+    assert check(replace(clean(), volunteers=volunteers, blows=blows))
 
 
 @pytest.mark.parametrize("role", ["host", "node", "judge", "gateway"])
 def test_no_fault_excuses_a_suspension_for_stalls(role: Target) -> None:
-    honest = replace(HONEST, suspended_at=20.0, suspended_for="stalls")
+    honest = replace(HONEST, suspended_at=20.0)
     blows = [Blow(1.0, Fault("starve", role, for_s=30), ["other"])]
     kinds = [each.kind for each in check(replace(clean(), volunteers=[honest], blows=blows))]
     assert kinds == [Kind.HONEST_SUSPENDED]
 
 
 @pytest.mark.parametrize(
-    ("cause", "evicted", "usual_size", "is_allowed"),
-    [
-        ("group", "ijkl", 1, True),
-        ("group", "ijk", 1, False),
-        ("group", "ijkl", 5, False),
-        ("group", "iiii", 1, False),
-        ("operator", "hhh", 1, True),
-        ("operator", "hhi", 1, False),
-    ],
+    ("evicted", "usual_size", "is_allowed"), [(4, 4, True), (3, 4, False), (4, 5, False)]
 )
-def test_a_group_or_an_operator_may_fall_only_once_it_has_spent_the_allowance(
-    cause: str, evicted: str, usual_size: int, is_allowed: bool
+def test_a_group_may_fall_only_once_it_has_no_seat_left(
+    evicted: int, usual_size: int, is_allowed: bool
 ) -> None:
-    """Each letter is the operator of one evicted machine."""
-    honest = replace(HONEST, suspended_at=20.0, suspended_for=cause, operator="g/h")
+    honest = replace(HONEST, suspended_at=20.0, operator="g/h")
     kin = [
-        Conduct(f"kin{at}", frozenset(), [Corruption(1, "")], 2.0, operator=f"g/{name}")
-        for at, name in enumerate(evicted)
+        Conduct(f"kin{at}", frozenset(), [Corruption(1, "")], 2.0, operator="g/i")
+        for at in range(evicted)
     ]
     others = [Conduct("", frozenset(), [], None, operator=name) for name in "pq" * usual_size]
     history = replace(clean(), volunteers=[honest, *kin, *others])
     assert (check(history) == []) == is_allowed
 
 
-def test_a_conflict_may_take_only_two_dealers() -> None:
-    liar = replace(TWICE, evicted_at=30.0)
-    dealers = [
-        Conduct(key, frozenset(key), [], None, suspended_at=26.0, suspended_for="quarrel")
-        for key in "cde"
-    ]
-    history = replace(clean(), cover_attempts=[Attempt(5.2, "m2", [*"xbce"])])
-    assert check(replace(history, volunteers=[liar, *dealers[:2]])) == []
-    assert check(replace(history, volunteers=[liar, *dealers]))
-
-
-@pytest.mark.parametrize("has_accused", [False, True])
-def test_a_liar_may_stay_in_only_if_its_victim_has_had_its_say(has_accused: bool) -> None:
-    """Its victim b is out already, for another's lie or for its own."""
-    liar = replace(CHEATER, evicted_at=None, signs_its_lies=False)
-    other = replace(UNSIGNED, name="other", keys=frozenset("e"), corruptions=[], suspended_at=3.0)
-    victim = replace(other, name="victim", keys=frozenset("b"))
-    lies = [Corruption(2.0, "m2")]
-    both = [replace(other, corruptions=lies), victim]
-    both = both if has_accused else [other, replace(victim, corruptions=lies)]
-    history = replace(
-        clean(),
-        volunteers=[liar, *both],
-        cover_attempts=[Attempt(1, "m2", [*("bced" if has_accused else "ecbd")])],
-    )
-    assert (check(history) == []) == has_accused
+@pytest.mark.parametrize(
+    ("out_at", "back_at", "may_stay_in"),
+    [(3, math.inf, True), (-10.1, math.inf, False), (8.1, math.inf, False), (3, 20, False)],
+)
+def test_a_liar_may_stay_in_only_while_its_victim_has_just_lost_its_voice(
+    out_at: float, back_at: float, may_stay_in: bool
+) -> None:
+    """Its victim b rests for another's lie."""
+    liar, victim = replace(UNSIGNED, rests=[]), resting("b", rest(out_at, "be", back_at))
+    found = check(replace(clean(), volunteers=among(liar, victim)))
+    assert (Kind.LATE_EXCLUSION not in {each.kind for each in found}) == may_stay_in
 
 
 @pytest.mark.parametrize(
@@ -581,7 +570,7 @@ def test_a_suspension_does_for_a_signed_lie_only_if_an_earlier_conflict_kept_it_
     """Its lie at 1 s came to nothing, since e was killed. The one at 5 s was checked."""
     lies = [Corruption(1.0, "m2")] if earlier else []
     liar = replace(CHEATER, corruptions=[*lies, *CHEATER.corruptions], evicted_at=None)
-    liar = replace(liar, suspended_at=21.0, suspended_for="quarrel")
+    liar = replace(liar, rests=rest(21, "bxcd"))
     attempts = [Attempt(0.5, "m2", [*earlier]), Attempt(worked_at, "m3", [*"xhij"])]
     volunteers = [liar, Conduct("e", frozenset("e"), [], None)]
     history = replace(clean(), volunteers=volunteers, cover_attempts=attempts)
@@ -591,23 +580,22 @@ def test_a_suspension_does_for_a_signed_lie_only_if_an_earlier_conflict_kept_it_
 
 @pytest.mark.parametrize(("forgers", "is_in_time"), [("cd", True), ("c", False), ("bc", False)])
 def test_or_if_both_its_dealers_forged_that_attempt(forgers: str, is_in_time: bool) -> None:
-    liar = replace(CHEATER, evicted_at=None, suspended_at=26.0, suspended_for="quarrel")
+    liar = replace(CHEATER, evicted_at=None, rests=rest(26, "bxcd"))
     forgery = [Corruption(2, "m0")]
     ring = [Conduct(key, frozenset(key), [], None, forgeries=forgery) for key in forgers]
-    assert (check(replace(clean(), volunteers=[liar, *ring])) == []) == is_in_time
+    assert (check(replace(clean(), volunteers=among(liar, *ring))) == []) == is_in_time
 
 
 @pytest.mark.parametrize(("forgers", "is_allowed"), [("cd", True), ("c", False)])
 def test_and_then_its_partner_may_be_suspended_too(forgers: str, is_allowed: bool) -> None:
-    partner = replace(HONEST, keys=frozenset("b"), suspended_at=26.0, suspended_for="quarrel")
-    forgery = [Corruption(2, "m0")]
-    ring = [Conduct(key, frozenset(key), [], None, forgeries=forgery) for key in forgers]
-    assert (check(replace(clean(), volunteers=[CHEATER, partner, *ring])) == []) == is_allowed
+    partner, forgery = resting("b", rest(26, "bxcd")), [Corruption(2, "m0")]
+    ring = [replace(resting(key, partner.rests), forgeries=forgery) for key in forgers]
+    assert (check(replace(clean(), volunteers=among(CHEATER, partner, *ring))) == []) == is_allowed
 
 
 def test_an_earlier_lie_that_can_have_caused_no_conflict_spares_no_eviction() -> None:
     liar = replace(CHEATER, corruptions=[Corruption(-40.0, "m2"), *CHEATER.corruptions])
-    liar = replace(liar, evicted_at=None, suspended_at=26.0, suspended_for="quarrel")
+    liar = replace(liar, evicted_at=None, rests=rest(26, "bxcd"))
     volunteers = [liar, Conduct("e", frozenset("e"), [], None)]
     history = replace(
         clean(), volunteers=volunteers, cover_attempts=[Attempt(-41, "m2", [*"xefg"])]
@@ -629,20 +617,16 @@ def test_a_ledger_that_is_down_excuses_no_work_for_a_liar() -> None:
     [
         (["ecxd"], True),
         (["ecxd", "fcxd"], False),
-        (["ecxd", "xfcd"], True),
+        (["ecxd", "xfcd"], False),
         (["xecd", "xfcd", "xgcd"], False),
     ],
 )
-def test_a_liar_may_take_only_one_victim_that_accuses_it_and_one_partner_that_it_accuses(
-    committees: list[str], is_allowed: bool
-) -> None:
+def test_a_liar_may_take_only_one_victim(committees: list[str], is_allowed: bool) -> None:
     attempts = [Attempt(5.2, f"n{at}", [*each]) for at, each in enumerate(committees)]
     liar = replace(UNSIGNED, corruptions=[Corruption(5.5, each.manifest) for each in attempts])
-    victims = [
-        Conduct(key, frozenset(key), [], None, suspended_at=6.0, suspended_for="quarrel")
-        for key in "efg"[: len(committees)]
-    ]
-    history = replace(clean(), volunteers=[liar, *victims], cover_attempts=attempts)
+    liar = replace(liar, rests=rest(6, "ex"))
+    victims = [resting(key, rest(6, f"{key}x")) for key in "efg"[: len(committees)]]
+    history = replace(clean(), volunteers=among(liar, *victims), cover_attempts=attempts)
     kinds = {each.kind for each in check(history)}
     assert kinds == (set() if is_allowed else {Kind.HONEST_SUSPENDED})
 
@@ -771,7 +755,8 @@ def test_an_eviction_that_came_is_timed_whatever_failed_nearby(role: Target) -> 
 def unevicted(*blows: Blow, is_output: bool = False) -> History:
     """The lie is told at 5 s, in an attempt that went through the gateway with the key "g0"."""
     liar = replace(CHEATER, evicted_at=None, corruptions=[Corruption(5.0, "m0", is_output)])
-    history = replace(clean(), volunteers=[liar, HONEST], blows=list(blows))
+    liar = replace(liar, rests=rest(6, "bx" if is_output else "bxcd"))
+    history = replace(clean(), volunteers=among(liar), blows=list(blows))
     history.records[0].attempts[0].gateway = "g0"
     return history
 
@@ -813,3 +798,9 @@ def test_a_hang_up_excuses_no_lie(is_output: bool, is_last: bool) -> None:
     asker.outcome, asker.ended_at = "hung_up", 6.0
     asker.attempts = asker.attempts[:1] if is_last else asker.attempts
     assert Kind.LATE_EXCLUSION in {each.kind for each in check(history)}
+
+
+def test_a_want_of_judges_excuses_no_work_for_a_liar() -> None:
+    blows = [blow(0.0, "kill", "judge", "j0"), blow(5, "cut", "judge", "j1")]
+    history = replace(unevicted(*blows), cover_attempts=[Attempt(35.1, "m3", [*"xced"])])
+    assert [each.kind for each in check(history)] == [Kind.LATE_EXCLUSION]

@@ -22,6 +22,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, Reply
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster
+from blindpair_lab.bench import quarrels
 from blindpair_lab.bench.odds import (
     COALITIONS,
     FULL,
@@ -30,7 +31,8 @@ from blindpair_lab.bench.odds import (
     OddsAtHomes,
     measure_at,
 )
-from blindpair_lab.bench.quarrels import Attack, Hour
+from blindpair_lab.bench.quarrels import Attack
+from blindpair_lab.bench.rests import Load, Peak
 from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
 from tests.support.tokens import mint
@@ -137,7 +139,27 @@ def test_a_gateway_that_plays_against_real_clients_reads_what_the_odds_say() -> 
 
 
 def test_one_group_that_quarrels_puts_honest_machines_out_and_reads_nothing() -> None:
-    attack = Attack("", groups=1, made_up=10, lenders=20, size=4)
-    harm = Hour(attack, Random(0)).play()
-    assert 0 < harm.honest_out < 0.5
+    harm = quarrels.measure(Attack("", groups=1, made_up=10, lenders=20, machines=80), runs=1)
+    assert 0 < harm.honest_out < 0.15
     assert harm.read_before == harm.read_after == 0
+
+
+@pytest.mark.parametrize(
+    ("coalition", "limit"),
+    [
+        ("one group, with the judges jammed", 0.06),
+        ("10% of machines", 0.2),
+        ("10% of machines, with the judges jammed", 0.4),
+    ],
+)
+def test_quarrels_put_out_no_more_than_the_documents_say(coalition: str, limit: float) -> None:
+    [attack] = (each for each in quarrels.ATTACKS if each.name == coalition)
+    harm = quarrels.measure(attack, runs=1)
+    assert limit / 2 < harm.honest_out <= limit
+    assert harm.read_after <= harm.read_before
+
+
+def test_steady_cheating_at_the_peak_costs_few_retries_and_one_honest_machine_for_one() -> None:
+    cost = Peak(Load(seconds=600), Random(0)).play()
+    assert 0.01 < cost.retries_per_answer <= 0.12
+    assert 0 < cost.honest_out <= 1.1 * cost.cheaters_at_rest  # A few still await their verdicts.

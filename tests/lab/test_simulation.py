@@ -173,7 +173,7 @@ def test_or_if_there_was_no_room_for_it_and_it_had_paid_nothing(
 
 
 _BLIP = (5, ScheduledFault(5, Harm.SLOW, "relay", 1, delay_s=0.1), "relay-1")
-_SUSPENDED = [mock.Mock(keys=[], suspended_at=5, colludes=False)]
+_SUSPENDED = [mock.Mock(keys=[], rests=[], suspended_at=5, colludes=False)]
 _SUSPENDED[0].name = "volunteer-0"
 
 

@@ -12,8 +12,6 @@ from blindpair.mpc.mac_check import COIN_DIGESTS_BYTES
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Role
-from blindpair.registry.attendance import Attendance
-from blindpair.registry.stalls import separated
 from blindpair.volunteer.channels import Engine
 from tests.support.asking import MODEL
 from tests.support.rig import Rig
@@ -45,17 +43,18 @@ def _ask_every_honest_pair(rig: Rig, liars: tuple[bytes, bytes]) -> list[tuple[b
     for pair in pairs:
         rig.ask(Committee(pair, liars, judges), length=8)
         rig.wait(2)
+    rig.log_notices()
     return pairs
 
 
 def test_two_dealers_cannot_break_up_every_honest_pair() -> None:
     rig, liars = _two_lying_dealers()
     pairs = _ask_every_honest_pair(rig, liars)
-    broken = separated(rig.directory) & set(map(frozenset, pairs))
-    assert not broken, f"{len(broken)} of {len(pairs)} honest pairs are separated for an hour"
+    assert not rig.directory.standing.parted
+    assert rig.directory.standing.resting.keys() == {*pairs[0], *liars}
 
 
-def test_two_dealers_cannot_have_honest_hosts_suspended() -> None:
+def test_two_dealers_cannot_have_honest_hosts_suspended_for_nothing() -> None:
     rig, liars = _two_lying_dealers()
     for epoch in range(2, 10):
         _ask_every_honest_pair(rig, liars)
@@ -63,6 +62,6 @@ def test_two_dealers_cannot_have_honest_hosts_suspended() -> None:
         rig.roster = rig.directory.newest
         rig.pass_on()
         rig.wait(6)
-    out = set(Attendance(rig.directory, 0).tick(1))
+    out = {key for key in rig.machines if rig.directory.is_out(rig.roster[key])}
     honest = out - set(liars)
-    assert not honest, f"suspended: {len(honest)} honest hosts, {len(out) - len(honest)} liars"
+    assert len(honest) == len(out - honest) == 2, "it is not one for one"

@@ -16,7 +16,7 @@ from blindpair.protocol.assignment import FEWEST_JUDGES, Committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.notices import ConflictNotice, Notice
+from blindpair.protocol.notices import Complaint, ConflictNotice, Notice
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.channels import Engine
 from blindpair_lab.cheating.cheaters import Cheater
@@ -49,6 +49,7 @@ class LiveCommittee:
         self.tasks: dict[bytes, asyncio.Task[None]] = {}
         self.adverts: dict[bytes, AdvertisedCapacity] = {}
         self.late: set[bytes] = set()  # members that hear of conflicts only at `catch_up`
+        self.complaints: list[Complaint] = []
         self._conflicts: list[ConflictNotice] = []
         self._links: dict[bytes, Link] = {}
         self._askings: dict[bytes, Asking] = {}
@@ -129,6 +130,8 @@ class LiveCommittee:
             member.follower.tell = self._pass_on  # type: ignore[method-assign]
 
     async def _pass_on(self, notice: Notice) -> None:
+        if isinstance(notice, Complaint):
+            self.complaints.append(notice)
         if isinstance(notice, ConflictNotice):
             self._conflicts.append(notice)
             for key in self.nodes.keys() - self.late:

@@ -163,6 +163,16 @@ class Rig:
         for machine in self.machines.values():
             machine.core.read_directory()
 
+    def log_notices(self) -> None:
+        """As the registries would. A host is told of its partner's word that a check has failed."""
+        for notice in [each for machine in self.machines.values() for each in machine.notices]:
+            self.log(notice)
+
+    def log(self, notice: Logged) -> None:
+        is_news = self.directory.add_notice(notice, self.now_s)
+        if is_news and isinstance(notice, Complaint) and notice.accusation.dealers:
+            self.directory.add_mail(notice, self.now_s)
+
     def kill(self, key: bytes) -> None:
         machine = self.machines.pop(key)
         for channel in list(machine.ends):

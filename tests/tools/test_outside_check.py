@@ -129,13 +129,27 @@ NEVER_JUDGED = {
 LIED_AGAIN = {"is": "lie", "at": 92, "machine": "a", "committee": COMMITTEE}
 
 
-def four_evicted(*operators: str) -> dict[str, Any]:
-    """Two of each operator's. Their neighbour d is suspended, and most groups are small."""
-    kin = {f"k{at}": [operators[at % 2], "volunteer"] for at in range(4)}
+TWO_VICTIMS = {
+    "stall": QUARREL | {"machine": "d"},
+    "another": QUARREL | {"machine": "d", "committee": [*"defg"], "manifest": "z"},
+}
+
+
+def freed(verdict_at: float) -> dict[str, Any]:
+    """Dealer c is suspended for a's lie, and is in service again in the epoch after."""
+    verdict = suspending("b", "c", "d")["later"] | {"at": verdict_at, "relay": "another"}
+    returned = listing(c=["thorn/1", "volunteer"]) | {"next": NEXT_EPOCH | {"struck": {}}}
+    return NEVER_JUDGED | returned | {"verdict": verdict}
+
+
+def kin_evicted(count: int) -> dict[str, Any]:
+    """Their neighbour d is suspended. Six other groups have two each, so a group's cap is four."""
+    kin = {f"k{at}": [f"thorn/{at % 2}", "volunteer"] for at in range(count)}
+    others = {f"x{at}": [f"gorse{at // 2}/1", "volunteer"] for at in range(12)}
     lies = {key: {"is": "lie", "at": 100, "machine": key} for key in kin}
     later = suspending("d")["later"]
     later = later | {"struck": later["struck"] | dict.fromkeys(kin, "evicted")}
-    everyone = listing(**kin, d=["thorn/3", "volunteer"], x=["gorse/1", "volunteer"])
+    everyone = listing(**kin, **others, d=["thorn/3", "volunteer"])
     return {"listing": everyone["listing"] | {"epoch": 1}, "later": later, **lies}
 
 
@@ -248,7 +262,10 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME),
     ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("c was suspended, and never lied", suspending("c") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
-    ("d was suspended, and never lied", suspending("d") | four_evicted("thorn/1", "thorn/1")),
+    ("d was suspended, and never lied", suspending("d") | kin_evicted(3)),
+    ("30.1 s after it lied", {"stall": QUARREL, "work": C_AGAIN | {"at": 132.1}}),
+    ("was suspended, and never lied", suspending("b", "d", "e") | TWO_VICTIMS),
+    ("c was struck off, and then in service again", freed(verdict_at=186)),
     ("went back from [1, 1] to [1, 0]", {"roster again": {"version": [1, 0]}}),
     ("undid part", {"later": PARTED | {"struck": {"a": "evicted"}}}),
     ("undid part", {"later": PARTED | {"listing": "y"}}),
@@ -446,9 +463,10 @@ def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> 
 
 def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_full_disk() -> None:
     assert judged(suspending("b", "d") | {"stall": QUARREL | {"machine": "d"}}) == []
-    assert judged(suspending("c") | {"stall": QUARREL, "work": C_AGAIN}) == []
+    assert judged(suspending("c") | {"stall": QUARREL, "work": C_AGAIN | {"at": 132}}) == []
     assert judged(suspending("b", "c", "d") | {"lie": {"committee": COMMITTEE}}) == []
-    assert judged(suspending("d") | four_evicted("thorn/1", "thorn/2")) == []
+    assert judged(suspending("d") | kin_evicted(4)) == []
+    assert judged(freed(verdict_at=115)) == []
     assert judged(MADE_UP | listing(x=["rogue/1", "volunteer"], d=["rogue/2", "volunteer"])) == []
     assert judged({"stall": STALL, "parted": PARTED, "work": C_AGAIN}) == []
     lied = {"is": "falsehood", "at": 111, "role": "relay", "machine": "r"}

@@ -74,7 +74,7 @@ def test_a_dead_member_is_reported_at_once(rig: Rig, victim: Seat) -> None:
     rig.wait(rig.directory.config.rules.silence_s + 3)  # the roster still has it
     [complaint] = rig.member(WATCHER[victim]).complaints
     assert complaint.accusation.accused == asking.committee.members[victim]
-    assert not complaint.accusation.is_deliberate
+    assert complaint.accusation.is_stall
 
 
 @pytest.mark.parametrize("victim", [Seat.HOST_B, Seat.DEALER_A])
@@ -156,7 +156,7 @@ def test_a_dealer_whose_first_message_is_garbage_is_complained_of(rig: Rig) -> N
     rig.wait(1)
     host.core.receive(Channel(Peer.DEALER, dealer.key), b"garbage")
     accusations = [complaint.accusation for complaint in host.complaints]
-    assert [(each.accused, each.is_deliberate) for each in accusations] == [(dealer.key, True)]
+    assert [(each.accused, each.is_stall) for each in accusations] == [(dealer.key, False)]
 
 
 def test_an_idle_dealer_stalls_only_its_own_request(rig: Rig) -> None:

@@ -5,20 +5,31 @@ would like to show that to its own dealer alone, or once the witness against it 
 """
 
 import os
+from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import Message
+from blindpair.base.errors import Unavailable
 from blindpair.mpc import check, seeds
 from blindpair.mpc.host import Event, Host, Released
 from blindpair.mpc.job import Side
+from blindpair.net.folder import Folder
 from blindpair.protocol.assignment import View
 from blindpair.protocol.committee_messages import Stop
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import Witness, decode_seed
-from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, attest
-from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
+from blindpair.protocol.notices import (
+    Accusation,
+    Complaint,
+    ConflictNotice,
+    Ground,
+    complain,
+)
+from blindpair.registry.archive import Archive
+from blindpair.registry.news import News
 from blindpair.volunteer.channels import Channel, Engine
 from blindpair.volunteer.disputes import MEMORY_S
 from tests.support.asking import MODEL, Asking
@@ -69,6 +80,14 @@ class Cheat:
         return ""
 
 
+def word_of(rig: Rig, accuser: bytes, accused: bytes) -> Complaint:
+    return complain(rig.federation.signers[accuser], Accusation(1, accuser, accused, Ground.BREACH))
+
+
+def registry(rig: Rig, folder: Path) -> Archive:
+    return Archive(Folder(folder), mock.Mock(), rig.directory, News())
+
+
 def is_called_to_account(rig: Rig) -> bool:
     witnessed = {
         each.opening.view
@@ -106,27 +125,28 @@ def test_a_host_that_keeps_its_dealer_waiting_opens_no_view_for_free() -> None:
 @pytest.mark.parametrize(
     "accused", [[Seat.DEALER_A], [Seat.HOST_A], [Seat.DEALER_A, Seat.DEALER_B]]
 )
-def test_a_host_whose_partner_has_forgotten_opens_no_view_for_free(accused: list[Seat]) -> None:
+async def test_a_host_whose_partner_has_forgotten_opens_no_view_for_free(
+    tmp_path: Path, accused: list[Seat]
+) -> None:
     """A busy host forgets long before the dealers do. Accomplices have accused other members."""
     rig = Rig()
-    cheat, honest, federation = Cheat(rig), rig.member(Seat.HOST_A), rig.federation
+    cheat, honest = Cheat(rig), rig.member(Seat.HOST_A)
     asking = rig.ask(length=16)
     rig.until(lambda: asking.text() == asking.expected)
     honest.core._disputes._seats = 0  # as if it had since ended as many attempts as it has seats
     rig.wait(1)
     for key, seat in zip(rig.roster.pairs[2], accused, strict=False):
-        claim = Accusation(1, int(rig.now_s), key, rig.member(seat).key, False, True)
-        word = attest(federation.signers[key], federation.enrolment(rig.roster[key]), claim)
-        assert rig.directory.add_notice(Complaint(claim, word), rig.now_s)
+        rig.log(word_of(rig, key, rig.member(seat).key))
+    liar, archive = rig.member(Seat.HOST_B).key, registry(rig, tmp_path)
 
-    rig.pass_on(cheat.notice(asking))
-    members = [rig.roster[key] for key in rig.committee().members]
-    (suspensions := Suspensions(rig.directory)).tick(0, members)
-    suspensions.note_conflict(members, asking.id)
-    suspensions.tick(VERDICT_DUE_S, members)
-    is_punished = honest.submissions or suspensions.holds(members[Seat.HOST_B])
+    with pytest.raises(Unavailable):
+        await archive.take(cheat.notice(asking), liar)
+    assert not rig.directory.conflicts
+    rig.log(word_of(rig, liar, rig.roster.pairs[3][0]))
+    await archive.take(cheat.notice(asking), liar)
+    rig.pass_on(rig.directory.conflicts[asking.id].notice)
     assert cheat.read(rig, asking) == asking.expected
-    assert is_punished, "it read the answer, and is neither charged nor suspended"
+    assert rig.directory.is_out(rig.roster[liar]), "it read the answer, and does not rest"
 
 
 def test_one_registry_cannot_show_a_conflict_to_the_cheaters_dealer_alone() -> None:
@@ -148,8 +168,8 @@ def test_one_registry_cannot_show_a_conflict_to_the_cheaters_dealer_alone() -> N
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
-def test_a_host_reports_a_conflict_that_one_registry_shows_it(is_forgotten: bool) -> None:
-    """So a cheater cannot keep its conflict from the others, who suspend it if no verdict comes."""
+def test_a_host_reports_no_conflict_that_one_registry_shows_it(is_forgotten: bool) -> None:
+    """Otherwise a cheater could use up its one turn, on a conflict that it can no longer prove."""
     rig = Rig()
     cheat, asking = Cheat(rig), rig.ask()
     rig.until(asking.is_answered)
@@ -159,4 +179,5 @@ def test_a_host_reports_a_conflict_that_one_registry_shows_it(is_forgotten: bool
         cheat.notice(asking), rig.now_s, rig.directory.config.registries[0].key
     )
     (honest := rig.member(Seat.HOST_A)).core.read_directory()
-    assert (honest.conflicts, honest.submissions) == ([cheat.notice(asking)], [])
+    rig.wait(2)
+    assert (honest.conflicts, honest.submissions, honest.notices) == ([], [], [])

@@ -46,7 +46,7 @@ def test_two_dealers_cannot_make_honest_hosts_accuse_each_other() -> None:
     rig.wait(10)
 
     made = [each.accusation for machine in rig.machines.values() for each in machine.complaints]
-    framed = {each.accused for each in made if each.is_deliberate} - set(dealers)
+    framed = {each.accused for each in made if each.dealers != dealers} - set(dealers)
     blamed = {each.accused for each in made} & set(dealers)
     assert not framed, f"{len(framed)} of 6 honest hosts are accused, and {len(blamed)} dealers"
 
@@ -54,7 +54,7 @@ def test_two_dealers_cannot_make_honest_hosts_accuse_each_other() -> None:
 def test_two_dealers_cannot_have_honest_hosts_suspended(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """With real registries. The first conflict suspends its committee, and the rest are void."""
+    """With real registries. The first failed check rests its committee, and the others are void."""
     monkeypatch.setattr(cheaters.CheatingDealer, "chunks", FalseCoins.chunks)  # only two deal
 
     async def play() -> None:
@@ -68,6 +68,7 @@ def test_two_dealers_cannot_have_honest_hosts_suspended(
             await asyncio.sleep(10)
             out = {key for key in world.nodes if not directory.is_serving(key)} - set(liars)
             assert len(out) <= len(liars), f"{len(out)} of 12 are out after {attempts} attempts"
-            assert (directory.verdicts, directory.complaints) == ({}, {})
+            assert directory.verdicts == {}
+            assert len({rest.entry for rest in directory.standing.resting.values()}) == 1
 
     asyncio.run(play())

@@ -1,7 +1,6 @@
 """No gateway, dealer or partner can make honest volunteers complain of each other.
 
-Each such complaint would separate an honest pair for the epoch, and give the accused two of the six
-points that suspend it.
+Each such complaint would part an honest pair for the epoch, or rest it for an hour.
 """
 
 import asyncio
@@ -30,8 +29,7 @@ from tests.support.waiting import eventually
 
 def complaints(live: LiveCommittee, but: bytes = b"") -> list[tuple[str, str]]:
     names = {key: seat.name for key, seat in zip(live.committee().members, Seat, strict=True)}
-    directories = (node.member.follower.directory for node in live.nodes.values())
-    made = (each.accusation for directory in directories for each in directory.complaints.values())
+    made = (each.accusation for each in live.complaints)
     return [(names[a.accuser], names[a.accused]) for a in made if but not in a.couple]
 
 

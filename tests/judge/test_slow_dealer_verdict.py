@@ -1,10 +1,9 @@
-"""Only a verdict puts a lying dealer out, and each judge deals again up to the false chunk."""
+"""A lying dealer rests at once, since each judge must deal again up to the false chunk."""
 
 import asyncio
 import dataclasses
 import re
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import pytest
@@ -16,7 +15,6 @@ from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.trial.exclusion import EXCLUSION_S
 from blindpair_lab.workloads.workload import Ask
-from tests.support.known_bugs import known_bug
 from tests.support.staged import _with_a_liar
 
 
@@ -38,14 +36,9 @@ quick = partial(_with_a_lying_dealer, replay_s=5)
 slow = partial(_with_a_lying_dealer, replay_s=60)
 
 
-@pytest.mark.parametrize(
-    "judges", ["quick", pytest.param("slow", marks=known_bug("N-disputes-8", "was given work"))]
-)
-def test_a_dealer_gets_no_work_30_s_after_it_signed_a_false_chunk(
-    monkeypatch: pytest.MonkeyPatch, judges: str
-) -> None:
-    monkeypatch.setenv("PYTHONPATH", f"{Path(__file__).parent}:{Path.cwd()}")
-    [result] = simulate([1], 1, f"{Path(__file__).stem}:{judges}")
+@pytest.mark.parametrize("judges", ["quick", "slow"])
+def test_a_dealer_gets_no_work_30_s_after_it_signed_a_false_chunk(judges: str) -> None:
+    [result] = simulate([1], 1, f"{__name__}:{judges}")
     [(lied_at, liar, _)] = [line.split() for line in result.timeline if line.endswith(" lies")]
     work = [line for line in result.timeline if re.search(rf" seals .* for .*{liar}\b", line)]
     took_s = float(work[-1].split()[0]) - float(lied_at)
