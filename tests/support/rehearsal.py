@@ -368,7 +368,7 @@ class Rehearsal:
                     self.deliver(core, effect.message)
                 elif isinstance(effect, Save):
                     self._save(core, effect)
-                else:
+                elif isinstance(effect, Prosecute):
                     self.prosecutions.append(effect)
 
     def _save(self, core: Core, save: Save) -> None:
