@@ -177,10 +177,12 @@ decode_seed: Decoder[Seed] = Decoder(Seed)
 decode_seconding: Decoder[tuple[Conviction, Attestation]] = Decoder(tuple[Conviction, Attestation])
 decode_attestation: Decoder[Attestation] = Decoder(Attestation)
 # As it is kept on disk. A canary's verdict has no charge.
-decode_judgement: Decoder[tuple[Verdict, Charge | None]] = Decoder(tuple[Verdict, Charge | None])
+# The charge stays encoded: a verdict must still be read once a release has changed that format.
+decode_judgement: Decoder[tuple[Verdict, msgspec.Raw]] = Decoder(tuple[Verdict, msgspec.Raw])
+decode_charge: Decoder[Charge] = Decoder(Charge)
 
 
-def charge_digest(charge: Charge) -> bytes:
+def charge_digest(charge: Charge | msgspec.Raw) -> bytes:
     return digest("charge", encode(charge))
 
 

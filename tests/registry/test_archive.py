@@ -48,7 +48,9 @@ class Ledger:
         self.values = {f"{PREFIX}theirs/0": page} if notices else {}
 
     async def list(self, prefix: str, page_timeout_s: float) -> dict[str, Entry]:
-        return {key: Entry(value, 1) for key, value in self.values.items()}
+        return {
+            key: Entry(value, 1) for key, value in self.values.items() if key.startswith(prefix)
+        }
 
     async def get(self, key: str) -> Entry | None:
         return Entry(self.values[key], 1) if key in self.values else None

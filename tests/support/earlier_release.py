@@ -43,10 +43,13 @@ class EarlierRelease:
         assert done.returncode == 0, done.stderr
         return done.stdout
 
+    def python(self, program: str, *arguments: object) -> None:
+        _run(*self._python, "-c", program, *arguments)
+
     def end_session(self, member: Path) -> None:
         """Its `ask` leaves a process behind, which goes on polling for a while."""
         imports = "import pathlib; from blindpair.client.detach import stop_detached"
-        _run(*self._python, "-c", f"{imports}; stop_detached(pathlib.Path({str(member)!r}))")
+        self.python(f"{imports}; stop_detached(pathlib.Path({str(member)!r}))")
 
 
 @pytest.fixture(scope="session")
