@@ -111,6 +111,7 @@ async def _offer(session: Session, notice: Notice) -> bool:
 class Follower:
     def __init__(self, config: Config, links: Links, enrolment: Enrolment) -> None:
         self.directory = Directory(config)
+        self.fullness: Callable[[], int] = lambda: 0  # a volunteer's, for its heartbeats
         self.draining = False  # set it, and the registries remove this machine
         self.away_until_s = 0.0  # the same, until this time by the steady clock
         self.ready_version = config.version  # the latest that this machine is prepared for
@@ -282,8 +283,9 @@ class Follower:
                 await asyncio.sleep(random.uniform(retry_s / 2, retry_s))
 
     async def _join(self, link: Link) -> None:
+        newest = self.directory.newest.signed.certificate if self.directory.rosters else None
         ruling = await link.call(
-            heartbeat.Join(self._enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S
+            heartbeat.Join(self._enrolment, newest), heartbeat.decode_reply, REQUEST_TIMEOUT_S
         )
         self.objection = ruling.objection if isinstance(ruling, heartbeat.Ruling) else ""
         if self.objection:
@@ -308,7 +310,8 @@ class Follower:
     async def _heartbeat(self, session: Session) -> None:
         while True:
             is_leaving = self.draining or time.monotonic() < self.away_until_s
-            session.link.post(encode(heartbeat.Heartbeat(is_leaving, self.ready_version)))
+            beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness())
+            session.link.post(encode(beat))
             # The registries go by an amendment's rules a little before it is in force.
             configs = (self.directory.config, self.directory.latest)
             await asyncio.sleep(min(config.rules.heartbeat_s for config in configs))

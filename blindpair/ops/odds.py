@@ -30,7 +30,7 @@ from blindpair.protocol.assignment import (
     panel,
 )
 from blindpair.protocol.config import Config, Registry, Role, Rules
-from blindpair.protocol.draw import Spent, draw
+from blindpair.protocol.draw import NO_PAST, Past, draw, group_cap
 from blindpair.protocol.roster import (
     Certificate,
     Listing,
@@ -303,13 +303,15 @@ def _for_drawing(rules: Rules) -> Rules:
 def signed_roster(
     machines: tuple[Machine, ...],
     randomness: bytes,
-    spent: Spent | None = None,
+    past: Past = NO_PAST,
     rules: Rules = _USUAL_RULES,
+    working: int = 0,
 ) -> Roster:
+    """By default, that of a quiet day, on which the fewest pairs work."""
     registry = Signer.generate()
     config = Config("odds", (Registry(registry.public, "", "registry"),), (), rules)
-    pairs, dealers = draw(rules, machines, randomness, (), spent)
-    listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, pairs, dealers))
+    places, cap = draw(rules, machines, randomness, (), past), group_cap(rules, machines, past)
+    listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, *places, working, cap))
     version = RosterVersion(1, 0, listing_digest(listing))
     signatures = ((0, sign_version(config, registry, version)),)
     return Roster(config, SignedRoster(listing, Certificate(version, signatures)))

@@ -31,14 +31,17 @@ Couples = set[tuple[int, int]]
 
 
 class Changes(NamedTuple):
-    """A `separated` couple may not serve together."""
+    """A `separated` couple may not serve together. Once the pairs are crowded, all of them work."""
 
     removals: Removals
     separated: Couples
+    is_crowded: bool = False
 
     def joined(self, other: "Changes") -> "Changes":
         return Changes(
-            self.removals | other.beyond(self).removals, self.separated | other.separated
+            self.removals | other.beyond(self).removals,
+            self.separated | other.separated,
+            self.is_crowded or other.is_crowded,
         )
 
     def beyond(self, other: "Changes") -> "Changes":
@@ -50,7 +53,8 @@ class Changes(NamedTuple):
             if position not in known
             or (removal is not known[position] and GRAVITY[removal] > GRAVITY[known[position]])
         }
-        return Changes(graver, self.separated - other.separated)
+        is_crowded = self.is_crowded and not other.is_crowded
+        return Changes(graver, self.separated - other.separated, is_crowded)
 
     def includes(self, other: "Changes") -> bool:
         return not any(other.beyond(self))
@@ -69,7 +73,7 @@ class Changes(NamedTuple):
 
 
 class PackedChanges(Message):
-    """For a poll's reply. `removals` has the positions for each kind of `Removal`."""
+    """For a reply or an opinion. `removals` has the positions for each kind of `Removal`."""
 
     removals: tuple[bytes, bytes, bytes, bytes]
     separated: tuple[tuple[Count, Count], ...]

@@ -91,7 +91,7 @@ class Rules(Message):
     silence_s: float = 4.0  # a volunteer that a majority has not heard for this long is gone
     suspension_s: float = 3600.0  # how long one lasts, and a complaint is remembered
 
-    max_pairs: int = 250  # at work; up to a third as many again are drawn, as a reserve
+    max_pairs: int = 5000  # at work, under the heaviest load; any others are a reserve
     operator_share: float = 0.05
     region_floor: int = 40  # operators; in a smaller region, colluders would meet too often
 

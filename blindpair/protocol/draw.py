@@ -4,21 +4,32 @@ import math
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import NamedTuple
 
 from blindpair.base.hashing import digest
 from blindpair.protocol.assignment import MEMBERS, may_lend
-from blindpair.protocol.config import Role, Rules
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.config import Role, Rules, group_of
+from blindpair.protocol.roster import Machine, fewest_pairs
 
 Pair = tuple[Machine, Machine]
 Couples = Collection[frozenset[bytes]]
 Suit = Callable[[Machine, Machine], bool]
-Spent = Mapping[str, int]  # of each group's allowance of quarrels, in percent
+Places = tuple[tuple[tuple[int, int], ...], tuple[int, ...]]  # pairs and dealers, by position
 
 # A host has the work of two dealers, so hosts are spared dealing when the others can carry it.
 DEALERS_PER_HOST = 2
-# A reserve of a third lasts until a quarter of all pairs are idle, which brings a new epoch.
-PAIRS_PER_RESERVE = 3
+
+
+class Past(NamedTuple):
+    """The seats that may not be filled. Otherwise a cheater's would cost its group nothing."""
+
+    spent: Mapping[str, int] = {}  # by group: the seats that its resting machines cost
+    resting: Sequence[str] = ()  # the operator of each of those machines
+    departed: Sequence[str] = ()  # and of each other that had a seat last epoch, and is absent
+    newcomers: Collection[bytes] = ()  # They had none, so they get only those that are left over.
+
+
+NO_PAST = Past()
 
 
 def draw(
@@ -26,19 +37,82 @@ def draw(
     machines: Sequence[Machine],
     randomness: bytes,
     former: Couples = (),
-    spent: Spent | None = None,
-) -> tuple[tuple[tuple[int, int], ...], tuple[int, ...]]:
-    """Pairs and dealers, as positions in `machines`. `former` couples part, if they can."""
-    judges = {machine.group for machine in machines if machine.role is Role.JUDGE}
-    volunteers = [m for m in machines if m.role is Role.VOLUNTEER and may_lend(m.group, judges)]
+    past: Past = NO_PAST,
+) -> Places:
+    """Pairs and dealers. `former` couples part, if they can. No resting machine is in `machines`.
+
+    Every reachable machine is paired, however few pairs work. Otherwise a group could spend its
+    spare dealers on quarrels with the few hosts, and be left with more than its share of them.
+    """
+    volunteers = _volunteers(machines)
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
-    spent = spent or {}
-    regions = _draw_hosts(rules, spent, volunteers, randomness)
+    seated = _seated(rules, volunteers, past)
+    caps = _Caps(rules, past.resting, len(seated))
+    reachable = [machine for machine in seated if machine.address]
+    regions = _by_region(rules, reachable, caps.within(reachable), randomness)
     pairs = _draw_pairs(regions, former) or _draw_pairs(regions, ())
-    if len(pairs) > rules.max_pairs:
-        pairs = _reserve_last(rules, spent, pairs, randomness)
-    hosts = {host.key for pair in pairs[: rules.max_pairs] for host in pair}
-    dealers = _draw_dealers(rules, spent, volunteers, hosts)
+    # Shuffled, or the reserve would be one region's. The caps hold for those at work as well.
+    pairs.sort(key=lambda pair: digest("reserve", randomness, pair[0].key))
+    most, pairs = rules.max_pairs, _surplus_last(caps, pairs, rules.max_pairs)
+    pairs[:most] = _surplus_last(caps, pairs[:most], fewest_pairs(len(pairs)))
+    hosts = {host.key for pair in pairs[:most] for host in pair}
+    return _places(machines, pairs, _draw_dealers(caps, seated, hosts))
+
+
+def group_cap(rules: Rules, machines: Sequence[Machine], past: Past = NO_PAST) -> int:
+    """The most seats for any one group, as if nobody rested."""
+    operators = [*(machine.operator for machine in _volunteers(machines)), *past.resting]
+    return _cap(rules, Counter(map(group_of, operators)))
+
+
+def renew(
+    rules: Rules,
+    machines: Sequence[Machine],
+    randomness: bytes,
+    seats: tuple[Sequence[tuple[bytes, bytes]], Sequence[bytes]],
+    bound: Collection[bytes],
+) -> Places:
+    """An earlier draw's pairs and dealers, as far as they are among the `machines`.
+
+    Hosts that have lost their partners are paired with each other, unless they are `bound`: one
+    that has been away, or has had a second partner. So nobody gets another try by leaving.
+    """
+    present = {machine.key: machine for machine in _volunteers(machines)}
+    single = {key: machine for key, machine in present.items() if machine.address}
+    reachable, pairs = list(single.values()), list[Pair]()
+    for a, b in seats[0]:
+        if a in single and b in single and single[a].group != single[b].group:
+            pairs.append((single.pop(a), single.pop(b)))
+    free = [machine for key, machine in single.items() if key not in bound]
+    hosts = _Caps(rules).within([*(host for pair in pairs for host in pair), *free])
+    unpaired = [host for host in hosts if host.key in single]
+    pairs += _draw_pairs(_by_region(rules, reachable, unpaired, randomness), ())
+    return _places(machines, pairs, [present[key] for key in seats[1] if key in present])
+
+
+class _Caps(NamedTuple):
+    """For a part of the `seated` machines, such as the hosts. It has its share of the `resting`."""
+
+    rules: Rules
+    resting: Sequence[str] = ()
+    seated: int = 1
+
+    def within(self, shuffled: list[Machine], room: int = sys.maxsize) -> list[Machine]:
+        """Less the surplus of any operator or group with too much of the first `room`."""
+        operators, groups = defaultdict[str, float](float), defaultdict[str, float](float)
+        resting = ((operator, len(shuffled) / max(1, self.seated)) for operator in self.resting)
+        for operator, weight in (*((machine.operator, 1) for machine in shuffled), *resting):
+            operators[operator] += weight
+            groups[group_of(operator)] += weight
+        return _fill(shuffled, _cap(self.rules, operators, room), _cap(self.rules, groups, room))
+
+
+def _volunteers(machines: Sequence[Machine]) -> list[Machine]:
+    judges = {machine.group for machine in machines if machine.role is Role.JUDGE}
+    return [m for m in machines if m.role is Role.VOLUNTEER and may_lend(m.group, judges)]
+
+
+def _places(machines: Sequence[Machine], pairs: list[Pair], dealers: list[Machine]) -> Places:
     position = {machine.key: at for at, machine in enumerate(machines)}
     return (
         tuple((position[a.key], position[b.key]) for a, b in pairs),
@@ -46,18 +120,51 @@ def draw(
     )
 
 
-def _draw_hosts(
-    rules: Rules, spent: Spent, shuffled: list[Machine], randomness: bytes
+def _seated(rules: Rules, shuffled: list[Machine], past: Past) -> list[Machine]:
+    """A group is capped as well as an operator, since it can invite itself under any name."""
+    operators = [*(machine.operator for machine in shuffled), *past.resting]
+    caps = _cap(rules, Counter(operators)), _cap(rules, Counter(map(group_of, operators)))
+    in_turn = sorted(shuffled, key=lambda machine: machine.key in past.newcomers)
+    kept = {machine.key for machine in _fill(in_turn, *caps, past)}
+    return [machine for machine in shuffled if machine.key in kept]
+
+
+def _fill(
+    in_turn: list[Machine], operator_cap: int, cap: int, past: Past = NO_PAST
+) -> list[Machine]:
+    of_operator = Counter([*past.resting, *past.departed])
+    of_group = Counter(past.spent) + Counter(map(group_of, past.departed))
+    kept = []
+    for machine in in_turn:
+        operator, group = machine.operator, machine.group
+        if of_operator[operator] < operator_cap and of_group[group] < cap:
+            of_operator[operator] += 1
+            of_group[group] += 1
+            kept.append(machine)
+    return kept
+
+
+def _cap(rules: Rules, sizes: Mapping[str, float], room: int = sys.maxsize) -> int:
+    """A share of the seats that are filled once the cap itself is applied."""
+
+    def seats(cap: int) -> float:
+        return min(room, math.fsum(min(size, cap) for size in sizes.values()))
+
+    # Among few, nobody can be under the cap, so allow twice an even share, up to a half.
+    share, cap = max(rules.operator_share, 2 / max(MEMBERS, len(sizes))), sys.maxsize
+    while cap > 1 and cap > share * (total := seats(cap)):
+        cap = max(1, int(share * total))
+    return cap
+
+
+def _by_region(
+    rules: Rules, reachable: list[Machine], hosts: list[Machine], randomness: bytes
 ) -> list[list[Machine]]:
-    """By region, each in the order in which they are to be paired."""
-    reachable = [machine for machine in shuffled if machine.address]
-    most_pairs = rules.max_pairs + rules.max_pairs // PAIRS_PER_RESERVE
-    hosts = _capped(rules, spent, reachable, room=2 * most_pairs)[: 2 * most_pairs]
-    # Large groups fill their caps early, and so lie side by side until they are shuffled again.
-    hosts.sort(key=lambda host: digest("pairing", randomness, host.key))
+    """Each in the order in which they are to be paired."""
     regions = _regions(rules, reachable)
     by_region: dict[str, list[Machine]] = defaultdict(list)
-    for host in hosts:
+    # Large groups fill their caps early, and so lie side by side until they are shuffled again.
+    for host in sorted(hosts, key=lambda host: digest("pairing", randomness, host.key)):
         by_region[regions[host.region]].append(host)
     return list(by_region.values())
 
@@ -69,70 +176,19 @@ def _draw_pairs(regions: list[list[Machine]], former: Couples) -> list[Pair]:
     return [pair for hosts in regions for pair in _pair_up(hosts, suit)]
 
 
-def _draw_dealers(
-    rules: Rules, spent: Spent, shuffled: list[Machine], hosts: Collection[bytes]
-) -> list[Machine]:
-    """The caps are first applied to all volunteers. One group may have all those that do not host.
-
-    Hosts are spared only if the others are of enough groups to deal for any pair.
-    """
-    everyone = _capped(rules, spent, shuffled)
-    others = _capped(rules, spent, [machine for machine in everyone if machine.key not in hosts])
+def _draw_dealers(caps: _Caps, seated: list[Machine], hosts: Collection[bytes]) -> list[Machine]:
+    """Hosts are spared only if the others are of enough groups to deal for any pair."""
+    others = caps.within([machine for machine in seated if machine.key not in hosts])
     is_enough = len(others) >= DEALERS_PER_HOST * len(hosts)
-    return others if is_enough and len({each.group for each in others}) >= MEMBERS else everyone
+    return others if is_enough and len({each.group for each in others}) >= MEMBERS else seated
 
 
-def _reserve_last(rules: Rules, spent: Spent, pairs: list[Pair], randomness: bytes) -> list[Pair]:
-    """Shuffled, or the reserve would be one region's. The caps hold for those at work as well."""
-    shuffled = sorted(pairs, key=lambda pair: digest("reserve", randomness, pair[0].key))
-    hosts = [host for pair in shuffled for host in pair]
-    within_caps = {host.key for host in _capped(rules, spent, hosts, room=2 * rules.max_pairs)}
-    return sorted(shuffled, key=lambda pair: any(host.key not in within_caps for host in pair))
-
-
-def _capped(
-    rules: Rules, spent: Spent, shuffled: list[Machine], room: int = sys.maxsize
-) -> list[Machine]:
-    """Less the surplus of any operator that would hold too much of the first `room`.
-
-    A group is capped as well, since it can invite itself under any number of names. Quarrels must
-    not raise its share, though it replaces its machines and its victims do not. So its cap falls
-    with its allowance, and a group that is suspended still counts as one.
-    """
-    operators = Counter(machine.operator for machine in shuffled)
-    groups = Counter(machine.group for machine in shuffled)
-    operator_caps, caps = _caps(rules, operators, room, {}), _caps(rules, groups, room, spent)
-    of_operator: Counter[str] = Counter()
-    of_group: Counter[str] = Counter()
-    kept = []
-    for machine in shuffled:
-        operator, group = machine.operator, machine.group
-        if of_operator[operator] < operator_caps[operator] and of_group[group] < caps[group]:
-            of_operator[operator] += 1
-            of_group[group] += 1
-            kept.append(machine)
-    return kept
-
-
-def _caps(rules: Rules, sizes: Mapping[str, int], room: int, spent: Spent) -> dict[str, int]:
-    """Shares of the seats that are left. Or a coalition would gain all that its victims lose."""
-    left = {name: 100 - min(100, spent.get(name, 0)) for name in sizes}
-
-    def scaled(cap: int) -> dict[str, int]:
-        return {name: math.ceil(cap * percent / 100) for name, percent in left.items()}
-
-    def seats(cap: int) -> int:
-        return min(room, sum(min(sizes[name], most) for name, most in scaled(cap).items()))
-
-    # Among few, nobody can be under the cap, so allow twice an even share, up to a half.
-    share = max(rules.operator_share, 2 / max(MEMBERS, len(sizes.keys() | spent.keys())))
-    cap, all_left = max(1, int(share * min(room, sum(sizes.values())))), sum(left.values())
-    if spent and all_left and share * all_left <= 100:  # so much is spent that even shares must do
-        fullest = (100 * sizes[name] // percent for name, percent in left.items() if percent)
-        return scaled(max(1, min(*fullest, 100 * room // all_left)))
-    while cap > 1 and cap > share * (total := seats(cap)):
-        cap = max(1, int(share * total))
-    return scaled(cap)
+def _surplus_last(caps: _Caps, pairs: list[Pair], working: int) -> list[Pair]:
+    if len(pairs) <= working:
+        return pairs
+    hosts = [host for pair in pairs for host in pair]
+    within_caps = {host.key for host in caps.within(hosts, room=2 * working)}
+    return sorted(pairs, key=lambda pair: any(host.key not in within_caps for host in pair))
 
 
 def _regions(rules: Rules, machines: list[Machine]) -> dict[str, str]:

@@ -28,11 +28,13 @@ class Join(Message, tag="join"):
     """The first message. Answered by a `Ruling`."""
 
     enrolment: Enrolment
+    newest: Certificate | None = None  # in case the registry has lost all record of signing it
 
 
 class Heartbeat(Message, tag="heartbeat"):
     draining: bool
     config_version: Count = 1  # the latest for which the machine has all that it needs
+    fullness: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0  # of a host's seats, in percent
 
 
 class Download(Message, tag="download"):

@@ -96,11 +96,11 @@ class RosterVersion(Message):
 
     @property
     def changes(self) -> Changes:
-        return Changes(dict(self.removals), set(self.separated))
+        return Changes(dict(self.removals), set(self.separated), self.number >= CROWDED)
 
     @property
-    def is_crowded(self) -> bool:
-        return self.number >= CROWDED
+    def place(self) -> tuple[int, int]:
+        return self.epoch, self.number
 
 
 class Certificate(Message):
@@ -180,6 +180,7 @@ class Roster:
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self.is_thin = _is_thin(config.rules, self.listing)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
+        self._seated = {*self._partners, *self.dealers}
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
@@ -224,6 +225,10 @@ class Roster:
     def is_serving(self, key: bytes) -> bool:
         return key in self._by_key and key not in self.removals
 
+    def is_seated(self, key: bytes) -> bool:
+        """Whether the draw made it a host or a dealer, removed or not."""
+        return key in self._seated
+
     def allows(self, members: Sequence[bytes]) -> bool:
         """Whether all of them are in service, and no two of them have been separated."""
         couples = map(frozenset, combinations(members, 2))
@@ -262,7 +267,7 @@ class Roster:
         self.signed, self.changes = signed, changes
         self.removals = {machines[at].key: removal for at, removal in changes.removals.items()}
         self.separated = {frozenset(machines[at].key for at in two) for two in changes.separated}
-        wanted = UNLIMITED if version.is_crowded else self.listing.working
+        wanted = UNLIMITED if changes.is_crowded else self.listing.working
         self.working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
         self.seats = self.seats_at(self.pairs[: self.working])
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]

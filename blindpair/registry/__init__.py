@@ -1,7 +1,9 @@
 """Who is in the network: enrolment, liveness and the signed roster.
 
-its own view               attendance.py, and watcher.py for the mirrors
-agreeing with the others   agreement.py, on the `agenda` and the `votes`; seat.py does its I/O
+who is here                attendance.py, and watcher.py for the mirrors
+what it would do           outlook.py, with timetable.py for when, and demand.py for how many pairs
+agreeing with the others   agreement.py, on the `agenda` and the `votes`, and then versions.py;
+                           seat.py and shelf.py do their I/O
 serving the machines       server.py, woken by news.py
 what it keeps              archive.py for notices and past rosters; amendments.py for the chain;
                            upholding.py for verdicts whose judges have left

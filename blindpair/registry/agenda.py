@@ -1,71 +1,71 @@
 """What registries tell each other through the ledger, and what follows from it.
 
 Each has a `Statement` and an `Agenda` that only it writes. An agenda holds the signed claims that
-justify it, and the furthest counts, whoever wrote it. So nobody leads, and nobody is believed.
+justify it, so nobody leads, and nobody is believed.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from statistics import median_high
-from typing import Generic, NamedTuple, TypeVar
+from typing import Annotated, Generic, TypeVar
+
+from msgspec import Meta
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.config import Config
-from blindpair.protocol.roster import Certificate, Publication, Removal
+from blindpair.protocol.changes import PackedChanges
+from blindpair.protocol.config import MAX_REGISTRIES, Config
+from blindpair.protocol.log import witnesses
+from blindpair.protocol.roster import Certificate, Publication
 
-Removals = dict[int, Removal]  # by position in the listing
-Couples = set[tuple[int, int]]
-
-_GRAVITY = {removal: rank for rank, removal in enumerate(Removal)}
-_FAILURES = 2  # Any restart can cause one, and that should not cost the next epoch a vote.
-_MOST_CALL_BYTES = 1 << 15  # or a liar's call could leave an agenda no room for opinions
+_MOST_CLAIM_BYTES = 1 << 15  # or a liar's could leave no room in the entries that quote it
+_EACH_REGISTRY = Meta(max_length=MAX_REGISTRIES)
 
 
-class Changes(NamedTuple):
-    """All that the versions of one epoch's roster differ in. It only ever grows."""
+class Wish(Message, tag="wish"):
+    """It is time for `epoch`."""
 
-    removals: Removals
-    separated: Couples
-
-    def joined(self, other: "Changes") -> "Changes":
-        both = sorted([*self.removals.items(), *other.removals.items()], key=_place_and_gravity)
-        return Changes(dict(both), self.separated | other.separated)  # The gravest comes last.
-
-    def exceeds(self, earlier: "Changes") -> bool:
-        return earlier != self == self.joined(earlier)
-
-    def in_order(self) -> tuple[tuple[tuple[int, Removal], ...], tuple[tuple[int, int], ...]]:
-        return tuple(self.removals.items()), tuple(sorted(self.separated))
+    epoch: Count
 
 
 class Call(Message, tag="call"):
-    """It is time for `epoch`: here is whom I see, and a commitment to my part of the randomness."""
+    """A majority wish for `epoch`. Here is whom I see, and a commitment to my part of the draw."""
 
     epoch: Count
     at_s: Count  # Unix time, by the caller's clock
     vote_digest: Bytes32
     commitment: Bytes32
     publication: Publication
-    failures: Count = 0  # of the epochs just before, how many in a row gave the caller no roster
+
+
+class Receipt(Message, tag="receipt"):
+    """I have copied these calls' votes after my own, so their makers cannot take them back."""
+
+    epoch: Count
+    vote_digest: Bytes32  # my own
+    calls: Annotated[tuple[tuple[Count, Bytes32], ...], _EACH_REGISTRY]  # by `name_of`
 
 
 class Reveal(Message, tag="reveal"):
     """Given only once the calls are fixed, so that nobody can fit the machines to the draw."""
 
+    epoch: Count
     opening_digest: Bytes32
     secret: Bytes32
 
 
 class Opinion(Message, tag="opinion", cache_hash=True):
-    opening_digest: Bytes32
-    removals: tuple[tuple[Count, Removal], ...]
-    separated: tuple[tuple[Count, Count], ...] = ()
+    """How I would change this listing."""
+
+    epoch: Count
+    listing_digest: Bytes32
+    changes: PackedChanges
+    is_crowded: bool = False
 
 
-Claim = TypeVar("Claim", Call, Reveal, Opinion)
+Claim = TypeVar("Claim", Wish, Call, Receipt, Reveal, Opinion)
 
 
 class Signed(Message, Generic[Claim]):
@@ -75,15 +75,20 @@ class Signed(Message, Generic[Claim]):
 
 
 class Statement(Message):
+    """The latest that one registry has said of each kind."""
+
+    wish: Signed[Wish] | None = None
     call: Signed[Call] | None = None
+    receipt: Signed[Receipt] | None = None
     reveal: Signed[Reveal] | None = None
     opinion: Signed[Opinion] | None = None
     partial: Certificate | None = None  # with this registry's signature alone
+    grounds: Annotated[tuple[Signed[Opinion], ...], Meta(max_length=2 * MAX_REGISTRIES)] = ()
 
 
 class Opening(Message):
     epoch: Count
-    calls: tuple[Signed[Call], ...]
+    calls: Annotated[tuple[Signed[Call], ...], _EACH_REGISTRY]
 
     @property
     def at_s(self) -> int:
@@ -95,18 +100,18 @@ class Opening(Message):
 
 
 class Agenda(Message):
-    """An epoch is opened, then drawn by `reveals`, then revised by `opinions`."""
+    """An epoch is opened by a majority's `receipts`, and then drawn by its `reveals`."""
 
     opening: Opening
-    reveals: tuple[Signed[Reveal], ...] = ()
-    version: Count = 0
-    opinions: tuple[Signed[Opinion], ...] = ()
+    receipts: Annotated[tuple[Signed[Receipt], ...], _EACH_REGISTRY] = ()
+    reveals: Annotated[tuple[Signed[Reveal], ...], _EACH_REGISTRY] = ()
 
     @property
-    def progress(self) -> tuple[int, bool, int]:
-        return self.opening.epoch, bool(self.reveals), self.version
+    def progress(self) -> tuple[int, bool]:
+        return self.opening.epoch, bool(self.reveals)
 
     def randomness(self) -> bytes:
+        """Agendas that agree in this lead to the same listing, whoever's receipts they hold."""
         secrets = [reveal.claim.secret for reveal in self.reveals]
         return digest("epoch randomness", self.opening.digest(), *secrets)
 
@@ -123,28 +128,42 @@ def commit_to(secret: bytes) -> bytes:
     return digest("epoch commitment", secret)
 
 
-def calls_for(
-    config: Config, epoch: int, calls: Iterable[Signed[Call] | None]
-) -> tuple[Signed[Call], ...]:
-    small = (call for call in calls if call and len(encode(call)) <= _MOST_CALL_BYTES)
-    return tuple(call for call in _genuine(config, small) if call.claim.epoch == epoch)
+def name_of(call: Signed[Call]) -> tuple[int, bytes]:
+    return call.registry, digest("call", encode(call))
 
 
-def left_out(config: Config, opening: Opening) -> int | None:
-    """The registry whose agendas do not count in this epoch, and whose call is done without.
+def genuine(
+    config: Config, epoch: int, claims: Iterable[Signed[Claim] | None]
+) -> tuple[Signed[Claim], ...]:
+    """One for each registry, in the configuration's order: reordering must not make a new draw."""
+    current = (each for each in claims if each and each.claim.epoch == epoch)
+    by_registry = {each.registry: each for each in current if is_genuine(config, each)}
+    return tuple(by_registry[registry] for registry in sorted(by_registry))
 
-    One registry can spoil an epoch, and the others cannot tell which it was. So while epochs
-    keep failing, each is left out in turn.
+
+@lru_cache(maxsize=256)  # Every round reads the same ones.
+def is_genuine(config: Config, signed: Signed[Claim]) -> bool:
+    encoded = encode(signed.claim)
+    if signed.registry >= len(config.registries) or len(encoded) > _MOST_CLAIM_BYTES:
+        return False
+    key = config.registries[signed.registry].key
+    return is_signed(key, signed.signature, "claim", config.digest(), encoded)
+
+
+def wished_epoch(config: Config, statements: Sequence[Statement]) -> int:
+    """The last that a majority have wished for, or 0.
+
+    A liar could show its wish to only some of the others. So two calls count as well, since one of
+    them is honest, and has seen that majority.
     """
-    count = len(config.registries)
-    keeps_failing = count > config.majority and failures_before(config, opening) >= _FAILURES
-    return opening.epoch % count if keeps_failing else None
+    wishes = _reached_by(config, config.majority, [each.wish for each in statements])
+    return max(wishes, _reached_by(config, witnesses(config), [each.call for each in statements]))
 
 
-def failures_before(config: Config, opening: Opening) -> int:
-    """By all but one of a majority, so that a liar can hide none by its choice of calls."""
-    told = sorted((call.claim.failures for call in opening.calls), reverse=True)
-    return min([_FAILURES, *told[: config.majority - 1]])
+def receipted(config: Config, receipts: Iterable[Signed[Receipt]]) -> set[tuple[int, bytes]]:
+    """The calls whose votes some honest registry holds."""
+    counts = Counter(name for receipt in receipts for name in set(receipt.claim.calls))
+    return {name for name, count in counts.items() if count >= witnesses(config)}
 
 
 def reveals_for(
@@ -154,41 +173,27 @@ def reveals_for(
     opening_digest = opening.digest()
     return tuple(
         reveal
-        for reveal in _genuine(config, reveals)
+        for reveal in genuine(config, opening.epoch, reveals)
         if reveal.claim.opening_digest == opening_digest
         and promised.get(reveal.registry) == commit_to(reveal.claim.secret)
     )
 
 
-def opinions_for(
-    config: Config, opening: Opening, opinions: Iterable[Signed[Opinion] | None]
-) -> tuple[Signed[Opinion], ...]:
-    genuine, opening_digest = _genuine(config, opinions), opening.digest()
-    return tuple(each for each in genuine if each.claim.opening_digest == opening_digest)
-
-
 def is_justified(config: Config, agenda: Agenda) -> bool:
-    opening, (removals, separated) = agenda.opening, agreed_changes(config, agenda.opinions)
+    """The opening has one call of each registry that is receipted, and no other.
+
+    So a liar can leave out no honest call that came in time, and its own secret is never needed.
+    """
+    opening, names = agenda.opening, receipted(config, agenda.receipts)
     return (
-        opening.calls == calls_for(config, opening.epoch, opening.calls)
+        agenda.receipts == genuine(config, opening.epoch, agenda.receipts)
+        and len(agenda.receipts) >= config.majority
+        and opening.calls == genuine(config, opening.epoch, opening.calls)
+        and names.issuperset(map(name_of, opening.calls))
+        and len(opening.calls) == len(dict(names))
         and agreed_publication(config, opening.calls) is not None
         and agenda.reveals == reveals_for(config, opening, agenda.reveals)
         and (not agenda.reveals or len(agenda.reveals) >= config.majority)
-        and agenda.opinions == opinions_for(config, opening, agenda.opinions)
-        # Nobody signs the version, but each one removed something, or made a removal graver.
-        and agenda.version <= len(separated) + sum(1 + _GRAVITY[each] for each in removals.values())
-    )
-
-
-def extends(config: Config, later: Agenda, earlier: Agenda) -> bool:
-    """Whether `later` is of a later epoch, or has the same draw and further removals."""
-    if later.opening.epoch != earlier.opening.epoch:
-        return later.opening.epoch > earlier.opening.epoch
-    before, after = (agreed_changes(config, each.opinions) for each in (earlier, later))
-    return (
-        (later.opening, later.reveals) == (earlier.opening, earlier.reveals)
-        and later.version > earlier.version
-        and after.exceeds(before)
     )
 
 
@@ -197,39 +202,6 @@ def agreed_publication(config: Config, calls: Sequence[Signed[Call]]) -> Publica
     return next((each for each, count in counts.items() if count >= config.majority), None)
 
 
-@lru_cache(maxsize=8)  # Each round asks several times, and a mass loss makes opinions long.
-def agreed_changes(config: Config, opinions: tuple[Signed[Opinion], ...]) -> Changes:
-    counts = Counter(couple for opinion in opinions for couple in set(opinion.claim.separated))
-    separated = {couple for couple, count in counts.items() if count >= config.majority}
-    return Changes(_agreed_removals(config, opinions), separated)
-
-
-def _agreed_removals(config: Config, opinions: Sequence[Signed[Opinion]]) -> Removals:
-    """For each machine, the gravest removal that a majority would at least give it."""
-    counts: dict[int, list[Removal]] = defaultdict(list)
-    for opinion in opinions:
-        for position, removal in dict(opinion.claim.removals).items():
-            counts[position].append(removal)
-    return {
-        position: sorted(removals, key=_GRAVITY.__getitem__)[-config.majority]
-        for position, removals in sorted(counts.items())
-        if len(removals) >= config.majority
-    }
-
-
-def _place_and_gravity(removal: tuple[int, Removal]) -> tuple[int, int]:
-    return removal[0], _GRAVITY[removal[1]]
-
-
-def _genuine(config: Config, claims: Iterable[Signed[Claim] | None]) -> list[Signed[Claim]]:
-    """One for each registry, in the configuration's order: reordering must not make a new draw."""
-    genuine = {each.registry: each for each in claims if each and _is_genuine(config, each)}
-    return [genuine[registry] for registry in sorted(genuine)]
-
-
-@lru_cache(maxsize=64)
-def _is_genuine(config: Config, signed: Signed[Claim]) -> bool:
-    if signed.registry >= len(config.registries):
-        return False
-    key = config.registries[signed.registry].key
-    return is_signed(key, signed.signature, "claim", config.digest(), encode(signed.claim))
+def _reached_by(config: Config, count: int, claims: Iterable[Signed[Claim] | None]) -> int:
+    epochs = {it.registry: it.claim.epoch for it in claims if it and is_genuine(config, it)}
+    return sorted(epochs.values())[-count] if len(epochs) >= count else 0

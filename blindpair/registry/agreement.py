@@ -1,390 +1,317 @@
-"""How the registries agree on each roster, as one of them takes part. There is no I/O here.
-
-    call ──▶ open ──▶ reveal ──▶ draw ──▶ sign ──▶ (opine ──▶ revise ──▶ sign) ...
+"""How the registries agree on each listing, as one of them takes part. There is no I/O here.
 
 As among Tor's directory authorities, each registry publishes a *vote* on who is present, and all
-derive the same listing from a majority's votes. Commit-and-reveal gives the draw its randomness.
+derive the same listing from those votes. Commit-and-reveal gives the draw its randomness.
 
-Calls, reveals, opinions and signatures go in a registry's own statement. Opening, drawing and
-revising go in its own agenda. Of those that are equally far, the one that the ledger saved first
-counts, so among honest registries each (epoch, version) has one meaning.
+    phase       we say                       it ends once
+    IDLE        a wish, if an epoch is due   a majority wish
+    CALLING     a call, and a receipt        an agenda has a majority's receipts
+    REVEALING   our secret                   an agenda has a majority's secrets
+    SIGNING     an opinion, and a version    a majority have signed it (`versions.py`)
 
-A liar can spoil an epoch, by changing its agenda or taking back its vote, but not one in which it
-is `left_out`. A spoilt epoch is given up unsigned.
+A phase that lasts too long is given up, by a wish for the next epoch.
+
+Two steps leave a choice: whose votes count, and whose secrets. Each is settled by the ledger's
+order. Of the furthest agendas, the one that was saved first counts, and we copy it under our own
+key before we act on it. A liar that then rewrites its agenda only moves it behind those copies.
 """
 
+import enum
 from collections.abc import Callable, Mapping, Sequence
-from functools import lru_cache
-from typing import NamedTuple
+from itertools import takewhile
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, Message, encode
+from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer
+from blindpair.protocol.changes import Changes
 from blindpair.protocol.config import Config
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S
-from blindpair.protocol.roster import (
-    Certificate,
-    Listing,
-    Publication,
-    RosterVersion,
-    SignedRoster,
-    is_version_signed,
-    listing_digest,
-    sign_version,
-)
+from blindpair.protocol.log import witnesses
+from blindpair.protocol.roster import Listing, Publication, RosterVersion, SignedRoster
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import (
     Agenda,
     Call,
-    Changes,
     Claim,
     Opening,
-    Opinion,
+    Receipt,
     Reveal,
     Signed,
     Statement,
+    Wish,
 )
-from blindpair.registry.votes import (
-    Vote,
-    carried_over,
-    derive_listing,
-    held_by_majority,
-    rests_on_one,
-)
+from blindpair.registry.versions import Versions, later_partial
+from blindpair.registry.votes import Vote, derive_listing
 
 STRAGGLER_S = 1.0  # how long a majority waits for the rest
-PATIENCE_S = 2.0  # and how long, if it has reason to want them
-CALL_LIFE_S = 5.0
-GIVE_UP_S = 10.0  # on an agenda that gets no majority
+GIVE_UP_S = 10.0
+_MACHINES_PER_WAIT = 2500  # Large votes take time to save and check, so both waits grow with them.
 
-_is_version_signed = lru_cache(maxsize=32)(is_version_signed)  # every round reads the same ones
+
+class Phase(enum.Enum):
+    IDLE = enum.auto()
+    CALLING = enum.auto()
+    REVEALING = enum.auto()
+    SIGNING = enum.auto()
 
 
 class Memory(Message):
     """Kept on disk as well as in the ledger, so that losing either makes us sign nothing twice."""
 
-    agenda: Agenda | None = None
-    partial: Certificate | None = None
+    agenda: Agenda | None = None  # the last that we acted on
+    statement: Statement = Statement()
 
 
 decode_memory: Decoder[Memory] = Decoder(Memory)
 
 
-class _Drawn(NamedTuple):
-    randomness: bytes
-    listing: Listing
-    encoded: bytes
-    digest: bytes
-    changes: Changes  # of version 0
-    suspended: frozenset[bytes]
-
-
 class Agreement:
-    """Each round: `read`, supply the `wanted_votes`, `speak`, then offer the `motion`, if any."""
+    """Each round: `read`, `wish`, `call` if `should_call`, supply the `wanted_votes`, and `speak`.
+
+    Then save the `copies`, the `memory`, the `statement` and the `motion`, in that order.
+    """
 
     def __init__(self, config: Config, signer: Signer, memory: Memory) -> None:
         self.config, self._signer = config, signer
         self.position = [registry.key for registry in config.registries].index(signer.public)
         is_ours = memory.agenda and memory.agenda.opening.epoch in config.epochs
-        self.agenda = memory.agenda if is_ours else None
-        self.statement = Statement(partial=memory.partial)
-        self._votes: dict[tuple[int, bytes], Vote] = {}
-        self._missed: set[Signed[Call]] = set()  # A later call may bring the same vote.
+        self.agenda = self._adopted = memory.agenda if is_ours else None
+        self.statement = memory.statement
         self._statements: Sequence[Statement] = ()
-        self._shown: Agenda | None = None  # the one that counts among those in the ledger now
-        self._contrary: Agenda | None = None  # the last that differed from what we have signed
-        self._secret: tuple[int, bytes] | None = None  # for which epoch; dropped once revealed
-        self._drawn: _Drawn | None = None
-        self._settled: Agenda | None = None  # the last that we saw a majority sign
+        self._written: Agenda | None = None  # under our key
+        self._votes: dict[Signed[Call], Vote | None] = {}  # None for one that was not to be had
+        self._held: dict[int, Signed[Call]] = {}  # each registry's first sound call, while calling
+        self._versions: Versions | None = None
+        self._known: RosterVersion | None = None
         self._since_s: dict[str, tuple[object, float]] = {}
         self._now_s = 0.0
 
     @property
     def memory(self) -> Memory:
-        return Memory(self.agenda, self.statement.partial)
+        return Memory(self._adopted, replace(self.statement, wish=None, receipt=None, opinion=None))
 
     @property
-    def next_epoch(self) -> int:
-        return self.agenda.opening.epoch + 1 if self.agenda else self.config.epochs.start
+    def epoch(self) -> int:
+        """The last that has been begun."""
+        opened = self.agenda.opening.epoch if self.agenda else self.config.epochs.start - 1
+        return max(opened, _epoch_of(self.statement.call), self._known.epoch if self._known else 0)
 
     @property
-    def suspended(self) -> frozenset[bytes]:
-        """By a majority of the votes of the last draw."""
-        return self._drawn.suspended if self._drawn else frozenset()
+    def phase(self) -> Phase:
+        if self.agenda and self.agenda.opening.epoch == self.epoch:
+            if not self.agenda.reveals:
+                return Phase.REVEALING
+            return Phase.IDLE if self._versions and self._versions.is_settled else Phase.SIGNING
+        # A machine may know of an epoch that the ledger has lost. Its calls then never come.
+        return Phase.CALLING if self.epoch in self.config.epochs else Phase.IDLE
 
     def read(
-        self, written: Mapping[int, Agenda], statements: Sequence[Statement], now_s: float
+        self,
+        written: Mapping[int, Agenda],
+        statements: Sequence[Statement],
+        now_s: float,
+        known: RosterVersion | None = None,
     ) -> None:
         """Take in the ledger's present state. Both go by each registry's position, and the agendas
-        come in the order in which they were `written`."""
+        come in the order in which they were `written`.
+
+        `known` is the last signed version that any machine has shown us. If our disk was lost and
+        the ledger restored, only that keeps us from signing its epoch a second time.
+        """
         self._statements, self._now_s = statements, now_s
-        furthest = sorted(written.items(), key=lambda each: self._rank(each[1]), reverse=True)
-        self._shown = next((each for at, each in furthest if self._counts(at, each)), None)
-        self.agenda = self._shown or self.agenda
-        self._recall(statements[self.position].partial)
-        calls = self._calls_in_play()
-        needed = set(map(_vote_name, calls))
-        self._votes = {name: vote for name, vote in self._votes.items() if name in needed}
-        self._missed.intersection_update(calls)
+        self._known = known if known and known.epoch in self.config.epochs else None
+        self._recall(statements[self.position])
+        self._follow(written)
+        in_play = self._calls_in_play()
+        self._votes = {call: vote for call, vote in self._votes.items() if call in in_play}
+
+    def wish(self, wants_new_epoch: bool) -> None:
+        """A minority cannot force a new draw, or it could go on until it liked one."""
+        signed, phase = self.certified(), self.phase
+        number = signed.certificate.version.number if signed and phase is Phase.SIGNING else None
+        is_stuck = self._has_waited("phase", (phase, self.epoch, number), GIVE_UP_S)
+        wish = Wish(self.epoch + (wants_new_epoch if phase is Phase.IDLE else is_stuck))
+        if not self.statement.wish or self.statement.wish.claim != wish:
+            self.statement = replace(self.statement, wish=self._sign(wish))
+
+    def should_call(self) -> bool:
+        return agendas.wished_epoch(self.config, self._with_ours()) > self.epoch
+
+    def call(self, vote_digest: bytes, publication: Publication) -> None:
+        epoch = agendas.wished_epoch(self.config, self._with_ours())
+        call = Call(epoch, int(self._now_s), vote_digest, bytes(32), publication)
+        call = replace(call, commitment=agendas.commit_to(self._secret_of(call)))
+        self.statement, self._held = replace(self.statement, call=self._sign(call)), {}
 
     def wanted_votes(self) -> list[Signed[Call]]:
-        untried = (call for call in self._calls_in_play() if call not in self._missed)
-        return [call for call in untried if _vote_name(call) not in self._votes]
+        """The `holders` have a copy of any that its maker has taken back."""
+        return [call for call in self._calls_in_play() if call not in self._votes]
+
+    def holders(self) -> tuple[Signed[Receipt], ...]:
+        return self.agenda.receipts if self.agenda and not self._is_calling() else ()
 
     def take_vote(self, call: Signed[Call], vote: Vote | None) -> None:
         """None for one that is not in the ledger, or is no good."""
-        if vote:
-            self._votes[_vote_name(call)] = vote
-        else:
-            self._missed.add(call)
+        self._votes[call] = vote
+        if vote and self._is_calling() and call.claim.epoch == self.epoch:
+            self._held.setdefault(call.registry, call)
+
+    def copies(self) -> dict[bytes, Vote]:
+        """The votes that our receipt promises to keep, by their digests."""
+        held = ((call, self._votes.get(call)) for call in self._held.values())
+        return {call.claim.vote_digest: vote for call, vote in held if vote and self._is_calling()}
 
     def own_votes(self) -> set[bytes]:
         """The digests of those that others may still need."""
-        calls = (*self._calls_in_play(), self.statement.call)
-        return {c.claim.vote_digest for c in calls if c and c.registry == self.position}
-
-    def should_call(self, wants_new_epoch: bool) -> bool:
-        """A minority cannot force a new draw, or it could go on until it liked one."""
-        call = self.statement.call
-        if call and call.claim.epoch == self.next_epoch and self._age_s("call", call) < CALL_LIFE_S:
-            return False
-        if len(self._next_calls()) >= self.config.majority:
-            return True
-        if self.agenda and self._needs_fuller_opening(self.agenda):
-            return True
-        if self.agenda and not self.certified() and self.agenda != self._settled:
-            return self._age_s("uncertified", self.agenda.progress) > GIVE_UP_S
-        return wants_new_epoch
-
-    def call(self, vote_digest: bytes, publication: Publication, fresh_secret: bytes) -> None:
-        epoch = self.next_epoch
-        if not self._secret or self._secret[0] != epoch:
-            self._secret = (epoch, fresh_secret)
-        commitment = agendas.commit_to(self._secret[1])
-        at_s, failures = int(self._now_s), self._failures()
-        call = self._sign(Call(epoch, at_s, vote_digest, commitment, publication, failures))
-        self.statement = replace(self.statement, call=call)
-        self._since_s["call"] = (call, self._now_s)
+        calls = (*(self.agenda.opening.calls if self.agenda else ()), self.statement.call)
+        receipts = self.agenda.receipts if self.agenda else ()
+        ours = {it.claim.vote_digest for it in calls if it and it.registry == self.position}
+        return ours | {it.claim.vote_digest for it in receipts if it.registry == self.position}
 
     def speak(self, changes_from: Callable[[Listing], Changes]) -> None:
         """Bring our statement up to date. `changes_from` gives our own opinion of a listing."""
-        if not self.agenda or self._opened_votes() is None:
-            return
-        self._reveal(self.agenda.opening)
-        if version := self._version():
-            assert self._drawn
-            self._sign_version(version)
-            agreed = Changes(dict(version.removals), set(version.separated))
-            changes = agreed.joined(changes_from(self._drawn.listing))
-            opinion = self._sign(Opinion(self.agenda.opening.digest(), *changes.in_order()))
-            self.statement = replace(self.statement, opinion=opinion)
+        self._give_receipt()
+        if self.agenda and self.agenda is self._adopted and not self.agenda.reveals:
+            self._reveal(self.agenda.opening)
+        if versions := self._drawn():
+            self.statement = versions.opine(self.statement, changes_from(versions.listing))
+            self.statement = versions.sign(self._with_ours(), self._known)
 
     def motion(self) -> Agenda | None:
-        """What we should write as our agenda: a further step, or one that the ledger has lost."""
-        steps = [self._open()]
-        if agenda := self.agenda:
-            steps += [self._revise(agenda) if agenda.reveals else self._draw(agenda), agenda]
-        new = (step for step in steps if step and step != self._shown)
-        return next((step for step in new if self._may_write(self.position, step)), None)
+        """What we should write as our agenda: a further step, or a copy of the one that counts."""
+        step = self._open() or self._draw() or self.agenda
+        return None if _agree(step, self._written) else step
 
     def certified(self) -> SignedRoster | None:
-        """The agenda's roster, once the ledger shows a majority's signatures on it."""
-        if not (version := self._version()):
-            return None
-        assert self._drawn
-        signatures = tuple(
-            statement.partial.signatures[0]
-            for position, statement in enumerate(self._statements)
-            if statement.partial
-            and statement.partial.version == version
-            and self._is_partial_of(position, statement.partial)
+        """The agenda's roster, once the ledger has shown a majority's signatures on it."""
+        versions = self._drawn()
+        return versions.certified(self._statements) if versions else None
+
+    def _recall(self, saved: Statement) -> None:
+        """After a wipe or a rewind, the ledger knows of later words of ours than we do."""
+        ours = self.statement
+        self.statement = replace(
+            ours,
+            call=self._later(ours.call, saved.call),
+            reveal=self._later(ours.reveal, saved.reveal),
+            partial=later_partial(self.config, self.position, ours.partial, saved.partial),
         )
-        if len(signatures) < self.config.majority:
-            return None
-        self._settled = self.agenda
-        return SignedRoster(self._drawn.encoded, Certificate(version, signatures))
+        if self.statement.partial != ours.partial:
+            self.statement = replace(self.statement, grounds=saved.grounds)
+        if self.statement.call != ours.call:
+            self._held, self._votes = {}, {}
 
-    def _failures(self) -> int:
-        agenda = self.agenda
-        if not agenda or self.certified():
-            return 0
-        is_signed = self._settled and self._settled.opening.epoch == agenda.opening.epoch
-        return 0 if is_signed else 1 + agendas.failures_before(self.config, agenda.opening)
+    def _later(
+        self, ours: Signed[Claim] | None, saved: Signed[Claim] | None
+    ) -> Signed[Claim] | None:
+        """Of two for one epoch, the saved one is what others have seen."""
+        if not saved or saved.registry != self.position or saved.claim.epoch < _epoch_of(ours):
+            return ours
+        return saved if agendas.is_genuine(self.config, saved) else ours
 
-    def _rank(self, agenda: Agenda) -> tuple[tuple[int, bool, int], bool]:
-        """After a restart we may find a liar's first, and then the one that we signed."""
-        return agenda.progress, agenda != self._contrary
+    def _follow(self, written: Mapping[int, Agenda]) -> None:
+        """Take the first of the furthest agendas, unless we have acted on one that is as far."""
+        sound = {at: it for at, it in written.items() if agendas.is_justified(self.config, it)}
+        known = filter(None, (self._adopted, *sound.values(), self.agenda))
+        first = max(known, key=lambda agenda: agenda.progress, default=None)
+        if not _agree(first, self.agenda):  # Its receipts may name other holders.
+            self._votes = {call: vote for call, vote in self._votes.items() if vote}
+            self._versions = None
+        self.agenda, self._written = first, sound.get(self.position)
+        if first and _agree(first, self._written):
+            rivals = [at for at, each in sound.items() if each.progress == first.progress]
+            ahead = list(takewhile(lambda at: _agree(sound[at], first), rivals))
+            # A different one may lie between a liar's and our copy. Its writer gets time to follow.
+            is_safe = self.position in ahead or len(ahead) >= witnesses(self.config)
+            if is_safe or self._has_waited("rival", first.randomness(), STRAGGLER_S):
+                self._adopted = first
 
-    def _counts(self, writer: int, agenda: Agenda) -> bool:
-        return (
-            self._may_write(writer, agenda)
-            and self._is_current(agenda)
-            and agendas.is_justified(self.config, agenda)
-        )
+    def _is_calling(self) -> bool:
+        return self.phase is Phase.CALLING and _epoch_of(self.statement.call) == self.epoch
 
-    def _may_write(self, writer: int, agenda: Agenda) -> bool:
-        return writer != agendas.left_out(self.config, agenda.opening)
+    def _calls_in_play(self) -> list[Signed[Call]]:
+        calls = list(self.agenda.opening.calls if self.agenda else ())
+        if self._is_calling():
+            said = agendas.genuine(self.config, self.epoch, (it.call for it in self._with_ours()))
+            calls += ({call.registry: call for call in said} | self._held).values()
+        return calls
 
-    def _is_current(self, agenda: Agenda) -> bool:
-        """Whoever could undo a settled agenda would get the new draw that a stuck one brings."""
-        settled = self._settled
-        if settled and agenda != settled and not agendas.extends(self.config, agenda, settled):
-            return False
-        return not self.agenda or agenda.progress >= self.agenda.progress
+    def _give_receipt(self) -> None:
+        own = self._held.get(self.position) if self._is_calling() else None
+        if own and self._has_enough("calls", len(self._held), len(self.config.registries)):
+            names = tuple(sorted(map(agendas.name_of, self._held.values())))
+            receipt = self._sign(Receipt(self.epoch, own.claim.vote_digest, names))
+            self.statement = replace(self.statement, receipt=receipt)
 
     def _open(self) -> Agenda | None:
-        calls = self._usable_calls()
-        if agendas.agreed_publication(self.config, calls) is None:
+        if not self._is_calling():
             return None
-        opening, everyone, wait_s = (
-            Opening(self.next_epoch, calls),
-            len(self._statements),
-            STRAGGLER_S,
+        receipts = agendas.genuine(
+            self.config, self.epoch, (it.receipt for it in self._with_ours())
         )
-        if (suspect := agendas.left_out(self.config, opening)) is not None:
-            rest = replace(opening, calls=tuple(call for call in calls if call.registry != suspect))
-            if agendas.agreed_publication(self.config, rest.calls) and not self._is_doubtful(rest):
-                opening, everyone = rest, everyone - 1
-            else:
-                wait_s = PATIENCE_S
-        has_waited = self._has_waited("open", opening.epoch, len(opening.calls), everyone, wait_s)
-        return Agenda(opening) if has_waited else None
-
-    def _is_doubtful(self, opening: Opening) -> bool:
-        """A liar may have chosen these calls, so as to fill the pairs with dead machines."""
-        votes = {call.registry: self._votes.get(_vote_name(call)) for call in opening.calls}
-        known = {registry: vote for registry, vote in votes.items() if vote}
-        is_short = len(known) == len(votes) < len(self._statements)
-        return is_short and rests_on_one(self.config, known)
-
-    def _needs_fuller_opening(self, agenda: Agenda) -> bool:
-        """Whoever is missing from a doubtful one says so by a call, and the others give it up."""
-        opening, reveal = agenda.opening, self.statement.reveal
-        if agenda.reveals or agendas.reveals_for(self.config, opening, [reveal]):
-            return False
-        if all(call.registry != self.position for call in opening.calls):
-            return self._opened_votes() is None or self._is_doubtful(opening)
-        return self._is_challenged(opening) and self._is_doubtful(opening)
-
-    def _is_challenged(self, opening: Opening) -> bool:
-        callers = {call.registry for call in self._usable_calls()}
-        return not callers.issubset(call.registry for call in opening.calls)
+        names = agendas.receipted(self.config, receipts)
+        calls = (call for _, call in sorted(self._held.items()) if agendas.name_of(call) in names)
+        agenda = Agenda(Opening(self.epoch, tuple(calls)), receipts)
+        return agenda if agendas.is_justified(self.config, agenda) else None
 
     def _reveal(self, opening: Opening) -> None:
-        if not self._secret or abs(opening.at_s - self._now_s) > MAX_CLOCK_SKEW_S:
-            return
-        if self._secret[0] != opening.epoch:
-            return
-        if self._is_doubtful(opening) and (
-            self._age_s("doubt", opening) < PATIENCE_S or self._is_challenged(opening)
-        ):
-            return
-        reveal = self._sign(Reveal(opening.digest(), self._secret[1]))
-        if agendas.reveals_for(self.config, opening, [reveal]):
-            self.statement, self._secret = replace(self.statement, reveal=reveal), None
+        """For one opening of an epoch, ever. Otherwise a liar could choose between two draws."""
+        own = next((call for call in opening.calls if call.registry == self.position), None)
+        is_timely = abs(opening.at_s - self._now_s) <= MAX_CLOCK_SKEW_S
+        if own and is_timely and _epoch_of(self.statement.reveal) < opening.epoch:
+            reveal = Reveal(opening.epoch, opening.digest(), self._secret_of(own.claim))
+            self.statement = replace(self.statement, reveal=self._sign(reveal))
 
-    def _draw(self, agenda: Agenda) -> Agenda | None:
-        said = (statement.reveal for statement in self._statements)
-        reveals = agendas.reveals_for(self.config, agenda.opening, said)
-        if not self._has_waited("draw", agenda.opening, len(reveals), len(agenda.opening.calls)):
+    def _draw(self) -> Agenda | None:
+        if not self.agenda or self.agenda.reveals:
             return None
-        return Agenda(agenda.opening, reveals)
+        opening, said = self.agenda.opening, (each.reveal for each in self._with_ours())
+        reveals = agendas.reveals_for(self.config, opening, said)
+        is_drawn = self._has_enough("reveals", len(reveals), len(opening.calls))
+        return replace(self.agenda, reveals=reveals) if is_drawn else None
 
-    def _sign_version(self, version: RosterVersion) -> None:
-        if not self.statement.partial or _follows(version, self.statement.partial.version):
-            signature = sign_version(self.config, self._signer, version)
-            partial = Certificate(version, ((self.position, signature),))
-            self.statement = replace(self.statement, partial=partial)
-        elif version != self.statement.partial.version:
-            self._contrary = self.agenda
+    def _drawn(self) -> Versions | None:
+        agenda = self.agenda
+        if not self._versions and agenda and agenda is self._adopted and agenda.reveals:
+            votes = [vote for call in agenda.opening.calls if (vote := self._votes.get(call))]
+            if len(votes) == len(agenda.opening.calls):
+                listing = derive_listing(self.config, agenda, votes)
+                self._versions = Versions(self.config, self._signer, self.position, listing)
+        return self._versions
 
-    def _revise(self, agenda: Agenda) -> Agenda | None:
-        said = (statement.opinion for statement in self._statements)
-        opinions = agendas.opinions_for(self.config, agenda.opening, said)
-        before = agendas.agreed_changes(self.config, agenda.opinions)
-        after = agendas.agreed_changes(self.config, opinions)
-        if not after.exceeds(before) or not self.certified():
-            return None
-        return Agenda(agenda.opening, agenda.reveals, agenda.version + 1, opinions)
+    def _secret_of(self, call: Call) -> bytes:
+        """It follows from our key, so a restart between call and reveal spoils no epoch."""
+        subject = encode((call.epoch, call.at_s, call.vote_digest))
+        return digest("epoch secret", self._signer.secret(), self.config.digest(), subject)
 
-    def _version(self) -> RosterVersion | None:
-        agenda, votes = self.agenda, self._opened_votes()
-        if not agenda or not agenda.reveals or votes is None:
-            return None
-        if not self._drawn or self._drawn.randomness != agenda.randomness():
-            listing = derive_listing(self.config, agenda, votes)
-            encoded = encode(listing)
-            first = Changes({}, carried_over(self.config, listing, votes))
-            digest = listing_digest(encoded)
-            suspended = held_by_majority(self.config, votes)
-            self._drawn = _Drawn(agenda.randomness(), listing, encoded, digest, first, suspended)
-        agreed = agendas.agreed_changes(self.config, agenda.opinions)
-        changes = agreed.joined(self._drawn.changes).in_order()
-        return RosterVersion(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)
+    def _with_ours(self) -> list[Statement]:
+        """The statements as they will be once ours is saved."""
+        statements = list(self._statements)
+        statements[self.position] = self.statement
+        return statements
 
-    def _recall(self, partial: Certificate | None) -> None:
-        """After a wipe or a rewind, the ledger knows of a later partial of ours than we do.
-
-        No other registry can erase it. Of two for one version, that one is what others have seen.
-        """
-        ours = self.statement.partial
-        is_later = partial and (not ours or _place(partial.version) >= _place(ours.version))
-        if partial and is_later and self._is_partial_of(self.position, partial):
-            self.statement = replace(self.statement, partial=partial)
-
-    def _is_partial_of(self, position: int, partial: Certificate) -> bool:
-        return [signer for signer, _ in partial.signatures] == [position] and _is_version_signed(
-            self.config, position, partial.signatures[0][1], partial.version
-        )
-
-    def _next_calls(self) -> tuple[Signed[Call], ...]:
-        said = (statement.call for statement in self._statements)
-        return agendas.calls_for(self.config, self.next_epoch, said)
-
-    def _usable_calls(self) -> tuple[Signed[Call], ...]:
-        return tuple(call for call in self._next_calls() if self._votes.get(_vote_name(call)))
-
-    def _calls_in_play(self) -> tuple[Signed[Call], ...]:
-        return (self.agenda.opening.calls if self.agenda else ()) + self._next_calls()
-
-    def _opened_votes(self) -> list[Vote] | None:
-        calls = self.agenda.opening.calls if self.agenda else ()
-        votes = [vote for call in calls if (vote := self._votes.get(_vote_name(call)))]
-        return votes if len(votes) == len(calls) else None
-
-    def _has_waited(
-        self, step: str, subject: object, count: int, everyone: int, wait_s: float = STRAGGLER_S
-    ) -> bool:
+    def _has_enough(self, timer: str, count: int, everyone: int) -> bool:
         if count < self.config.majority:
             return False
-        return count == everyone or self._age_s(step, subject) >= wait_s
+        return count == everyone or self._has_waited(timer, self.epoch, STRAGGLER_S)
 
-    def _age_s(self, timer: str, subject: object) -> float:
-        """The time since `timer` was first asked about `subject`."""
+    def _has_waited(self, timer: str, subject: object, wait_s: float) -> bool:
+        """Since `timer` was first asked about `subject`."""
         if timer not in self._since_s or self._since_s[timer][0] != subject:
             self._since_s[timer] = (subject, self._now_s)
-        return abs(self._now_s - self._since_s[timer][1])  # The clock may have been put back.
+        ours = (it for call, it in self._votes.items() if it and call.registry == self.position)
+        scale = 1 + max((len(vote.enrolments) for vote in ours), default=0) / _MACHINES_PER_WAIT
+        return abs(self._now_s - self._since_s[timer][1]) >= scale * wait_s  # A clock may go back.
 
     def _sign(self, claim: Claim) -> Signed[Claim]:
         return agendas.sign_claim(self.config, self._signer, self.position, claim)
 
 
-def _vote_name(call: Signed[Call]) -> tuple[int, bytes]:
-    """Not by digest alone: a liar could name another's vote as its own, and have it missed."""
-    return call.registry, call.claim.vote_digest
+def _epoch_of(signed: Signed[Claim] | None) -> int:
+    return signed.claim.epoch if signed else 0
 
 
-def _place(version: RosterVersion) -> tuple[int, int]:
-    return version.epoch, version.number
-
-
-def _follows(version: RosterVersion, last: RosterVersion) -> bool:
-    if version.epoch != last.epoch:
-        return version.epoch > last.epoch
-    return (
-        version.number > last.number
-        and version.listing_digest == last.listing_digest
-        and dict(version.removals).keys() >= dict(last.removals).keys()
-        and set(version.separated) >= set(last.separated)
-    )
+def _agree(one: Agenda | None, other: Agenda | None) -> bool:
+    return (one and one.randomness()) == (other and other.randomness())

@@ -33,6 +33,7 @@ from blindpair.registry.attendance import Attendance
 from blindpair.registry.handover import Handover
 from blindpair.registry.news import News
 from blindpair.registry.ordering import keep_in_order
+from blindpair.registry.outlook import Outlook
 from blindpair.registry.peers import Peers
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import Server
@@ -120,7 +121,8 @@ class Node:
         self._settings, self._store, self._folder = settings, store, Folder(settings.dir)
         self._key, self._links = self._folder.signer().public, Links(self._folder.signer())
         self._directory, self._news = Directory(read_config(settings.config)), News()
-        self._attendance = Attendance(self._directory, time.monotonic(), time.monotonic)
+        self._attendance = Attendance(self._directory, time.monotonic())
+        self._outlook = Outlook(self._attendance)
         self._archive = Archive(self._folder, store, self._directory, self._news)
         self._handover = Handover(self._folder, store, self._directory, Path(settings.publication))
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
@@ -169,8 +171,8 @@ class Node:
 
     def _tick(self) -> None:
         self._directory.forget(time.time())
-        self._attendance.lying_mirrors = self._watcher.liars
-        self._attendance.tick(time.monotonic())
+        self._outlook.lying_mirrors = self._watcher.liars
+        self._outlook.tick(time.monotonic())
         if self._log_changes != self._directory.log.changes:
             self._archive.charge_for_convicts()
             self._log_changes = self._directory.log.changes
@@ -202,7 +204,7 @@ class Node:
         so long for that, or one machine could hold an amendment up."""
         while True:
             first_keys = Path(self._settings.publication)
-            seat = Seat(config, self._folder, self._store, self._attendance, first_keys)
+            seat = Seat(config, self._folder, self._store, self._outlook, first_keys)
             self._attendance.adopt(config)
             self._tick()
             async with background(seat.run(page_hash, partial(self._publish, chain))):

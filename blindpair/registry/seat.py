@@ -5,9 +5,8 @@ Nothing that is read from the ledger is believed without its signatures.
 
 import asyncio
 import contextlib
-import os
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,21 +18,25 @@ from blindpair.ledger import layout, records
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol import rotation
+from blindpair.protocol.changes import Changes
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Listing, Publication, Roster, SignedRoster, decode_publication
 from blindpair.registry.agenda import (
     Agenda,
-    Changes,
+    Call,
+    Signed,
     Statement,
     agreed_publication,
     decode_agenda,
     decode_statement,
     is_justified,
 )
-from blindpair.registry.agreement import Agreement, Memory, decode_memory
-from blindpair.registry.attendance import Attendance
+from blindpair.registry.agreement import Agreement, Memory, Phase, decode_memory
+from blindpair.registry.outlook import Outlook
 from blindpair.registry.pages import READING_S
-from blindpair.registry.votes import open_vote, vote_digest
+from blindpair.registry.shelf import Shelf
+from blindpair.registry.timetable import has_run_out
+from blindpair.registry.votes import Vote, open_vote, vote_digest
 
 T = TypeVar("T")
 
@@ -41,13 +44,15 @@ T = TypeVar("T")
 BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
+# An opinion takes a pass over every machine, and a wish takes several. So both are kept a while.
+_JUDGED_PER_S, _WEIGHED_PER_S = 10_000, 2500
 
 
 class Seat:
     """`first_keys` is the file that says where the token keys begin."""
 
     def __init__(
-        self, config: Config, folder: Folder, store: Store, attendance: Attendance, first_keys: Path
+        self, config: Config, folder: Folder, store: Store, outlook: Outlook, first_keys: Path
     ) -> None:
         signer = folder.signer()
         if signer.public not in [registry.key for registry in config.registries]:
@@ -56,12 +61,14 @@ class Seat:
                 "this registry, restore signing.key"
             )
         self._config, self._store, self._first_keys = config, store, first_keys
-        self._attendance, self._directory = attendance, attendance.directory
-        self._memory_file = path = folder.path / "memory"
+        self._outlook, self._attendance = outlook, outlook.attendance
+        self._directory = outlook.attendance.directory
+        self._shelves = [Shelf(store, registry.operator) for registry in config.registries]
+        self._memory_file = path = folder.path / "agreement"
         self._saved = decode_memory(path.read_bytes()) if path.exists() else Memory()
         self._agreement = Agreement(config, signer, self._saved)
         self.has_read = False  # the table, and published its roster if it has one
-        self._weighed_s = 0.0
+        self._wish: tuple[float, Roster | None, bool] | None = None  # when, and of which roster
         self._shed_below = 0
         self._opinion: tuple[float, Listing, Changes] | None = None  # and when we formed it
         self._publication = decode_publication(read_file(first_keys))
@@ -96,14 +103,23 @@ class Seat:
         """`entries` are the agendas, then the statements. Returns which to replace, and how."""
         agreement, count = self._agreement, len(self._config.registries)
         statements = [_parse(decode_statement, entry) or Statement() for entry in entries[count:]]
-        agreement.read(_as_written(entries[:count]), statements, time.time())
+        written, known = _as_written(entries[:count]), self._attendance.last_signed
+        agreement.read(written, statements, time.time(), known)
         await self._load_votes()
         if signed := agreement.certified():
             publish(signed)
         self.has_read = True
+        if self._may_call():
+            agreement.wish(agreement.phase is Phase.IDLE and await self._wants_new_epoch())
+            if agreement.should_call():
+                await self._call(page_hash)
         agreement.speak(self._changes)
-        if self._may_call() and agreement.should_call(await self._wants_new_epoch()):
-            await self._call(page_hash)
+        if (receipt := agreement.statement.receipt) != statements[
+            agreement.position
+        ].receipt and receipt:
+            await self._shelves[agreement.position].keep(
+                agreement.copies(), receipt.claim.vote_digest
+            )
         if (memory := agreement.memory) != self._saved:  # before anyone can see what we signed
             await asyncio.to_thread(write_atomically, self._memory_file, encode(memory))
             self._saved = memory
@@ -113,35 +129,37 @@ class Seat:
         return (agreement.position, encode(motion)) if motion else None
 
     def _changes(self, listing: Listing) -> Changes:
-        """This takes a pass over every machine, which is too dear for each busy round."""
         now_s, last = time.monotonic(), self._opinion
-        if not last or last[1] is not listing or now_s - last[0] >= _OPINION_S:
-            last = self._opinion = (now_s, listing, self._attendance.changes(listing))
+        period_s = max(_OPINION_S, len(listing.machines) / _JUDGED_PER_S)
+        if not last or last[1] is not listing or now_s - last[0] >= period_s:
+            last = self._opinion = (now_s, listing, self._outlook.changes(listing))
         return last[2]
 
     def _may_call(self) -> bool:
         """Just after a restart, our vote would leave out machines that are on their way back."""
         if not self._directory.rosters:
-            return self._attendance.has_heard_all or self._agreement.next_epoch == 1
+            return self._attendance.has_heard_all or self._agreement.epoch == 0
         return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
 
     async def _wants_new_epoch(self) -> bool:
-        """The answer takes a pass over every machine, so we work it out only now and then."""
-        if time.monotonic() - self._weighed_s < IDLE_ROUND_S:
-            return False
-        self._weighed_s = time.monotonic()
         roster = self._directory.newest if self._directory.rosters else None
-        if roster and await self._rotated(roster) != roster.listing.publication:
-            return True
-        return self._attendance.wants_new_epoch(roster, time.time())
+        now_s, last = time.monotonic(), self._wish
+        period_s = max(IDLE_ROUND_S, len(self._attendance.presences) / _WEIGHED_PER_S)
+        if not last or last[1] is not roster or now_s - last[0] >= period_s:
+            has_new_keys = bool(
+                roster and await self._rotated(roster) != roster.listing.publication
+            )
+            is_wanted = has_new_keys or self._outlook.wants_new_epoch(time.time())
+            last = self._wish = (now_s, roster, is_wanted)
+        return last[2] or bool(roster and has_run_out(roster, time.time()))
 
     async def _call(self, page_hash: bytes) -> None:
         publication = await self._next_publication()
         if page_hash:
             publication = replace(publication, page_hash=page_hash)
-        vote = encode(self._attendance.vote())
-        await self._put_vote(vote)
-        self._agreement.call(vote_digest(vote), publication, os.urandom(32))
+        vote, agreement = encode(self._outlook.vote(time.time())), self._agreement
+        await self._shelves[agreement.position].put(vote, agreement.own_votes())
+        agreement.call(vote_digest(vote), publication)
 
     async def _next_publication(self) -> Publication:
         """Token keys follow from the last epoch's. Our file says where they begin: at founding,
@@ -169,34 +187,18 @@ class Seat:
 
     async def _load_votes(self) -> None:
         for call in self._agreement.wanted_votes():
-            digest, vote = call.claim.vote_digest, None
-            slots = await self._vote_slots(call.registry)
-            if slot := next((key for key, held in slots.items() if held == digest), None):
-                with contextlib.suppress(PeerFault):
-                    encoded = _joined(slot, await self._store.list(slot + "/"))
-                    vote = open_vote(self._config, encoded, digest)
-                    self._attendance.recall_judges(vote)
+            if vote := await self._find_vote(call):
+                self._attendance.recall_judges(vote)
             self._agreement.take_vote(call, vote)
 
-    async def _put_vote(self, vote: bytes) -> None:
-        """In place of one that nobody needs. Others may need three: that of the agenda, that of our
-        call in the ledger, and that of a call which may yet be saved there."""
-        digest, needed = vote_digest(vote), self._agreement.own_votes()
-        slots = await self._vote_slots(self._agreement.position)
-        slot = min(slots, key=lambda key: (slots[key] != digest, slots[key] in needed))
-        starts = range(0, len(vote) + 1, layout.PAGE_BYTES)[: layout.VOTE_PAGES]
-        pages = {f"{slot}/{n}": vote[at : at + layout.PAGE_BYTES] for n, at in enumerate(starts)}
-        found = await self._store.list(slot)
-        for key, value in (*pages.items(), (slot, digest)):
-            if not (entry := found.get(key)) or entry.value != value:
-                await self._store.compare_and_set(key, entry.version if entry else ABSENT, value)
-
-    async def _vote_slots(self, position: int) -> dict[str, bytes]:
-        """The digest of the vote that each holds. Its pages are under its key."""
-        operator = self._config.registries[position].operator
-        keys = [f"{layout.VOTES}{operator}:{slot}" for slot in range(layout.VOTE_SLOTS)]
-        entries = zip(keys, await self._store.get_together(keys), strict=True)
-        return {key: entry.value if entry else b"" for key, entry in entries}
+    async def _find_vote(self, call: Signed[Call]) -> Vote | None:
+        digest = call.claim.vote_digest
+        copies = ((each.registry, each.claim.vote_digest) for each in self._agreement.holders())
+        for registry, beside in ((call.registry, digest), *copies):
+            with contextlib.suppress(PeerFault):
+                encoded = await self._shelves[registry].get(digest, beside)
+                return open_vote(self._config, encoded, digest)
+        return None
 
 
 async def has_opened(store: Store, config: Config) -> bool:
@@ -215,16 +217,6 @@ def _as_written(entries: Sequence[Entry | None]) -> dict[int, Agenda]:
     """By position, and the oldest first: a version is the ledger's revision at that write."""
     order = sorted((entry.version, at) for at, entry in enumerate(entries) if entry)
     return {at: agenda for _, at in order if (agenda := _parse(decode_agenda, entries[at]))}
-
-
-def _joined(slot: str, entries: Mapping[str, Entry]) -> bytes:
-    """A vote ends with its first page that is not full. Any later ones are of an earlier vote."""
-    pages = []
-    for number in range(layout.VOTE_PAGES):
-        pages.append(entry.value if (entry := entries.get(f"{slot}/{number}")) else b"")
-        if len(pages[-1]) < layout.PAGE_BYTES:
-            break
-    return b"".join(pages)
 
 
 def _parse(decode: Callable[[bytes], T], entry: Entry | None) -> T | None:

@@ -202,9 +202,12 @@ class Server:
     async def handle(self, link: Link) -> None:
         try:
             match await _receive(link, RateLimit()):
-                case heartbeat.Join(enrolment):
+                case heartbeat.Join(enrolment, newest):
                     self._archive.require_unsuspended(link.peer)
-                    await self._attend(link, self._attendance.join(link.peer, enrolment))
+                    presence = self._attendance.join(link.peer, enrolment)
+                    if newest:
+                        self._attendance.note_signed(newest)
+                    await self._attend(link, presence)
                 case heartbeat.Report(Revocation() as notice):  # a group need run no machine
                     await self._archive.take(notice, link.peer)
                     link.post(encode(heartbeat.Ruling()))
@@ -293,8 +296,8 @@ class Server:
             request = await _receive(link, rate_limit)
             self._attendance.require_current(presence)
             match request:
-                case heartbeat.Heartbeat(draining, config_version):
-                    self._attendance.hear(presence, draining, config_version)
+                case heartbeat.Heartbeat(draining, config_version, fullness):
+                    self._attendance.hear(presence, draining, config_version, fullness)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
                     link.post(self._fetched(epoch))

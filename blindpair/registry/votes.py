@@ -1,48 +1,69 @@
 """From each registry's vote of the machines it sees, to the one listing that all derive.
 
-A machine is left out, or kept from hosting, only if a majority of registries say so. A liar can
-thus add a dead machine, which is removed at once, but cannot thin the roster to its friends.
-A mirror that a majority has evicted, or a volunteer that it has suspended, stays out on the word
-of fewer, though never of one.
+A machine is listed, or may host, if two votes say so. One of those is honest, so a liar cannot fill
+the pairs with dead machines. Nor can it thin the roster to its friends, since every listing has two
+honest votes. What keeps a machine out, such as a rest, counts on two votes as well.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
-from statistics import median_low
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
+from msgspec import Meta
 from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.protocol.config import Config, Name, Role, group_of
-from blindpair.protocol.draw import draw
+from blindpair.protocol.draw import Past, draw, group_cap, renew
 from blindpair.protocol.enrolment import (
     MAX_SERVICES_PER_GROUP,
     MAX_VOLUNTEERS_PER_GROUP,
     Enrolment,
     check_enrolment,
 )
+from blindpair.protocol.log import witnesses
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
-from blindpair.registry.agenda import Agenda, Couples, agreed_publication
+from blindpair.protocol.standing import HOST_PRICE
+from blindpair.registry.agenda import Agenda, agreed_publication
 
 T = TypeVar("T")
 
 _MACHINES_BYTES = MAX_ROSTER_BYTES // 2  # the rest is for the draw, the removals and the chain
-_DOUBTFUL_SHARE = 0.05
+MAX_VOTE_BYTES = (
+    11 * 2**20
+)  # A slot in the ledger holds ours, and a liar's that is nothing like it.
+
+_Keys = tuple[Bytes32, ...]
+_Pairs = tuple[tuple[Bytes32, Bytes32], ...]
+_AT_MOST_ONE = Meta(max_length=1)
+
+
+class Renewal(Message):
+    """The draw that the next listing keeps. See `draw.renew`."""
+
+    randomness: Bytes32
+    expires_at_s: Count
+    group_cap: Count
+    pairs: _Pairs  # those that were drawn, and then any that renewals have made
+    dealers: _Keys
+    bound: _Keys
 
 
 class Vote(Message):
+    """Every field is a list, so that a copy can point to another vote's items (`shelf.py`)."""
+
     enrolments: tuple[Enrolment, ...]
-    reachable: tuple[Bytes32, ...]
-    former_pairs: tuple[tuple[Bytes32, Bytes32], ...]
-    separated: tuple[tuple[Bytes32, Bytes32], ...] = ()  # for longer than an epoch
-    spent: tuple[tuple[Name, Count], ...] = ()  # of each group's allowance of quarrels, in percent
+    reachable: _Keys
+    former_pairs: _Pairs
     evicted_mirrors: tuple[Name, ...] = ()  # operators, whom a majority has caught before
-    suspended: tuple[Bytes32, ...] = ()  # whom we still hold, and a majority has suspended
-    held: tuple[Bytes32, ...] = ()  # all whom we hold; it keeps nobody out
+    resting: tuple[tuple[Bytes32, Name, Count], ...] = ()  # with the operator, and the seats spent
+    departed: tuple[tuple[Bytes32, Name], ...] = ()  # the others who had a seat, and are absent
+    newcomers: _Keys = ()  # the volunteers that had none
+    renewal: Annotated[tuple[Renewal, ...], _AT_MOST_ONE] = ()  # unless a new draw is due
+    working: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # how many pairs the load needs
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -55,7 +76,8 @@ def vote_digest(encoded: bytes) -> bytes:
 def open_vote(config: Config, encoded: bytes, expected_digest: bytes) -> Vote:
     if vote_digest(encoded) != expected_digest:
         raise PeerFault("the vote is not the one that was called")
-    vote = _decode_vote(encoded)
+    if len(encoded) > MAX_VOTE_BYTES or encode(vote := _decode_vote(encoded)) != encoded:
+        raise PeerFault("the vote is too large, or so encoded that a copy would differ")
     _check_distinct([enrolment.machine.key for enrolment in vote.enrolments])
     _check_distinct(vote.reachable)
     # With many former partners for one machine, a liar could choose its next.
@@ -73,73 +95,53 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     rules, opening, randomness = config.rules, agenda.opening, agenda.randomness()
     publication = agreed_publication(config, opening.calls)
     assert publication, "the agenda was checked"
-    machines = _machines(votes, needed=len(votes) - config.majority + 1)
-    barred = told_by_enough(config, [vote.evicted_mirrors for vote in votes])
-    machines = tuple(m for m in machines if m.role is not Role.MIRROR or m.operator not in barred)
-    held = set(told_by_enough(config, [vote.suspended for vote in votes]))
-    machines = tuple(m for m in machines if m.role is not Role.VOLUNTEER or m.key not in held)
-    former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
-    pairs, dealers = draw(rules, machines, randomness, former, _spent(votes))
-    expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
-    return Listing(
-        opening.epoch, opening.at_s, expires_at_s, randomness, publication, machines, pairs, dealers
+    needed = max(len(votes) - config.majority + 1, min(2, config.majority - 1))
+    barred = _told(config, [vote.evicted_mirrors for vote in votes])
+    resting = dict(_told(config, ([rest[:2] for rest in vote.resting] for vote in votes)))
+    machines = tuple(
+        machine
+        for machine in _machines(votes, needed)
+        if not (machine.role is Role.MIRROR and machine.operator in barred)
+        and not (machine.role is Role.VOLUNTEER and machine.key in resting)
     )
+    if renewals := _told(config, [vote.renewal for vote in votes]):
+        kept = renewals[0]
+        seated = {*kept.dealers, *(key for pair in kept.pairs for key in pair)}
+        machines = tuple(m for m in machines if m.key in seated or m.role is not Role.VOLUNTEER)
+        places = renew(rules, machines, randomness, (kept.pairs, kept.dealers), set(kept.bound))
+        randomness, expires_at_s, cap = kept.randomness, kept.expires_at_s, kept.group_cap
+    else:
+        past = _past(config, votes, resting, {machine.key for machine in machines})
+        former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
+        places = draw(rules, machines, randomness, former, past)
+        cap = group_cap(rules, machines, past)
+        expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
+    working = sorted(sum(vote.working) for vote in votes)[-needed]
+    dates = opening.at_s, expires_at_s
+    return Listing(opening.epoch, *dates, randomness, publication, machines, *places, working, cap)
 
 
-def held_by_majority(config: Config, votes: Sequence[Vote]) -> frozenset[bytes]:
-    """No roster shows these as suspended, since the listing leaves them out."""
-    counts = Counter(key for vote in votes for key in set(vote.held))
-    return frozenset(key for key, count in counts.items() if count >= config.majority)
-
-
-def rests_on_one(config: Config, votes: Mapping[int, Vote]) -> bool:
-    """Whether many volunteers, or many addresses, would be listed on a single registry's word.
-
-    `votes` go by position. The group of a registry that has none is not counted, or it could make
-    its own vote needed, by showing its volunteers to one of the others.
-    """
-    if len(votes) > config.majority:
-        return False
-    absent = {group_of(it.operator) for at, it in enumerate(config.registries) if at not in votes}
-    machines = (each.machine for vote in votes.values() for each in vote.enrolments)
-    heard = Counter(m.key for m in machines if m.role is Role.VOLUNTEER and m.group not in absent)
-    reached = Counter(key for vote in votes.values() for key in vote.reachable if key in heard)
-    return any(
-        sum(count == 1 for count in words.values()) > _DOUBTFUL_SHARE * len(words)
-        for words in (heard, reached)
-    )
-
-
-def carried_over(config: Config, listing: Listing, votes: Sequence[Vote]) -> Couples:
-    """The separations with which an epoch begins, so that none lapses until the first amendment."""
-    counts = Counter(couple for vote in votes for couple in set(map(frozenset, vote.separated)))
-    return by_position(listing, (couple for couple in counts if counts[couple] >= config.majority))
-
-
-def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couples:
-    """Leaves out any couple that is not two listed machines."""
-    positions = {machine.key: at for at, machine in enumerate(listing.machines)}
-    found = (sorted(positions[key] for key in couple if key in positions) for couple in couples)
-    return {(each[0], each[1]) for each in found if len(each) == 2}
-
-
-def enough_to_tell(config: Config) -> int:
-    """More registries than a majority could leave out, and never one alone."""
-    return max(2, len(config.registries) - config.majority + 1)
-
-
-def told_by_enough(config: Config, words: Iterable[Iterable[T]]) -> list[T]:
-    """For what an honest registry cannot be mistaken about, such as what a majority has signed."""
+def _told(config: Config, words: Iterable[Iterable[T]]) -> list[T]:
+    """What so many votes say that one of them is honest."""
     counts = Counter(each for word in words for each in dict.fromkeys(word))
-    return [each for each, count in counts.items() if count >= enough_to_tell(config)]
+    enough = witnesses(config)
+    return [each for each, count in counts.items() if count >= enough]
 
 
-def _spent(votes: Sequence[Vote]) -> dict[str, int]:
-    """The median, which one liar can move neither way, whichever majority opened the epoch."""
-    words = [dict(vote.spent) for vote in votes]
-    groups = {group for each in words for group in each}
-    medians = {group: median_low(each.get(group, 0) for each in words) for group in groups}
-    return {group: percent for group, percent in medians.items() if percent}
+def _past(
+    config: Config, votes: Sequence[Vote], resting: Mapping[bytes, str], listed: set[bytes]
+) -> Past:
+    spent: Counter[str] = Counter()
+    for seat in range(HOST_PRICE):
+        words = ([key for key, _, seats in vote.resting if seats > seat] for vote in votes)
+        spent.update(group_of(resting[key]) for key in _told(config, words) if key in resting)
+    departed = _told(config, [vote.departed for vote in votes])
+    return Past(
+        spent,
+        list(resting.values()),
+        [operator for key, operator in departed if key not in listed and key not in resting],
+        set(_told(config, [vote.newcomers for vote in votes])),
+    )
 
 
 def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:

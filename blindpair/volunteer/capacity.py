@@ -143,6 +143,13 @@ class Advertiser:
     def is_closed(self) -> bool:
         return self._clock.now_s() >= self._closes_at_s
 
+    def fullness(self) -> int:
+        """In percent of what we can host. The registries go by it to put more pairs to work."""
+        hosted = [request for request in self._requests if request.seat.is_host]
+        tokens = sum(request.terms.job.answer_length for request in hosted)
+        by_seats = sum(map(self._weight, hosted)) / max(1, self.capacity.hosting)
+        return min(100, int(100 * max(by_seats, tokens / (self.capacity.tokens or math.inf))))
+
     def withdraw(self) -> None:
         """Advertise nothing more. What the gateways have already promised is still taken."""
         self._closes_at_s = self._clock.now_s() + PROMISE_S

@@ -107,6 +107,9 @@ class Volunteer:
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
+    def fullness(self) -> int:
+        return self._advertiser.fullness()
+
     def hosting(self) -> frozenset[bytes]:
         return frozenset(request.id for request in self._requests.values() if request.seat.is_host)
 

@@ -76,6 +76,7 @@ class Node:
         )
         self._switchboard = Switchboard(member, equipment, settings.throttle())
         self.core = self._switchboard.core
+        member.follower.fullness = self.core.fullness
         self.was_reached = False  # by a registry, at our address
 
     def hosting(self) -> frozenset[bytes]:

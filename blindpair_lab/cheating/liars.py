@@ -19,16 +19,17 @@ from blindpair.judge.exhibits import Exhibits
 from blindpair.mirror import node as mirror
 from blindpair.net.http import Reply
 from blindpair.protocol import polls
+from blindpair.protocol.changes import Changes
 from blindpair.protocol.heartbeat import MAX_WORDS_PER_REPLY
 from blindpair.protocol.log import Word
 from blindpair.protocol.notices import Accusation, Ground, complain
 from blindpair.protocol.polls import Ask, Offer, Reason, Refusal
 from blindpair.protocol.roster import Certificate, Removal, sign_version
 from blindpair.protocol.standing import Entry
-from blindpair.registry.agenda import Call, Changes, sign_claim
+from blindpair.registry.agenda import Call, sign_claim
 from blindpair.registry.agreement import Agreement
 from blindpair.registry.archive import Archive
-from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
 from blindpair.registry.server import Feed
 from blindpair.registry.votes import Vote
 from blindpair.relay.service import Relay
@@ -150,7 +151,7 @@ class Liar:
     def registry(self) -> None:
         """It leaves the other registries' own entries in the ledger alone."""
 
-        def evict_all(_: Changes, __: Attendance, listing: Any) -> Changes:
+        def evict_all(_: Changes, __: Outlook, listing: Any) -> Changes:
             self.on_lie("an opinion that evicts everyone")
             return Changes(dict.fromkeys(range(len(listing.machines)), Removal.EVICTED), set())
 
@@ -177,8 +178,8 @@ class Liar:
             signatures = tuple((at, signature) for at in range(len(directory.config.registries)))
             return replace(update, certificates=(Certificate(version, signatures),))
 
-        self._alter(Attendance.changes, Attendance, evict_all)
-        self._alter(Attendance.vote, Attendance, see_nobody)
+        self._alter(Outlook.changes, Outlook, evict_all)
+        self._alter(Outlook.vote, Outlook, see_nobody)
         self._alter(Agreement._sign, Agreement, misdate)
         self._alter(Feed.take, Feed, forge)
         self._alter(Feed._take_words, Feed, self._false_log)

@@ -10,7 +10,7 @@ from blindpair.base.signing import Signer
 from blindpair.model.catalogue import SHIPPED
 from blindpair.protocol.assignment import AMPLE_JUDGES, FEWEST_JUDGES
 from blindpair.protocol.config import Config, Group, Registry, Role, Rules
-from blindpair.protocol.draw import draw
+from blindpair.protocol.draw import NO_PAST, Past, draw
 from blindpair.protocol.enrolment import Credential, Enrolment, enrol, invite
 from blindpair.protocol.roster import (
     Certificate,
@@ -84,9 +84,9 @@ class Federation:
     def enrolment(self, machine: Machine) -> Enrolment:
         return enrol(self.credential(machine.operator), self.signers[machine.key], machine)
 
-    def listing(self, epoch: int = 1, spent: Mapping[str, int] | None = None) -> Listing:
+    def listing(self, epoch: int = 1, past: Past = NO_PAST) -> Listing:
         now_s, randomness = int(time.time()), epoch.to_bytes(32)
-        pairs, dealers = draw(self.config.rules, self.machines, randomness, (), spent)
+        pairs, dealers = draw(self.config.rules, self.machines, randomness, (), past)
         machines = tuple(self.machines)
         return Listing(
             epoch, now_s, now_s + 900, randomness, self.publication, machines, pairs, dealers

@@ -1,0 +1,161 @@
+"""When one registry wishes for a new listing, and whether that is a new draw. There is no I/O here.
+
+A draw lasts for `epoch_s`. Whoever could end it sooner would go on until it liked the pairs. So it
+ends early only if there is no committee, or for a cause that no one group can bring about.
+
+For a lesser cause there is a *renewal*: a listing with the same draw, which takes in the services
+and the seated volunteers that have come back.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from blindpair.protocol.assignment import has_committee
+from blindpair.protocol.config import Role
+from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS
+from blindpair.protocol.roster import Roster
+from blindpair.registry.attendance import Presence
+from blindpair.registry.votes import Renewal
+
+UPHEAVAL_SHARE = 0.25
+# Every machine downloads each listing, so the larger it is, the longer it must stand.
+LISTED_PER_SECOND = 250
+# Machines keep only so many rosters, so after this many in quick succession they are spaced out.
+_HASTY_EPOCHS = MAX_EPOCHS - 8
+_SPACED_EPOCHS = 6
+_PROMPT_RENEWALS = 2  # of one draw. Before any further one, the last listing stands for a deadline.
+
+
+class Timetable:
+    """At one moment. `rosters` are those kept, oldest first, and `fit` those whom we would list."""
+
+    def __init__(
+        self, rosters: Sequence[Roster], fit: Sequence[Presence], now_s: float, is_starting: bool
+    ) -> None:
+        self._rosters, self._newest, self._now_s = rosters, rosters[-1], now_s
+        self._rules, self._fit, self._is_starting = self._newest.config.rules, fit, is_starting
+        randomness = self._newest.listing.randomness
+        self._of_draw = [each for each in rosters if each.listing.randomness == randomness]
+        self._age_s = now_s - self._newest.listing.starts_at_s
+        self._waiting = [it.enrolment.machine for it in fit if not _is_listed(self._newest, it)]
+
+    def is_listing_due(self) -> bool:
+        if has_run_out(self._newest, self._now_s):
+            return True
+        listed = max(len(self._newest.listing.machines), len(self._fit))
+        if self._age_s < max(1 + listed / LISTED_PER_SECOND, self._spacing_s()):
+            return False
+        return self._is_draw_due() or self._is_renewal_due()
+
+    def renewal(self) -> Renewal | None:
+        """What the next listing keeps, unless it is to be a new draw."""
+        if self._is_draw_due():
+            return None
+        drawn = self._of_draw[0]
+        pairs = tuple(dict.fromkeys(pair for each in self._of_draw for pair in each.pairs))
+        paired_again = {key for pair in pairs[len(drawn.pairs) :] for key in pair}
+        seated = (each.key for each in drawn.listing.machines if drawn.is_seated(each.key))
+        bound = (
+            key
+            for key in seated
+            if key in paired_again or not all(each.machine(key) for each in self._of_draw)
+        )
+        listing = drawn.listing
+        return Renewal(
+            listing.randomness,
+            listing.expires_at_s,
+            listing.group_cap,
+            pairs,
+            drawn.dealers,
+            tuple(bound),
+        )
+
+    def _is_draw_due(self) -> bool:
+        newest = self._newest
+        if has_run_out(self._newest, self._now_s) or (self._is_starting and self._waiting):
+            return True
+        has_changed = newest.separated or any(
+            each.role is Role.VOLUNTEER
+            for each in (
+                *self._waiting,
+                *map(newest.__getitem__, filter(newest.is_seated, newest.removals)),
+            )
+        )
+        if (has_changed or len(self._of_draw) > 1) and not has_committee(newest):
+            return True
+        return _has_lost_judges(newest) or self._is_upheaval()
+
+    def _is_upheaval(self) -> bool:
+        """Whether a quarter of the draw's volunteers or pairs have changed. A group can make up any
+        number of machines, so its own count for half of that at most."""
+        drawn, newest = self._of_draw[0], self._newest
+        back = {each.key for each in self._waiting}
+        seated = [each for each in drawn.listed(Role.VOLUNTEER) if drawn.is_seated(each.key)]
+        gone = {
+            it.key: it.group for it in seated if not (newest.is_serving(it.key) or it.key in back)
+        }
+        new = (
+            it for it in self._waiting if it.role is Role.VOLUNTEER and drawn.machine(it.key) != it
+        )
+        changed = Counter([*gone.values(), *(machine.group for machine in new)])
+        idle = Counter(gone.get(a) or gone[b] for a, b in drawn.pairs if a in gone or b in gone)
+        return (
+            _is_widespread(changed, len(seated))
+            or (len(idle) > 1 and _is_widespread(idle, len(drawn.pairs)))
+            or self._are_many_parted()
+        )
+
+    def _are_many_parted(self) -> bool:
+        """Either host of a pair can have it parted, so each counts against both their groups."""
+        newest = self._newest
+        parted = [pair for pair in newest.pairs if frozenset(pair) in newest.separated]
+        groups = Counter(newest[key].group for pair in parted for key in pair)
+        enough = UPHEAVAL_SHARE * len(newest.pairs)
+        return bool(parted) and len(parted) >= max(enough, max(groups.values()) + enough / 2)
+
+    def _is_renewal_due(self) -> bool:
+        drawn, newest = self._of_draw[0], self._newest
+        if len(self._of_draw) > _PROMPT_RENEWALS and self._age_s < self._rules.deadline_s:
+            return False
+        # A mirror serves without being listed.
+        services = {each.role for each in self._waiting} - {Role.MIRROR, Role.VOLUNTEER}
+        if not all(map(newest.serving, services)):
+            return True
+        idle = sum(a in newest.removals or b in newest.removals for a, b in newest.pairs)
+        back = sum(bool(drawn.partner(each.key)) for each in self._waiting)
+        return max(idle, back) >= max(1, UPHEAVAL_SHARE * len(newest.pairs))
+
+    def _spacing_s(self) -> float:
+        """A dispute needs its own roster for two deadlines."""
+        needed_s = 2 * self._rules.deadline_s
+        recent = sum(self._now_s - each.listing.starts_at_s < needed_s for each in self._rosters)
+        return needed_s / _SPACED_EPOCHS if recent >= _HASTY_EPOCHS else 0.0
+
+
+def has_run_out(roster: Roster, now_s: float) -> bool:
+    """A renewal expires with its draw. Wrong clocks may have dated that in the future."""
+    rules = roster.config.rules
+    ends_s = roster.listing.expires_at_s - rules.roster_grace_s
+    return not ends_s - rules.epoch_s - MAX_CLOCK_SKEW_S < now_s < ends_s
+
+
+def _is_widespread(changes_by_group: Counter[str], total: int) -> bool:
+    enough = max(1.0, UPHEAVAL_SHARE * total)
+    return sum(min(count, math.ceil(enough / 2)) for count in changes_by_group.values()) >= enough
+
+
+def _has_lost_judges(roster: Roster) -> bool:
+    """Committees can do without one group's."""
+    lost = {judge.group for judge in roster.listed(Role.JUDGE) if judge.key in roster.removals}
+    return len(lost) > 1
+
+
+def _is_listed(roster: Roster, presence: Presence) -> bool:
+    machine = presence.enrolment.machine
+    if not roster.is_serving(machine.key):
+        return False
+    listed = roster[machine.key]
+    return listed == machine or (not presence.reachable and listed == replace(machine, address=""))

@@ -1,0 +1,187 @@
+"""How the registries sign the versions of one listing, as one of them takes part. No I/O.
+
+Changes only grow, so they need no order and no leader. Each registry gives its opinion, and signs
+all that a majority's opinions have ever held. It shows those opinions as its *grounds*, so what a
+liar tells one registry soon counts at all of them.
+
+A version's number counts its changes. Two majorities share an honest registry, whose versions each
+include the last. So two signed versions with one number are the same.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.base.signing import Signer
+from blindpair.protocol.changes import GRAVITY, Changes, Removal
+from blindpair.protocol.config import Config
+from blindpair.protocol.roster import (
+    CROWDED,
+    Certificate,
+    Listing,
+    RosterVersion,
+    SignedRoster,
+    is_version_signed,
+    listing_digest,
+    sign_version,
+)
+from blindpair.registry.agenda import Opinion, Signed, Statement, is_genuine, sign_claim
+
+# An opinion must fit in a claim. Gateways keep any further couples apart by the log alone.
+_MOST_COUPLES = 1500
+
+_is_version_signed = lru_cache(maxsize=32)(is_version_signed)  # Every round reads the same ones.
+
+
+class Versions:
+    def __init__(self, config: Config, signer: Signer, position: int, listing: Listing) -> None:
+        self._config, self._signer, self._position = config, signer, position
+        self.listing, self._encoded = listing, encode(listing)
+        self._digest = listing_digest(self._encoded)
+        self._certificate: Certificate | None = None  # the last that we saw a majority sign
+        self._signed_number = 0  # of our own last version
+        self._weighed: object = None  # the opinions that last gave us nothing new to sign
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether a majority have signed all that we have."""
+        return bool(self._certificate and self._certificate.version.number >= self._signed_number)
+
+    def opine(self, statement: Statement, changes: Changes) -> Statement:
+        """Our opinion never goes back on what we have signed."""
+        signed = self._changes_in(statement.partial.version if statement.partial else None)
+        room = max(0, _MOST_COUPLES - len(signed.separated))
+        couples = set(sorted(changes.separated - signed.separated)[:room])
+        changes = signed.joined(changes._replace(separated=couples))
+        opinion = Opinion(self.listing.epoch, self._digest, changes.packed(), changes.is_crowded)
+        if statement.opinion and statement.opinion.claim == opinion:
+            return statement
+        return replace(
+            statement, opinion=sign_claim(self._config, self._signer, self._position, opinion)
+        )
+
+    def sign(self, statements: Sequence[Statement], known: RosterVersion | None) -> Statement:
+        """Our statement, with a further version if one is due. A majority have signed `known`."""
+        statement = statements[self._position]
+        last = statement.partial.version if statement.partial else None
+        if any(each and self._is_superseded_by(each) for each in (last, known)):
+            return statement
+        is_first = not last or last.epoch < self.listing.epoch
+        self._signed_number = last.number if last and not is_first else 0
+        # Fresh opinions wait for the last version, or under steady churn no three might ever match.
+        opinions = self._opinions(statements, with_fresh=is_first or self.is_settled)
+        has_majority = len({each.registry for each in opinions}) >= self._config.majority
+        if (is_first and not has_majority) or self._weighed == (opinions, last, known):
+            return statement
+        changes = self._agreed(opinions).joined(self._changes_in(last))
+        changes = changes.joined(self._changes_in(known))
+        version = RosterVersion(
+            self.listing.epoch, _number_of(changes), self._digest, *changes.in_order()
+        )
+        if version == last:
+            self._weighed = opinions, last, known
+            return statement
+        self._signed_number = version.number
+        signature = self._position, sign_version(self._config, self._signer, version)
+        grounds = self._fewest(opinions)[-2 * len(statements) :]
+        return replace(statement, partial=Certificate(version, (signature,)), grounds=grounds)
+
+    def certified(self, statements: Sequence[Statement]) -> SignedRoster | None:
+        signatures: dict[RosterVersion, list[tuple[int, bytes]]] = defaultdict(list)
+        newest = self._certificate.version.number if self._certificate else -1
+        for position, statement in enumerate(statements):
+            if not (partial := statement.partial) or partial.version.listing_digest != self._digest:
+                continue
+            if partial.version.number > newest and _is_partial_of(self._config, position, partial):
+                signatures[partial.version] += partial.signatures
+        for version, signed in signatures.items():
+            if len(signed) >= self._config.majority:  # More would only take room in a reply.
+                self._certificate = Certificate(version, tuple(signed[: self._config.majority]))
+        return SignedRoster(self._encoded, self._certificate) if self._certificate else None
+
+    def _is_superseded_by(self, version: RosterVersion) -> bool:
+        return version.epoch >= self.listing.epoch and version.listing_digest != self._digest
+
+    def _changes_in(self, version: RosterVersion | None) -> Changes:
+        if version and version.listing_digest == self._digest:
+            return version.changes
+        return Changes({}, set())
+
+    def _opinions(
+        self, statements: Sequence[Statement], *, with_fresh: bool
+    ) -> list[Signed[Opinion]]:
+        """Those on this listing, with the fresh ones last. A registry may have given several."""
+        grounds = (it for each in statements for it in each.grounds[: 2 * len(statements)])
+        fresh = [each.opinion for each in statements if each.opinion and with_fresh]
+        return [
+            each
+            for each in dict.fromkeys([*(it for it in grounds if it not in fresh), *fresh])
+            if each.claim.listing_digest == self._digest and is_genuine(self._config, each)
+        ]
+
+    def _agreed(self, opinions: Iterable[Signed[Opinion]]) -> Changes:
+        """What a majority hold. A machine gets the gravest removal that so many would give it."""
+        words: dict[int, Changes] = {}
+        for each in opinions:
+            changes, earlier = (
+                _read(each.claim, len(self.listing.machines)),
+                words.get(each.registry),
+            )
+            words[each.registry] = earlier.joined(changes) if earlier else changes
+        majority, removals = self._config.majority, defaultdict[int, list[Removal]](list)
+        for changes in words.values():
+            for position, removal in changes.removals.items():
+                removals[position].append(removal)
+        couples = Counter(couple for changes in words.values() for couple in changes.separated)
+        return Changes(
+            {
+                position: sorted(kinds, key=GRAVITY.__getitem__)[-majority]
+                for position, kinds in removals.items()
+                if len(kinds) >= majority
+            },
+            {couple for couple, count in couples.items() if count >= majority},
+            sum(changes.is_crowded for changes in words.values()) >= majority,
+        )
+
+    def _fewest(self, opinions: list[Signed[Opinion]]) -> tuple[Signed[Opinion], ...]:
+        """Less each earlier opinion of a registry that adds nothing to what is agreed."""
+        agreed, kept = self._agreed(opinions), opinions
+        latest = {each.registry: each for each in opinions}
+        for opinion in (each for each in opinions if each is not latest[each.registry]):
+            fewer = [each for each in kept if each is not opinion]
+            if self._agreed(fewer) == agreed:
+                kept = fewer
+        return tuple(kept)
+
+
+def later_partial(
+    config: Config, position: int, ours: Certificate | None, saved: Certificate | None
+) -> Certificate | None:
+    """Of the one on our disk and the one in the ledger, which no other registry can erase."""
+    if not saved or saved == ours or not _is_partial_of(config, position, saved):
+        return ours
+    return ours if ours and ours.version.place > saved.version.place else saved
+
+
+def _is_partial_of(config: Config, position: int, partial: Certificate) -> bool:
+    return [signer for signer, _ in partial.signatures] == [position] and _is_version_signed(
+        config, position, partial.signatures[0][1], partial.version
+    )
+
+
+def _number_of(changes: Changes) -> int:
+    gravity = sum(map(GRAVITY.__getitem__, changes.removals.values()))
+    return gravity + len(changes.separated) + CROWDED * changes.is_crowded
+
+
+@lru_cache(maxsize=64)
+def _read(opinion: Opinion, machines: int) -> Changes:
+    """One that makes no sense holds nothing."""
+    try:
+        return opinion.changes.unpacked(machines)._replace(is_crowded=opinion.is_crowded)
+    except PeerFault:
+        return Changes({}, set())
