@@ -14,6 +14,7 @@ from blindpair.protocol.config import PROTOCOLS, Rules, with_model
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
 
 MIN_OPERATORS = 100
+_FORMER_MAX_PAIRS = 250  # the default of 0.4.0
 _USUAL = Rules("", bytes(32))
 _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be positive
     "poll_request_bytes": (_USUAL.poll_request_bytes, 2**16),  # the longest question must fit
@@ -58,6 +59,8 @@ def upgrade_rules(rules: Rules, model: Model) -> Rules:
     """Those of an earlier release, with only the changes that this one needs. `model` is theirs."""
     sizes = {name: max(getattr(rules, name), getattr(_USUAL, name)) for name in _FIXED_BY_PROTOCOL}
     rules = replace(rules, protocol_version=max(PROTOCOLS), engine_version=ENGINE_VERSION, **sizes)
+    if rules.max_pairs == _FORMER_MAX_PAIRS:  # The load now sets how many work.
+        rules = replace(rules, max_pairs=_USUAL.max_pairs)
     return with_model(rules, model)
 
 

@@ -14,6 +14,7 @@ from blindpair.base.signing import Signer
 from blindpair.ops.odds import signed_roster
 from blindpair.protocol.config import Config, Registry, Role, Rules
 from blindpair.protocol.directory import Directory
+from blindpair.protocol.draw import Past
 from blindpair.protocol.notices import (
     Accusation,
     Attestation,
@@ -79,9 +80,23 @@ class Paper:
 
     def draw(self) -> None:
         """Begin the next epoch."""
-        serving = (each for key, each in self.volunteers.items() if not self.is_out(key))
-        spent, randomness = +self.directory.standing.spent, self._random.randbytes(32)
-        listing = signed_roster((*serving, *self._judges), randomness, spent, self.rules).listing
+        standing, convicts = self.directory.standing, self.directory.verdicts
+        free = [
+            it
+            for key, it in self.volunteers.items()
+            if key not in standing.resting and key not in convicts
+        ]
+        newcomers = [
+            each.key
+            for each in free
+            if self.directory.rosters and not self.roster.is_seated(each.key)
+        ]
+        resting = [rest.operator for rest in standing.resting.values()]
+        past, randomness = (
+            Past(standing.spent, resting, (), set(newcomers)),
+            self._random.randbytes(32),
+        )
+        listing = signed_roster((*free, *self._judges), randomness, past, self.rules).listing
         epoch, epoch_s = max(self.directory.rosters, default=0) + 1, int(self.rules.epoch_s)
         dates = {"starts_at_s": epoch * epoch_s, "expires_at_s": (epoch + 1) * epoch_s}
         self._sign(replace(listing, epoch=epoch, **dates), ())
