@@ -121,7 +121,8 @@ class Directory:
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
         self.config = self.newest.config
-        self.log.turn_to(self.newest.epoch, self.newest.listing.starts_at_s, self.newest.group_cap)
+        drawn_in, newest = self._last_draws(1)[0].epoch, self.newest
+        self.log.turn_to(drawn_in, newest.listing.starts_at_s, newest.group_cap)
         self._check_words_of(roster.epoch)
 
     def add_chain(self, chain: Chain) -> Config:
@@ -257,6 +258,7 @@ class Directory:
             self.is_honoured(epoch)
             and self.newest.allows(members)
             and all(map(self.is_serving, members))
+            and all(map(self.newest.is_seated, committee.hosts))  # or they could not complain
             and self.standing.parted.isdisjoint(map(frozenset, combinations(members, 2)))
         )
 
@@ -264,6 +266,12 @@ class Directory:
         """Whether a majority of registries passed it on, and so told the other members too."""
         senders = sum(registry.key in heard.senders for registry in self.config.registries)
         return senders >= self.config.majority
+
+    def _last_draws(self, count: int) -> list[Roster]:
+        """Their rosters. A listing that only renews another has the same randomness."""
+        rosters = self.rosters.values()
+        draws = list(dict.fromkeys(each.listing.randomness for each in rosters))[-count:]
+        return [each for each in rosters if each.listing.randomness in draws]
 
     def _closer_of(self, roster: Roster) -> Roster | None:
         """The first listing by whose date no committee of that epoch counts any more.
@@ -304,9 +312,9 @@ class Directory:
                 return False
         else:
             makers = notice.parties if isinstance(notice, DealersConflict) else ()
-        last_two = list(self.rosters.values())[-2:]
+        last_two = self._last_draws(2)
         return all(
-            any(each.machine(key) for each in last_two)
+            any(each.is_seated(key) for each in last_two)
             and not self.verdict_on(roster[key])
             and roster[key].operator not in self.revocations
             for key in makers

@@ -9,6 +9,7 @@ The ledger gives each entry a *place* (`registry/ordering.py`), so that all read
 which of two quarrels was first. Until then an entry counts as last, in the order of its arrival.
 """
 
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Container
 
@@ -40,7 +41,7 @@ class Log:
         self.changes = 0  # It rises whenever the words or the standing may have changed.
         self._convicts = convicts
         self._heard: dict[bytes, dict[bytes, int | None]] = defaultdict(dict)  # by registry
-        self._epoch, self._date_s, self._cap = 0, 0, 1
+        self._epoch, self._date_s, self._cap = 0, 0, sys.maxsize  # until there is a listing
         self._standing: Standing | None = None
 
     def __contains__(self, entry: Entry) -> bool:
@@ -68,7 +69,7 @@ class Log:
         return [it for it in unplaced if sum(it.name in each for each in told) < config.majority]
 
     def turn_to(self, epoch: int, date_s: int, cap: int) -> None:
-        """The newest listing. These are the log's only clock.
+        """The newest listing, and the epoch of its draw. Listings are the log's only clock.
 
         A rest goes by their signed dates. An amendment skips a million epochs' numbers, and a
         reader that was away cannot tell how many listings it has missed.

@@ -25,12 +25,6 @@ def may_work(town: Town, *members: int) -> bool:
     return town.directory.may_work(Committee((a, b), (c, d), ()), town.directory.newest.epoch)
 
 
-def with_cap(town: Town, cap: int) -> Town:
-    newest = town.directory.newest
-    town.directory.log.turn_to(newest.epoch, newest.listing.starts_at_s, cap)
-    return town
-
-
 def test_a_complaint_needs_its_makers_signature_and_lapses() -> None:
     town = Town()
     complaint, other = (town.complaint(by, 2) for by in (1, 3))
@@ -70,6 +64,27 @@ def test_a_couple_is_separated_in_every_seat_and_after_a_stall_only_for_the_epoc
     assert not any(may_work(town, *seats) for seats in itertools.permutations(range(4)))
     assert may_work(town, 2, 3, 0, 4) == is_stall
     assert may_work(town.turn(300), 0, 1, 2, 3) == is_stall
+
+
+def test_a_stall_lasts_for_as_long_as_its_draw() -> None:
+    """Otherwise each renewal of the listing would let a host part from two more dealers."""
+    town = Town().accuse((0, 2), (0, 3), ground=Ground.SILENT_DEALER)
+    renewal = replace(town.directory.newest.listing, epoch=2)
+    town.directory.add_roster(town.federation.sign(renewal))
+    town.accuse((0, 4), ground=Ground.SILENT_DEALER)
+    assert [may_work(town, 0, 1, dealer, 5) for dealer in (2, 3, 4)] == [False, False, True]
+
+
+def test_a_host_that_has_lost_its_seat_gets_no_work_in_which_it_would_have_no_voice() -> None:
+    directory = (town := Town()).directory
+    first, pairs = directory.newest.listing, directory.newest.pairs
+    committee = Committee(pairs[0], pairs[1], ())
+    for epoch in (2, 3):
+        listing = replace(first, epoch=epoch, randomness=epoch.to_bytes(32), working=1)
+        unseated = replace(listing, pairs=first.pairs[1:], dealers=first.dealers[1:])
+        directory.add_roster(town.federation.sign(unseated))
+        assert not directory.may_work(committee, 1)
+        assert town.reader().add_notice(town.complaint(0, 1, epoch=1), 0) == (epoch == 2)
 
 
 def test_six_hosts_rest_a_dealer() -> None:
@@ -269,11 +284,10 @@ def test_only_the_accused_hosts_denial_of_that_very_check_frees_the_dealers() ->
 def test_a_group_that_makes_up_machines_loses_them_all_once_its_seats_are_spent(
     evicted: int,
 ) -> None:
-    town = Town()  # forty groups of one, of which one has made up a dozen more
+    town = Town(cap=4)  # forty groups of one, of which one has made up a dozen more
     operators = (f"{group}/m{number}" for number in range(12) for group in ("gate", "lender39"))
     made_up = list(map(town.add, operators))[::2]  # Each has a partner.
     town.turn(300)
-    with_cap(town, 4)
     for number in made_up[:evicted]:
         assert town.evict(number).hear(Forfeit(2, town.keys[number]))
     out = town.accuse(*zip(made_up[evicted:], range(1, 13), strict=False)).out()

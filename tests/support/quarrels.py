@@ -19,7 +19,7 @@ from blindpair.protocol.notices import (
     deny,
     siblings,
 )
-from blindpair.protocol.roster import Machine, Roster
+from blindpair.protocol.roster import Listing, Machine, Roster
 from tests.support.federation import JUDGES, Federation, operator_of
 
 
@@ -34,13 +34,25 @@ def verdict_on(federation: Federation, rosters: Iterable[Roster], key: bytes) ->
     return Verdict(conviction, (first, second))
 
 
+def with_seats(federation: Federation, listing: Listing) -> Listing:
+    """Each volunteer hosts with the next, unless they are of one group, and all of them deal."""
+    groups = [machine.group for machine in federation.machines]
+    seats = range(JUDGES, len(groups))
+    neighbours = zip(seats[::2], seats[1::2], strict=False)
+    pairs = tuple((a, b) for a, b in neighbours if groups[a] != groups[b])
+    return replace(listing, pairs=pairs, dealers=tuple(seats), working=len(pairs))
+
+
 class Town:
     """Volunteers by number. 0 hosts with 1, 2 with 3, and so on, and all of them deal.
 
     Any forty in a row are of different groups.
     """
 
-    def __init__(self, size: int = 40, federation: Federation | None = None) -> None:
+    def __init__(
+        self, size: int = 40, federation: Federation | None = None, cap: int = 100
+    ) -> None:
+        self.cap = cap
         self.federation = (federation or Federation([""] * 4)).populate(0)
         self.volunteers: list[Machine] = []
         for number in range(size):
@@ -65,14 +77,10 @@ class Town:
     def turn(self, after_s: int, epoch: int = 0) -> "Town":
         """A new listing, dated so long after the first."""
         listing = self.federation.listing(epoch or max(self.directory.rosters, default=0) + 1)
-        seats, at_s = range(JUDGES, len(listing.machines)), self._began_at_s + after_s
-        pairs = tuple(zip(seats[::2], seats[1::2], strict=False))
-        rules = self.federation.config.rules
+        at_s, rules = self._began_at_s + after_s, self.federation.config.rules
         expires_at_s = at_s + int(rules.epoch_s + rules.roster_grace_s)
-        listing = replace(
-            listing, starts_at_s=at_s, expires_at_s=expires_at_s, pairs=pairs, dealers=tuple(seats)
-        )
-        self.directory.add_roster(self.federation.sign(listing))
+        listing = replace(listing, starts_at_s=at_s, expires_at_s=expires_at_s, group_cap=self.cap)
+        self.directory.add_roster(self.federation.sign(with_seats(self.federation, listing)))
         self.directory.forget(at_s)
         return self
 

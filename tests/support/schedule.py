@@ -36,7 +36,7 @@ LONG = (
     "tests/ledger/test_bad_disks.py",
     "tests/ledger/test_comparison.py",
     "tests/ledger/test_unchecked_copies.py",
-    "tests/bugs/disputes/test_escapes.py",
+    "tests/registry/test_escapes.py",
     "tests/bugs/ledger/test_whole_federation.py",
     "tests/ledger/test_federation.py",
     "tests/lab/test_trial_recovery.py",

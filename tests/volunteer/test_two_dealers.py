@@ -18,7 +18,7 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.channels import Engine
 from blindpair_lab.cheating import cheaters
 from blindpair_lab.cheating.cheaters import flipped
-from tests.bugs.disputes.test_escapes import running
+from tests.registry.test_escapes import running
 from tests.support.asking import MODEL
 from tests.support.rig import Rig
 from tests.support.waiting import eventually

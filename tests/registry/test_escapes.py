@@ -15,6 +15,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
+from blindpair.base.errors import Unavailable
 from blindpair.judge import node as judge
 from blindpair.ledger.store import Store
 from blindpair.mpc import check
@@ -33,7 +34,7 @@ from blindpair.protocol.dispatch import (
     decode_from_volunteer,
 )
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.notices import ConflictNotice
+from blindpair.protocol.notices import Accusation, ConflictNotice, Ground, complain
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders, Trick
@@ -122,13 +123,20 @@ class World:
         await eventually(lambda: Seat.HOST_A in asking.ended, 90)
         assert asking.report(Seat.HOST_A)[0].name == "DISPUTED", "the rig is at fault"
 
+    async def quarrel(self) -> None:
+        """The cheater rests itself, with its partner. Only then is a conflict of its passed on."""
+        honest, cheater = self.committee.hosts
+        accusation = Accusation(self.roster.epoch, cheater, honest, Ground.CONFLICT)
+        await self.cheater.member.follower.tell(complain(self.cheater.member.signer, accusation))
+
     async def assert_excluded(self) -> None:
-        """By a verdict, or by a suspension."""
+        """By a verdict, or by a rest."""
         started_s = time.monotonic()
         with contextlib.suppress(TimeoutError):
             await eventually(lambda: not self._may_work(), WAIT_S)
         took_s = time.monotonic() - started_s
         assert not self._may_work(), f"the same committee may work {took_s:.0f} s after the lie"
+        assert not self.directory.is_serving(self.committee.hosts[Side.B])
         assert took_s <= 30
 
     def _may_work(self) -> bool:
@@ -198,7 +206,8 @@ def test_a_liar_cannot_keep_its_pairs_turn_with_conflicts_that_have_no_witness(
         for asking in earlier:
             notice = ConflictNotice(asking.sealed.question.manifest, decoys[asking.id])
             while notice.name not in follower.directory.conflicts:
-                await follower.tell(notice)
+                with contextlib.suppress(Unavailable):  # until it rests
+                    await follower.tell(notice)
                 await asyncio.sleep(0.005)
 
     async def play() -> None:
@@ -286,9 +295,9 @@ def test_a_lie_in_a_committee_of_the_last_epoch_is_judged(tmp_path: Path) -> Non
         async with running(tmp_path, {"deadline_s": 10.0, "epoch_s": 80.0}) as (world, _):
             await eventually(lambda: world.directory.newest.epoch > world.roster.epoch, 100)
             await asyncio.sleep(23)
-            if world._may_work():
-                await world.lie()
-                await world.assert_excluded()
+            assert world._may_work()
+            await world.lie()
+            await world.assert_excluded()
 
     asyncio.run(play())
 
@@ -302,6 +311,7 @@ def test_without_the_ledger_one_eviction_opens_one_view(tmp_path: Path, monkeypa
             askings = [world.ask(2) for _ in range(3)]
             await eventually(lambda: all(asking.is_answered() for asking in askings))
             ledger.kill(0, 1)
+            await world.quarrel()
             notices = (ConflictNotice(a.sealed.question.manifest, conflicts[a.id]) for a in askings)
             sessions = world.cheater.member.follower._sessions.values()
             await asyncio.gather(
