@@ -25,6 +25,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), [admitting parts](admitting-parts.md), [checking tickets](checking-tickets.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
 - The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a full ledger](a-full-ledger.md), [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md), and [trying to break them](breaking-five-replicas.md).
 - The clients: [one agent for each folder](one-agent-for-each-folder.md), [a wait and an hour online](a-wait-and-an-hour-online.md), [where the replay runs](where-the-replay-runs.md), and [an independent review](a-review-of-the-python-client.md).
+- Cheaters: [one for one](one-for-one.md), which overturns say, allowances and rumours.
 - The federation: [upgrading without founding again](upgrading-without-founding-again.md), and [ten groups or a pilot](ten-groups-or-a-pilot.md).
 - **Overturned** by these: [the meter](the-meter.md) and [its debit as the pay](the-debit-is-the-pay.md), with all the fixes that rested on them, and much of [the supervisor](ledger-supervisor.md).
 
@@ -137,7 +138,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 81 | 2 | 3 | 10 |
-| New | 107 | 74 | 4 | 3 | 26 |
+| New | 107 | 82 | 4 | 2 | 19 |
 
 ### Wrong answers, and who can read
 
@@ -240,14 +241,14 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [D1, E1](bug-d1-false-coins.md): two dealers made honest hosts accuse each other. Fixed.
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.** *Unfixable.*
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.** *Unfixable:* a federation of six. *Not reached:* volunteers that fell a group, and the seats that one quarrel costs.
-- [N-disputes-7](bug-n-disputes-7-split-complaints.md): two accusers that tell different registries put a dealer out for nothing. **Open.** *Not reached.*
-- [N-disputes-6](bug-n-disputes-6-backdated-withholdings.md): colluders make one true stall suspend two honest hosts. **Open.** *Tried and failed.*
-- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it. **Partly fixed.** *Not reached.*
-- [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed, but for a gap. *Not reached.*
+- [N-disputes-7](bug-n-disputes-7-split-complaints.md): two accusers that tell different registries put a dealer out for nothing. Fixed.
+- [N-disputes-6](bug-n-disputes-6-backdated-withholdings.md): colluders make one true stall suspend two honest hosts. Fixed.
+- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it. Fixed.
+- [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
-- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.** *Not reached.*
+- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. Fixed.
 - [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.** *Not reached.*
-- [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignored a conflict of an earlier epoch. **Partly fixed.** *Not reached.*
+- [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignored a conflict of an earlier epoch. Fixed.
 - [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. **Open.** *Not reached.*
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. Fixed.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
@@ -258,7 +259,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.** *Not reached.*
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
 - [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. Fixed.
-- [N-disputes-8](bug-n-disputes-8-a-dealer-awaits-its-verdict.md): a lying dealer gets work until its verdict comes. **Open.** *Not reached.*
+- [N-disputes-8](bug-n-disputes-8-a-dealer-awaits-its-verdict.md): a lying dealer gets work until its verdict comes. Fixed.
 - [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Partly fixed.** *Not reached.*
 - [N-evidence-1](bug-n-evidence-1-a-lie-held-back.md): a liar that holds its conflict back is only suspended. **Open.** *Not reached.*
 
@@ -278,7 +279,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
-- [N-parts-2](bug-n-parts-2-committees-outlive-their-epoch.md): a late part, or a second try, finds its committees' epoch forgotten. **Open.** *Not reached.*
+- [N-parts-2](bug-n-parts-2-committees-outlive-their-epoch.md): a late part, or a second try, finds its committees' epoch forgotten. Fixed.
 - [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** *Unfixable:* a write of 2 s or more. *Not reached:* shorter ones.
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.

@@ -50,3 +50,5 @@ The second expected failure remains for a suspension that no majority ever held 
 **Rejected: taking only marked suspensions at a start,** so that a liar could second no accusation there. A wiped registry would then lose a true one that is not yet marked, which trades an honest machine's hour for a cheater's work.
 
 **An independent review** of the third fix found, by reading, that a mark still takes two honest registries of four, as a roster's removal does.
+
+**Since fixed** by [one for one](one-for-one.md). A wiped registry follows the others' logs. It checks a recent quarrel for itself, and takes an older one from two of them, which [SECURITY](../docs/SECURITY.md) states as a limit. `tests/protocol/test_log.py` shows it.

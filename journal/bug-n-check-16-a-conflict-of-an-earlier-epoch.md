@@ -21,3 +21,5 @@ Asking needed room on disk, and ended a registry that had none (`test_missed_ros
 
 **What remains,** as expected failures. An amendment skips an unknown number of epochs, so the last one before it cannot be named. To take whichever a registry offers would let one liar revive any old epoch. To take it on the word of two was not built.
 An epoch that was spoilt has no roster, so the count stops there too. A restart during a draw can spoil one, and so can a lying registry.
+
+**Since fixed** by [one for one](one-for-one.md). A registry fetches whichever earlier rosters the others hold. `tests/registry/test_peers.py` shows it.

@@ -38,3 +38,5 @@ The hearings come one after another, so several slow ones can pass the 20 s, as 
 A second independent review showed that with real volunteers: `test_a_partner_can_bring_each_lie...`, in `bugs/disputes/test_dropped_cases.py`, is an expected failure. It needs gateways to go on using the pair after its first dispute. In eight simulated runs with one seat for each volunteer, no liar got to tell a second lie.
 By reading, a partner that never hears of a conflict is suspended too. No fix was built: more records would pass a volunteer's memory limit, and the rules above were found unsound.
 That review also read the bound of 64, and found that it shields no liar: a machine's first verdict always has room.
+
+**Since fixed** by [one for one](one-for-one.md). One verdict frees the convict's partner, whatever else the convict signed. `tests/protocol/test_standing.py` shows it.

@@ -17,3 +17,5 @@ Two hosts can name dealers that never dealt, so those report too, on the word of
 **What it does not cover.** A conflict that waits behind another, and is bound only after that one's verdict, makes no rumour unless it is reported again. Each use of that costs the attackers an eviction.
 
 **An independent review** read the rumours. A host that hears one reports it, and that report opens a view only under the rule for any other: as its first, and once both hosts must answer for it.
+
+**Since fixed** by [one for one](one-for-one.md). No conflict waits behind another, and registries pass every quarrel on to each other. `tests/registry/test_registries.py` shows it.

@@ -24,3 +24,5 @@ These figures are for an hour of the real draw and the real `Suspensions`, as in
 Counting a report whose maker has no say would keep the promise. But colluders that are out anyway could then add any number for nothing, which is this bug again.
 
 **Test.** `test_colluders_that_add_false_withholdings_to_a_true_one_pay_for_it`, in `tests/registry/test_suspension.py`, is expected to fail both ways. The test before it fails with the fix that was undone.
+
+**Since fixed** by [one for one](one-for-one.md). Stalls no longer add up to a quarrel. `tests/protocol/test_standing.py` shows it.

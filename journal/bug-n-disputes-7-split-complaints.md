@@ -16,3 +16,5 @@ Each accuser has spent its say at two registries, so the two can do this once an
 - Suspending the accused only if a majority hold the same accuser lets a real cheater stay in, by having accomplices accuse it first at some registries.
 
 **Test.** `tests/bugs/disputes/test_split_complaints.py`, an expected failure.
+
+**Since fixed** by [one for one](one-for-one.md). The ledger now orders the two complaints, and every registry charges the first. `tests/registry/test_ordering.py` shows it.

@@ -9,3 +9,5 @@
 **Test.** `bugs/disputes/test_slow_dealer_verdict.py`, whose case with slow judges is expected to fail.
 
 **Open.** No fix has been tried. The registries could hold both dealers out as they do the hosts. That takes a new kind of quarrel, and would suspend the honest dealer too, as in [D8](bug-d8-lies-that-went-free.md).
+
+**Since fixed** by [one for one](one-for-one.md). Two dealers that contradict each other rest at once. `tests/judge/test_slow_dealer_verdict.py` shows it.

@@ -9,3 +9,5 @@ The client could stop counting a committee whose epoch its own roster shows to b
 That also lengthens the life of old models and of conflicts, which the rules of exclusion rest on, so it was not tried here.
 
 Seed 910001 of the same run found another fault of parts, which is mended. A second try forgot the length of its parts, and admission took all the 500 tokens that remained with one second to spare, as it does for a retry. A paid question now keeps its length of part.
+
+**Since fixed** by [one for one](one-for-one.md). One constant says how long a committee counts and its epoch is honoured. `tests/protocol/test_directory.py` shows it.

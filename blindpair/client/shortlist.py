@@ -14,10 +14,15 @@ from collections.abc import Set
 from dataclasses import dataclass
 
 from blindpair.base.errors import Unavailable
-from blindpair.protocol.assignment import MAX_COMMITTEES, Committee, draw_committee
+from blindpair.protocol.assignment import (
+    COMMITTEE_LIFE_S,
+    MAX_COMMITTEES,
+    Committee,
+    draw_committee,
+)
 from blindpair.protocol.roster import Roster
 
-MEMORY_S = 600
+MEMORY_S = COMMITTEE_LIFE_S
 """How long a committee counts. Committees end with their epoch, so it cannot be for ever.
 
 No client asks again by itself for this long: a question gets new committees only from a person.

@@ -55,7 +55,7 @@ _MONTH_S = 30 * 86400
 _TROUBLES = {
     State.EVICTED: "Evicted: two judges found that a machine of yours signed wrong work, which "
     "faulty memory can also cause. Your group can ask for the evidence, and for reinstatement.",
-    State.SUSPENDED: "Resting for up to an hour, after a dispute that nobody could decide, or "
+    State.SUSPENDED: "Resting for about an hour, after a dispute that nobody could decide, or "
     "with the rest of your group after several. It does not mean that you are thought to cheat.",
     State.GONE: "The federation lost touch with this machine, and will take it back shortly. "
     "If it happens often, check the connection or lend less.",

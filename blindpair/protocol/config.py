@@ -89,7 +89,7 @@ class Rules(Message):
     roster_grace_s: float = 600.0  # how long a roster outlives its epoch, if no other follows
     heartbeat_s: float = 1.0
     silence_s: float = 4.0  # a volunteer that a majority has not heard for this long is gone
-    suspension_s: float = 3600.0  # how long one lasts, and a complaint is remembered
+    suspension_s: float = 3600.0  # how long a quarrel's parties rest, after its epoch
 
     max_pairs: int = 5000  # at work, under the heaviest load; any others are a reserve
     operator_share: float = 0.05
