@@ -266,7 +266,9 @@ def _cheaters_among(history: History, parties: list[Conduct], rest: Rest) -> Ite
 
     for liar in parties[:2]:
         for lie in (each for each in liar.corruptions if each.at <= rest.at):
-            if not liar.only_drops:
+            if not _committee(history, liar, lie):  # Then we know only that it has one victim.
+                yield from [liar] * (len(parties) == 2)
+            elif not liar.only_drops:
                 yield from [liar] * are_all_of(_parties(history, liar, lie))
             elif liar is parties[0]:  # a false accuser
                 yield from [liar] * are_all_of(_committee(history, liar, lie))

@@ -9,7 +9,6 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from tests.support.quarrels import verdict_on
 
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.disputes import Prosecute
@@ -26,6 +25,7 @@ from blindpair.protocol.dispatch import TokenConflict
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import HEARING_S as LONGEST_HEARING_S
 from blindpair.protocol.evidence import KEPT_S, HostCharge
+from blindpair.protocol.notices import ConflictNotice
 from blindpair.volunteer import evidence
 from blindpair.volunteer.capacity import seats_for
 from blindpair_lab.cheating.orders import Orders, Trick
@@ -41,6 +41,7 @@ from tests.support.committee import LiveCommittee
 from tests.support.federation import LENDERS
 from tests.support.known_bugs import known_bug
 from tests.support.paper import on_paper
+from tests.support.quarrels import verdict_on
 from tests.support.rig import SEATS
 from tests.support.waiting import eventually
 
@@ -204,8 +205,8 @@ def test_a_lie_that_is_signed_once_the_record_has_gone_is_convicted_or_opens_no_
     rig.wait(0.5)
     of_a, of_b = (tokens_at(asking, side, 0) for side in Side)
     lie = signed_by_b(rig, asking, 0, of_b.sealed, Transcript((b"false",)))
-    forward(rig, asking, TokenConflict((of_a, lie)))
-    rig.pass_on()
+    forward(rig, asking, proof := TokenConflict((of_a, lie)))
+    rig.pass_on(ConflictNotice(asking.sealed.question.manifest, proof))  # as the liar's own first
     if rig.member(Seat.DEALER_B).submissions:
         assert rig.member(Seat.HOST_A).submissions, "a view opens, and its partner has no record"
         assert asking.committee.hosts[Side.B] in culprits(rig, asking)
