@@ -27,6 +27,9 @@ The sketch put notices and listings in one log in the ledger. We weighed three h
 | Each notice carries Merkle paths to a signed root | One honest source is enough, however old the entry | About 1.4 kB more for each entry, and a new field for both clients |
 | **Entries by link, with their parties' operators; only their hashes in the ledger** | One path. A registry's part of the ledger is at most 270 kB, and needs no pruning | An entry older than the kept rosters rests on the word of two of four registries. Two liars can thus rest anybody, as two votes already could |
 
+With 10,000 volunteers of whom half rest, the log is 512 kB, where one listing is 1.18 MB. Checking and appending a complaint takes 0.17 ms of processor time, reckoning the whole log again 22 ms,
+and taking it from four registries at a start 0.17 s. That is one run, on a busy machine.
+
 The ledger's order matters only when two quarrels name one machine at the same moment. Without it, two accusers that each tell half of the registries put a dealer out and stay in ([N-disputes-7](bug-n-disputes-7-split-complaints.md)).
 A place is the revision of the *second* registry's write. With the first, a liar could reserve an early place for a notice that it keeps hidden.
 

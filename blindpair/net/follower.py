@@ -54,6 +54,7 @@ class Session:
         self.wanted: asyncio.Queue[Certificate] = asyncio.Queue(4 * MAX_EPOCHS)
         self._turn = asyncio.Lock()
         self._rate_limit = RateLimit()
+        self._void = 0  # lines of its log that we have checked in vain, and not yet charged for
         self._replies: asyncio.Queue[heartbeat.Reply] = asyncio.Queue(1)
 
     async def run(self, *jobs: Coroutine[Any, Any, None]) -> None:
@@ -87,7 +88,12 @@ class Session:
         if self._replies.empty():
             self._replies.put_nowait(heartbeat.Ruling("the link broke"))
 
+    def read_log(self, directory: Directory, words: tuple[Word, ...]) -> None:
+        self._void += directory.add_words(words, self.link.peer)
+
     async def next_update(self) -> heartbeat.Update:
+        void, self._void = self._void, 0
+        await self._rate_limit.pay(void * heartbeat.FRAMES_PER_CHECK)
         while True:
             frame = await self.link.receive(heartbeat.LINK_SILENCE_S)
             await self._rate_limit.pay_for(frame)
@@ -326,7 +332,7 @@ class Follower:
                 with contextlib.suppress(PeerFault):
                     self._take_told(notice, session.link.peer)
             if self._reads_log:
-                self._take_log(update.log, update.is_log_whole, session.link.peer)
+                self._take_log(session, update)
             # Its own alone, or it could bury another registry's under false ones.
             if own := tuple(e for e in update.endorsements if e.key == session.link.peer.hex()):
                 self.endorsements[session.link.peer] = own
@@ -349,11 +355,11 @@ class Follower:
         roster = self.directory.rosters[letter.epoch]
         return roster.partner(letter.sender) == self._enrolment.machine.key
 
-    def _take_log(self, words: tuple[Word, ...], is_whole: bool, registry: bytes) -> None:
+    def _take_log(self, session: Session, update: heartbeat.Update) -> None:
         before = self.directory.log.changes, self.has_read_log
-        self.directory.add_words(words, registry)
-        if is_whole:
-            self._whole_logs.add(registry)
+        session.read_log(self.directory, update.log)
+        if update.is_log_whole:
+            self._whole_logs.add(session.link.peer)
         if before != (self.directory.log.changes, self.has_read_log):
             self._announce()
 

@@ -29,10 +29,11 @@ from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
 from blindpair.protocol.standing import Entry, Standing
 
 MAX_EPOCHS = 32
+_MOST_HONOURED = 24  # Where epochs are very short, the other places are for their last disputes.
 MAX_REVOCATIONS_PER_GROUP = 1024
 MAX_EVICTIONS_PER_REGISTRY = 256  # of mirrors
 MAX_MAIL_PER_SENDER = 4  # its newest letters
-MAX_UNCHECKED = 4096  # of one registry's words, while they wait for their epoch's roster
+MAX_UNCHECKED = 1024  # of one registry's words, while they wait for their epoch's roster
 MAX_CLOCK_SKEW_S = 60
 PASSING_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
 
@@ -147,16 +148,21 @@ class Directory:
                 return self.add_mail(notice, now_s)
         return self._append(notice)
 
-    def add_words(self, words: Iterable[Word], registry: bytes) -> None:
-        """Lines of that registry's log. One that we can check ourselves needs no second word."""
+    def add_words(self, words: Iterable[Word], registry: bytes) -> int:
+        """Lines of that registry's log. One that we can check ourselves needs no second word.
+
+        Returns how many we checked in vain, so that a liar's link can be slowed for them.
+        """
+        void = 0
         for word in words:
             self.log.hear(word, registry, self.config)
             if word.entry in self.log:
                 continue
             if word.entry.notice.epoch in self.rosters:
-                self._append(word.entry.notice)
+                void += not self._append(word.entry.notice)
             else:
                 self._unchecked.setdefault(registry, deque(maxlen=MAX_UNCHECKED)).append(word.entry)
+        return void
 
     def is_told_by(self, registries: Container[bytes]) -> bool:
         """Whether their whole logs, between them, show every rest that no roster shows yet.
@@ -281,8 +287,10 @@ class Directory:
         """
         later = [each for each in self.rosters.values() if each.epoch > roster.epoch]
         ends_s = min([roster.listing.expires_at_s, *(it.listing.starts_at_s for it in later[:1])])
-        closers = (each for each in later if each.listing.starts_at_s >= ends_s + COMMITTEE_LIFE_S)
-        return next(closers, None)
+        for count, each in enumerate(later, 1):
+            if each.listing.starts_at_s >= ends_s + COMMITTEE_LIFE_S or count == _MOST_HONOURED:
+                return each
+        return None
 
     def _is_stale(self, roster: Roster) -> bool:
         """By its own dates. It may have been replayed to us, without the listings that followed."""

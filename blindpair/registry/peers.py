@@ -83,7 +83,7 @@ class Peers:
                     if isinstance(notice, Lasting):
                         await self._adopt(notice)
             before = directory.log.changes, len(self._whole)
-            directory.add_words(update.log, peer)
+            session.read_log(directory, update.log)
             if update.is_log_whole:
                 self._whole.add(peer)
             if before != (directory.log.changes, len(self._whole)):

@@ -303,6 +303,7 @@ class Server:
                     link.post(self._fetched(epoch))
                 case heartbeat.Report(notice):
                     link.post(encode(await self._rule_on(notice, link.peer)))
+                    await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
                 case _:
                     raise PeerFault("that request may be made only once")
 

@@ -122,4 +122,4 @@ def test_readers_agree_once_the_entries_have_their_places(
     agreed = Standing(entries, cap, history.convicts)
     assert (log.standing.resting, log.standing.parted) == (agreed.resting, agreed.parted)
     log.turn_to(epoch=2, date_s=100, cap=cap)
-    assert log.words == log.standing.resting == {}
+    assert (log.words, log.standing.resting) == ({}, {})

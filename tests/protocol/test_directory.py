@@ -46,6 +46,15 @@ def test_a_lie_in_the_last_attempt_of_an_epoch_can_lead_to_a_rest(
     assert town.out() == {0, 1}
 
 
+def test_however_short_the_epochs_one_takes_no_work_well_before_it_is_dropped() -> None:
+    town, after_s = Town(8), 0
+    while town.directory.is_honoured(1):
+        town.turn(after_s := after_s + 1)
+    for _ in range(6):  # as the registries then space them
+        town.turn(after_s := after_s + 29)
+    assert town.hear(town.complaint(0, 1, epoch=1))
+
+
 def test_an_old_roster_that_is_replayed_is_not_honoured_again() -> None:
     town = Town(8)
     old = town.directory.newest.signed

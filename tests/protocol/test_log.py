@@ -90,6 +90,13 @@ def test_a_registry_cannot_put_a_void_notice_ahead_of_a_true_one() -> None:
     assert (town.out(), len(town.directory.log.words)) == ({1, 2}, 1)
 
 
+def test_a_registry_is_charged_for_each_void_line_that_it_makes_us_check() -> None:
+    town = Town().accuse((1, 2))
+    (accomplice := town.reader()).add_notice(town.complaint(4, 1), 0)
+    words = town.directory.log.in_order() * 5 + accomplice.log.in_order() * 3
+    assert town.reader().add_words(words, town.federation.registries[LIAR].public) == 3
+
+
 def test_a_registry_cannot_fill_our_memory() -> None:
     town = with_an_old_quarrel()
     reader, [true] = town.reader(), town.directory.log.in_order()

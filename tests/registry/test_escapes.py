@@ -31,6 +31,7 @@ from blindpair.protocol.dispatch import (
     BadTag,
     Dispute,
     TagMismatch,
+    Tell,
     decode_from_volunteer,
 )
 from blindpair.protocol.envelopes import Seat
@@ -105,7 +106,7 @@ class World:
             for message in decode_from_volunteer(await link.receive()):
                 if isinstance(message, AdvertisedCapacity):
                     self.adverts[link.peer] = message
-                else:
+                elif not isinstance(message, Tell):  # It must hear from the registries.
                     self._askings[message.manifest].hear(link.peer, message)
 
     def ask(self, length: int, is_lied_in: bool = False, prompt: str = "") -> Asking:

@@ -229,7 +229,7 @@ class Forger:
                 return replace(message, signed=both)
             case notices.Complaint(accusation):
                 accusation = replace(accusation, accuser=self.speaker.machine.key)
-                return notices.Complaint(accusation, self._attest(accusation.accuser, accusation))
+                return notices.complain(self.turncoats[accusation.accuser].signer, accusation)
             case notices.Verdict(conviction):
                 one, other = (self._attest(k, conviction) for k in self.committee.judges[:2])
                 return notices.Verdict(conviction, (one, other))
