@@ -34,6 +34,7 @@ from blindpair.protocol.notices import (
     check_seats,
 )
 from blindpair.protocol.roster import Roster, decode_signed_roster
+from blindpair.protocol.standing import Entry
 from blindpair.protocol5.suspensions import suspended_until_s
 from blindpair.registry.news import News
 from blindpair.registry.pages import Pages
@@ -62,7 +63,7 @@ class Archive:
             Folder(folder.path / "verdicts").path,
         )
         self._rosters = Folder(folder.path / ROSTERS_FOLDER).path
-        self._opened: dict[tuple[bytes, bytes], bytes] = {}  # manifests, by quarrel and host
+        self._opened: dict[bytes, tuple[Entry, bytes]] = {}  # by host: its quarrel, and a manifest
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._has_news = asyncio.Event()
         self._has_unsaved = False
@@ -213,10 +214,15 @@ class Archive:
             return
         if not (quarrel := directory.standing.quarrel_of(reporter)):
             raise Unavailable("only a resting host's conflict is passed on")
-        self._opened = {by: it for by, it in self._opened.items() if by[0] in directory.log.words}
-        is_first = self._opened.setdefault((quarrel.name, reporter), notice.name) == notice.name
-        if is_first and directory.add_notice(notice, time.time()):
+        self._opened = {host: it for host, it in self._opened.items() if self._is_unsettled(it[0])}
+        _, first = self._opened.setdefault(reporter, (quarrel, notice.name))
+        if first == notice.name and directory.add_notice(notice, time.time()):
             self._news.hurry(committee.members)
+
+    def _is_unsettled(self, quarrel: Entry) -> bool:
+        """Even if the ledger has since put another first. That earns a host no second view."""
+        directory = self._directory
+        return quarrel in directory.log and directory.verdicts.keys().isdisjoint(quarrel.parties)
 
     def _take_letter(self, roster: Roster, letter: Letter, reporter: bytes) -> None:
         if reporter != letter.sender or is_in_reserve(roster, reporter):

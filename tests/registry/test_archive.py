@@ -164,6 +164,20 @@ async def test_a_quarrel_opens_the_views_of_two_attempts_at_most(tmp_path: Path)
     assert len(directory.conflicts) == 2, "a convict pays nothing more for a view"
 
 
+async def test_a_host_gets_no_second_view_when_the_ledger_puts_another_quarrel_first(
+    tmp_path: Path,
+) -> None:
+    town = Town(tmp_path)
+    (archive, directory), (other, elsewhere) = town.start(Ledger()), town.start(Ledger())
+    await archive.take(town.complaint(town.host, town.partner), b"")
+    await archive.take(first := town.conflict(), town.host.key)
+    await other.take(town.complaint(town.host, town.dealers[0]), b"")
+    directory.log.keep(replace(elsewhere.log.in_order()[0], place=1))
+    assert directory.is_out(town.dealers[0])
+    await archive.take(town.conflict(), town.host.key)
+    assert list(directory.conflicts) == [first.name]
+
+
 async def test_a_volunteer_is_told_only_what_it_must_act_on(tmp_path: Path) -> None:
     town = Town(tmp_path)
     archive, directory = town.start(Ledger())
