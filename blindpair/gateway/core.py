@@ -390,6 +390,13 @@ class Core:
             for attempt in [self.attempts[each] for each in lost.seats if each in self.attempts]:
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)
 
+    def read_directory(self, now_s: float) -> None:
+        """A rest does not wait for the boundary: until then, a host would have no voice."""
+        if self._rests.update(now_s):
+            for attempt in [each for each in self.in_flight if each.state is State.RUNNING]:
+                if self._rests.end(attempt.seats, now_s):
+                    self._fail(attempt, Ending.MEMBER_LOST, now_s)
+
     def _take_output(self, attempt: Attempt, seat: Seat, delivery: Delivery, now_s: float) -> None:
         """Even after the attempt has failed: a liar may quit before its partner's word has come."""
         try:

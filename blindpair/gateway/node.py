@@ -75,7 +75,7 @@ async def run(settings: Settings) -> None:
         async with (
             serving,
             belong(member, settings.metrics_listen),
-            background(gateway.keep_ticking()),
+            background(gateway.keep_ticking(), gateway.keep_following()),
         ):
             await gateway.keep_posting()
 
@@ -115,6 +115,12 @@ class Gateway:
             await asyncio.sleep(until_next(batch_s))
             boundary_s = round(time.time() / batch_s) * batch_s
             self.core.tick(time.monotonic(), int(boundary_s))
+            self._carry_out()
+
+    async def keep_following(self) -> None:
+        while True:
+            await self._member.follower.changed()
+            self.core.read_directory(time.monotonic())
             self._carry_out()
 
     async def keep_posting(self) -> None:

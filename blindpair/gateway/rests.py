@@ -27,14 +27,14 @@ class Rests:
         self._out_since_s: dict[bytes, float] = {}
         self._beyond_hope: set[bytes] = set()  # whom no verdict would bring back in time
 
-    def update(self, now_s: float) -> None:
-        """Call it before the questions below."""
+    def update(self, now_s: float) -> bool:
+        """Call it before the questions below. Returns whether their answers may have changed."""
         directory = self._directory
         if not directory.rosters:
-            return
+            return False
         roster, standing = directory.newest, directory.standing
         if self._version == (version := (directory.log.changes, roster.epoch, roster.version)):
-            return
+            return False
         self._version = version
         self._beyond_hope = {
             *directory.verdicts,
@@ -43,6 +43,7 @@ class Rests:
         }
         out = self._beyond_hope.union(standing.resting, self._without_seats())
         self._out_since_s = {key: self._out_since_s.get(key, now_s) for key in out}
+        return bool(out)
 
     def bar(self, members: Collection[bytes]) -> bool:
         """Whether no attempt may start on that committee."""

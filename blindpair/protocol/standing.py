@@ -78,6 +78,7 @@ class Standing:
         self.parted: set[frozenset[bytes]] = set()  # couples that a stall keeps apart
         self.benched: set[bytes] = set()  # dealers that sit out the epoch
         self._cap, self._convicts = cap, convicts
+        self._stood_in: set[bytes] = set()  # convicts that were dealers in a check that counts
         self._dealers_left: Counter[bytes] = Counter()  # by host
         self._kept_waiting: dict[bytes, set[str]] = defaultdict(set)  # hosts' groups, by dealer
         entries = list(entries)
@@ -109,7 +110,9 @@ class Standing:
                 if self._is_new_stall(entry, accusation):
                     self._part(accusation, group_of(entry.parties[accusation.accuser]))
             case _:
-                for key, seats in self._prices(entry).items():
+                if HOST_PRICE in (prices := self._prices(entry)).values():
+                    self._stood_in |= entry.parties.keys() - prices.keys()
+                for key, seats in prices.items():
                     self.resting[key] = Rest(entry.parties[key], seats, entry)
                     self.spent[group_of(entry.parties[key])] += seats
 
@@ -132,7 +135,10 @@ class Standing:
         couple, dealers = notice.parties[:2], notice.parties[2:]
         prices = dict.fromkeys(couple, 1)
         if isinstance(notice, Complaint) and self._blames_dealers(notice.accusation):
-            prices = dict.fromkeys(couple, HOST_PRICE) | dict.fromkeys(dealers, 1)
+            # A convict's seat has bought no rest, so it can stand for one dealer, once. Otherwise
+            # a host would go free for lying just as one of its dealers was evicted.
+            unpaid = [key for key in dealers if key not in self._convicts or key in self._stood_in]
+            prices = dict.fromkeys(couple, HOST_PRICE) | dict.fromkeys(unpaid or dealers, 1)
         is_void = any(self._has_paid(key, group_of(parties[key])) for key in prices)
         return {} if is_void else prices
 

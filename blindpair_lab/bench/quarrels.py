@@ -174,7 +174,8 @@ class Hour:
 
 def measure(attack: Attack, runs: int = RUNS) -> Harm:
     """Each figure is a mean of the runs, for the tactic that makes it highest."""
-    tactics = [Hour.send_garbage, Hour.forge_in_twos, *[Hour.lie_unjudged] * attack.jams_judges]
+    tactics = [Hour.send_garbage, *[Hour.lie_unjudged] * attack.jams_judges]
+    tactics += [Hour.forge_in_twos] * (attack.groups > 1 or attack.share > 0)
     means = []
     for tactic in tactics:
         harms = (Hour(attack, Random(seed)).play(tactic) for seed in range(runs))

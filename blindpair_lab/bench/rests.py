@@ -26,7 +26,7 @@ from blindpair_lab.bench.paper import Paper
 from blindpair_lab.trial.exclusion import EXCLUSION_S
 
 _ANSWER_S, _PROMPT_S = 50.0, 4.0  # A retry reads the prompt again, and then gives the rest.
-_NOTICE_S = (0.1, 0.5)  # from a lie's detection until the gateway has the complaint
+_NOTICE_S = (0.2, 1.2)  # from a lie, through its check, until the gateway has the complaint
 _ROSTER_WAITS_S = 20.0  # for a verdict, before it removes those who rest for a signed lie
 _LOTS = 1000
 
@@ -144,6 +144,7 @@ class Peak:
                     self._later(after_s, partial(self._lie, attempt, Seat(seat)))
 
     def _end_attempts(self) -> None:
+        self._rests.update(self._now_s)
         for key in [key for key in self._running if self._rests.bar([key])]:
             live = [each for each in self._running.pop(key) if each.ends_at_s > self._now_s]
             for attempt in live:
@@ -175,6 +176,7 @@ class Peak:
         else:
             counts = paper.complain(attempt.epoch, *(parties := [host, liar, *dealers * signs]))
         if counts:
+            self._end_attempts()
             self._later(_ROSTER_WAITS_S * signs, partial(self._replace_the_out, *parties))
         if signs and seat.is_host and paper.directory.standing.quarrel_of(host):
             self._later(self._random.uniform(*self._load.verdict_s), partial(self._evict, liar))
@@ -183,6 +185,7 @@ class Peak:
 
     def _evict(self, liar: bytes) -> None:
         self._paper.evict(liar)
+        self._end_attempts()
         self._replace_the_out(liar)
 
     def _replace_the_out(self, *keys: bytes) -> None:

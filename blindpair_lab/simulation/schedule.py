@@ -139,7 +139,7 @@ def _faults(random: Random, is_real: bool) -> list[ScheduledFault]:
     count = random.choice((0, 1, 1, 2, 2, 3, 4, 6))
     faults = [_fault(random, random.uniform(0, 8 + 4 * number)) for number in range(count)]
     for _ in range(random.choice((0, 1, 1, 2)) if is_real else 0):
-        trick = random.choice([each for each in Trick if each is not Trick.WITHHELD])
+        trick: Trick = random.choice([each for each in Trick if each is not Trick.WITHHELD])
         is_withheld = trick is Trick.UNOPENED and count % 2  # They are two forms of one trick.
         trick = Trick.WITHHELD if is_withheld else trick
         faults.append(ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=trick))

@@ -28,12 +28,12 @@ def fail_a_check_elsewhere(world: Rehearsal, committee: list[Volunteer]) -> Volu
 
 
 @pytest.mark.parametrize("accused", [Seat.HOST_B, Seat.DEALER_A])
-def test_a_rest_that_no_verdict_will_end_stops_the_attempt_within_a_batch(accused: Seat) -> None:
+def test_a_rest_that_no_verdict_will_end_stops_the_attempt_at_once(accused: Seat) -> None:
     world = Rehearsal(volunteers=40)
     person = midway(world)
     committee = world.committee_of(person)
     accuse(world, committee[Seat.HOST_A].key, committee[accused].key)
-    world.run(world.rules.batch_s)
+    world.core.read_directory(world.now_s)
     assert not world.core.in_flight
     world.finish()
     assert person.is_answered

@@ -1,9 +1,9 @@
 """A host that signs a lie must answer for it, whatever its partner did before."""
 
 import pytest
-from tests.support.quarrels import Town
 
 from tests.support.known_bugs import known_bug
+from tests.support.quarrels import Town
 
 FIRST_LIAR, SECOND_LIAR = 0, 1
 STAYS_IN = known_bug("D9", "the second liar is neither judged nor at rest")
@@ -41,3 +41,20 @@ def test_a_convicts_other_conflicts_rest_nobody() -> None:
     town.evict(0)
     assert not any(map(town.hear, complaints))
     assert town.out() == set()
+
+
+@pytest.mark.parametrize("is_evicted_first", [False, True])
+def test_a_liar_answers_for_a_lie_beside_a_dealer_that_is_evicted_for_another(
+    is_evicted_first: bool,
+) -> None:
+    town = Town().evict(2) if is_evicted_first else Town()
+    town.fail_check(0, 1, 2, 3)
+    assert (town if is_evicted_first else town.evict(2)).out() == {0, 1, 3}
+
+
+def test_but_a_convict_pays_for_only_one_failed_check_and_two_free_the_hosts() -> None:
+    town = Town().evict(2)
+    town.fail_check(0, 1, 2, 3)
+    town.fail_check(4, 5, 2, 6)
+    assert town.out() == {0, 1, 3}
+    assert town.evict(3).out() == set()

@@ -9,8 +9,9 @@ from blindpair.model import catalogue
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import step_sizes
 from blindpair.mpc.schedule import engine_for
-from tests.registry.test_suspension import Town
+from blindpair.registry.outlook import VERDICT_DUE_S
 from tests.support.known_bugs import known_bug
+from tests.support.quarrels import Town
 
 UPLOAD_BYTES_PER_S = 100e6 / 8  # a volunteer's default
 
@@ -25,6 +26,7 @@ def test_no_honest_member_is_suspended_while_its_evidence_is_on_its_way(name: st
     last = mock.Mock(statement=mock.Mock(side=Side.A, step=steps - 1))
     took_s = 2 * sum(chain(*step_sizes(model, job, last))) / UPLOAD_BYTES_PER_S
     town = Town()
-    town.conflict(1, 2, 3, 4)
-    honest = town.out(took_s) - {1}
+    town.fail_check(0, 1, 2, 3)
+    # Gateways give them no work meanwhile in any case. A roster's removal lasts for the epoch.
+    honest = town.out() - {1} if took_s >= VERDICT_DUE_S else town.evict(1).out()
     assert not honest, f"{len(honest)} honest machines are out after {took_s:.0f} s"

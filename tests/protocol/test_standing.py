@@ -248,6 +248,7 @@ def test_a_convicts_partner_keeps_its_say_against_the_next_liar() -> None:
 def test_a_dealer_that_is_out_lends_no_accomplice_a_failed_check(is_evicted: bool) -> None:
     """Otherwise each accomplice's one seat would cost two honest groups three each."""
     town = Town().evict(2) if is_evicted else Town().accuse((9, 2))
+    town.fail_check(10, 11, 2, 12)  # A convict's own seat pays for this one.
     before = town.out()
     town.fail_check(0, 1, 2, 3)
     assert town.out() == before
