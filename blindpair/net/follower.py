@@ -289,9 +289,8 @@ class Follower:
                 await asyncio.sleep(random.uniform(retry_s / 2, retry_s))
 
     async def _join(self, link: Link) -> None:
-        newest = self.directory.newest.signed.certificate if self.directory.rosters else None
         ruling = await link.call(
-            heartbeat.Join(self._enrolment, newest), heartbeat.decode_reply, REQUEST_TIMEOUT_S
+            heartbeat.Join(self._enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S
         )
         self.objection = ruling.objection if isinstance(ruling, heartbeat.Ruling) else ""
         if self.objection:
@@ -314,10 +313,12 @@ class Follower:
             del self._sessions[registry]
 
     async def _heartbeat(self, session: Session) -> None:
+        newest = self.directory.newest.signed.certificate if self.directory.rosters else None
         while True:
             is_leaving = self.draining or time.monotonic() < self.away_until_s
-            beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness())
+            beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness(), newest)
             session.link.post(encode(beat))
+            newest = None
             # The registries go by an amendment's rules a little before it is in force.
             configs = (self.directory.config, self.directory.latest)
             await asyncio.sleep(min(config.rules.heartbeat_s for config in configs))

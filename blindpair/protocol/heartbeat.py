@@ -1,6 +1,9 @@
 """What machines and registries say to each other. All of it goes over one link.
 
 Heartbeats go up and updates come down at any time. A machine has one request under way at most.
+
+Release 0.4.0 can read a `Join`, its `Ruling` and the first `Update`. That is how a machine on
+either side of the upgrade gets the chain, and learns from it what to install.
 """
 
 from typing import Annotated
@@ -29,13 +32,14 @@ class Join(Message, tag="join"):
     """The first message. Answered by a `Ruling`."""
 
     enrolment: Enrolment
-    newest: Certificate | None = None  # in case the registry has lost all record of signing it
 
 
 class Heartbeat(Message, tag="heartbeat"):
     draining: bool
     config_version: Count = 1  # the latest for which the machine has all that it needs
     fullness: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0  # of a host's seats, in percent
+    # Only in a link's first, in case the registry has lost all record of signing it.
+    newest: Certificate | None = None
 
 
 class Download(Message, tag="download"):
@@ -86,7 +90,7 @@ class Update(Message, tag="update"):
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
     # Only to gateways, judges and registries: what is new in this registry's log, in its order.
     log: Annotated[tuple[Word, ...], msgspec.Meta(max_length=MAX_WORDS_PER_REPLY)] = ()
-    is_log_whole: bool = False  # it has now told all that it holds, and every lasting notice
+    is_log_whole: bool | None = None  # it has now told all of it, and every lasting notice
 
 
 Request = Join | Download | Newest | Upholding | Follow | Heartbeat | Fetch | Report

@@ -98,13 +98,14 @@ class Feed:
         notices = self._take_notices()
         chain = None if self._chain is self._directory.chain else self._directory.chain
         self._chain = self._directory.chain
-        has_room = len(notices) < heartbeat.MAX_NOTICES_PER_REPLY  # Verdicts come before the log.
+        # The chain and the verdicts come before the log.
+        has_room = not chain and len(notices) < heartbeat.MAX_NOTICES_PER_REPLY
         is_due = self._reads_log and has_room and self._whole_at != self._directory.log.changes
         if not (certificates or notices or chain or is_due):
             return None
         is_mirror = self._machine is not None and self._machine.role is Role.MIRROR
         endorsements = self._endorsements() if is_mirror and rosters else ()
-        words, is_whole = self._take_words() if is_due else ((), False)
+        words, is_whole = self._take_words() if is_due else ((), None)
         return heartbeat.Update(certificates, notices, endorsements, chain, words, is_whole)
 
     def _take_words(self) -> tuple[tuple[Word, ...], bool]:
@@ -202,12 +203,9 @@ class Server:
     async def handle(self, link: Link) -> None:
         try:
             match await _receive(link, RateLimit()):
-                case heartbeat.Join(enrolment, newest):
+                case heartbeat.Join(enrolment):
                     self._archive.require_unsuspended(link.peer)
-                    presence = self._attendance.join(link.peer, enrolment)
-                    if newest:
-                        self._attendance.note_signed(newest)
-                    await self._attend(link, presence)
+                    await self._attend(link, self._attendance.join(link.peer, enrolment))
                 case heartbeat.Report(Revocation() as notice):  # a group need run no machine
                     await self._archive.take(notice, link.peer)
                     link.post(encode(heartbeat.Ruling()))
@@ -296,8 +294,11 @@ class Server:
             request = await _receive(link, rate_limit)
             self._attendance.require_current(presence)
             match request:
-                case heartbeat.Heartbeat(draining, config_version, fullness):
+                case heartbeat.Heartbeat(draining, config_version, fullness, newest):
                     self._attendance.hear(presence, draining, config_version, fullness)
+                    if newest:
+                        self._attendance.note_signed(newest)
+                        await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
                     link.post(self._fetched(epoch))
@@ -343,7 +344,7 @@ class Server:
             if is_paced:
                 rest_s = len(self._sessions) / UPDATES_PER_S
                 await _briefly(new_epoch, min(rest_s, due_s - clock.time()))
-            if not (update and (update.notices or update.log)):  # or else there may be more
+            if not (update and (update.chain or update.notices or update.log)):  # or more may wait
                 await _briefly(changed, due_s - clock.time())
 
     async def _probe(self, presence: Presence) -> None:

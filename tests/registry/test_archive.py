@@ -95,8 +95,8 @@ class Town:
         """What each volunteer is sent, if anything. None gets the log."""
         told = {}
         for machine in self.roster.listed(Role.VOLUNTEER):
-            update = Feed(directory, machine, self.federation.registries[0]).take()
-            assert update
+            feed = Feed(directory, machine, self.federation.registries[0])
+            [update] = iter(feed.take, None)
             assert not update.log
             told[machine.key] = list(update.notices)
         return {key: notices for key, notices in told.items() if notices}

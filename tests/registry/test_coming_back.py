@@ -197,10 +197,10 @@ def test_a_gateway_gives_an_unsigned_liar_no_work_while_the_ledger_is_down() -> 
     victim = next(at for at, key in enumerate(town.keys) if key not in committee.members)
     town.accuse((victim, town.keys.index(committee.dealers[0])))
     registry = town.federation.registries[0]
-    update = Feed(town.directory, town.federation.add(Role.GATEWAY, "gate"), registry).take()
-    assert update
+    feed = Feed(town.directory, town.federation.add(Role.GATEWAY, "gate"), registry)
     assert gateway.may_work(committee, 1)
-    gateway.add_words(update.log, registry.public)
+    for update in iter(feed.take, None):
+        gateway.add_words(update.log, registry.public)
     assert not gateway.may_work(committee, 1), "only the roster can put it out"
 
 
