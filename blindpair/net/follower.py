@@ -23,7 +23,6 @@ from blindpair.protocol.config import Config, Registry, Role
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
-from blindpair.protocol.log import Word
 from blindpair.protocol.notices import Complaint, Letter, Logged, Notice, Verdict, write_letter
 from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
 
@@ -88,8 +87,8 @@ class Session:
         if self._replies.empty():
             self._replies.put_nowait(heartbeat.Ruling("the link broke"))
 
-    def read_log(self, directory: Directory, words: tuple[Word, ...]) -> None:
-        self._void += directory.add_words(words, self.link.peer)
+    def read_log(self, directory: Directory, update: heartbeat.Update) -> None:
+        self._void += directory.add_words(update.log or (), self.link.peer)
 
     async def next_update(self) -> heartbeat.Update:
         void, self._void = self._void, 0
@@ -313,6 +312,8 @@ class Follower:
             del self._sessions[registry]
 
     async def _heartbeat(self, session: Session) -> None:
+        # A registry of release 0.4.0 would hang up on one, before its roster had shown us why.
+        await self.until(lambda: not self.directory.latest.awaits_upgrade)
         newest = self.directory.newest.signed.certificate if self.directory.rosters else None
         while True:
             is_leaving = self.draining or time.monotonic() < self.away_until_s
@@ -358,7 +359,7 @@ class Follower:
 
     def _take_log(self, session: Session, update: heartbeat.Update) -> None:
         before = self.directory.log.changes, self.has_read_log
-        session.read_log(self.directory, update.log)
+        session.read_log(self.directory, update)
         if update.is_log_whole:
             self._whole_logs.add(session.link.peer)
         if before != (self.directory.log.changes, self.has_read_log):

@@ -89,7 +89,7 @@ class Update(Message, tag="update"):
     endorsements: Annotated[tuple[Endorsement, ...], msgspec.Meta(max_length=MAX_EPOCHS)] = ()
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
     # Only to gateways, judges and registries: what is new in this registry's log, in its order.
-    log: Annotated[tuple[Word, ...], msgspec.Meta(max_length=MAX_WORDS_PER_REPLY)] = ()
+    log: Annotated[tuple[Word, ...], msgspec.Meta(max_length=MAX_WORDS_PER_REPLY)] | None = None
     is_log_whole: bool | None = None  # it has now told all of it, and every lasting notice
 
 

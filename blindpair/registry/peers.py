@@ -83,7 +83,7 @@ class Peers:
                     if isinstance(notice, Lasting):
                         await self._adopt(notice)
             before = directory.log.changes, len(self._whole)
-            session.read_log(directory, update.log)
+            session.read_log(directory, update)
             if update.is_log_whole:
                 self._whole.add(peer)
             if before != (directory.log.changes, len(self._whole)):

@@ -105,7 +105,7 @@ class Feed:
             return None
         is_mirror = self._machine is not None and self._machine.role is Role.MIRROR
         endorsements = self._endorsements() if is_mirror and rosters else ()
-        words, is_whole = self._take_words() if is_due else ((), None)
+        words, is_whole = self._take_words() if is_due else (None, None)
         return heartbeat.Update(certificates, notices, endorsements, chain, words, is_whole)
 
     def _take_words(self) -> tuple[tuple[Word, ...], bool]:

@@ -200,7 +200,7 @@ def test_a_gateway_gives_an_unsigned_liar_no_work_while_the_ledger_is_down() -> 
     feed = Feed(town.directory, town.federation.add(Role.GATEWAY, "gate"), registry)
     assert gateway.may_work(committee, 1)
     for update in iter(feed.take, None):
-        gateway.add_words(update.log, registry.public)
+        gateway.add_words(update.log or (), registry.public)
     assert not gateway.may_work(committee, 1), "only the roster can put it out"
 
 

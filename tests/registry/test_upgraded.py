@@ -7,19 +7,22 @@ from typing import NamedTuple, cast
 
 import pytest
 
-from blindpair.base.codec import Decoder
+from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.member import MemberSettings, background, make_member, read_config
 from blindpair.ops import accounts
 from blindpair.ops.evidence import describe_evidence
+from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Machine
 from blindpair.registry.node import Node, Settings
+from blindpair.registry.server import Feed
 from tests.registry.test_archive import Ledger
 from tests.support.earlier_release import EarlierRelease, earlier_file
+from tests.support.quarrels import Town
 
 SCRIPT = Path(__file__).parents[1] / "support/exclusions_of_0_4_0.py.txt"
 
@@ -132,3 +135,21 @@ async def test_a_suspension_is_served_to_its_end(
     monkeypatch.setattr(time, "time", lambda: later_s)
     for key in facts.suspended:
         archive.require_unsuspended(key)
+
+
+@pytest.mark.parametrize("role", [Role.VOLUNTEER, Role.GATEWAY])
+def test_each_release_can_read_the_others_first_messages_on_a_link(
+    earlier: EarlierRelease, tmp_path: Path, role: Role
+) -> None:
+    town, file = Town().accuse((1, 2)), tmp_path / "update"
+    machine = town.federation.add(role, "gate")
+    join = encode(heartbeat.Join(town.federation.enrolment(machine)))
+    file.write_bytes(encode(Feed(town.directory, machine, town.federation.registries[0]).take()))
+    earlier.python(
+        "import pathlib, sys; from blindpair.base.codec import encode;"
+        "from blindpair.protocol.heartbeat import *; file = pathlib.Path(sys.argv[1]);"
+        f"decode_request({join!r});"
+        "file.write_bytes(encode(Update(chain=decode_reply(file.read_bytes()).chain)))",
+        file,
+    )
+    assert heartbeat.decode_reply(file.read_bytes()) == heartbeat.Update(chain=town.directory.chain)
