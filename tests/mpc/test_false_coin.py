@@ -43,7 +43,7 @@ def _ask_every_honest_pair(rig: Rig, liars: tuple[bytes, bytes]) -> list[tuple[b
     for pair in pairs:
         rig.ask(Committee(pair, liars, judges), length=8)
         rig.wait(2)
-    rig.log_notices()
+        rig.log_notices()
     return pairs
 
 
