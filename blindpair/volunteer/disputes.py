@@ -120,6 +120,10 @@ class Disputes:
         """Whether it is still running or not."""
         return self._parts[manifest].request if manifest in self._parts else None
 
+    def recorded(self) -> list[Request]:
+        """Those that have ended, and whose records are still kept."""
+        return [part.request for part in self._with_records()]
+
     def take_contradiction(self, host: Channel, contradiction: Contradiction) -> None:
         """Raises `PeerFault` unless a dealer has provably lied. Nothing less opens the master."""
         part = self._parts.get(contradiction.manifest)
@@ -209,10 +213,13 @@ class Disputes:
                 Submission(manifest, opening, exhibits, gateway, is_objection)
             )
 
+    def _with_records(self) -> list[HostedPart]:
+        ended = (self._parts[manifest] for manifest in self._hosted_until_s)
+        return [part for part in ended if isinstance(part, HostedPart) and part.record]
+
     def _drop_records(self) -> None:
         """There is room for one a seat. Conflicts stay, then open checks, and then the newest."""
-        ended = (self._parts[manifest] for manifest in reversed(self._hosted_until_s))
-        parts = [part for part in ended if isinstance(part, HostedPart) and part.record]
+        parts = self._with_records()[::-1]
         turns = {manifest: turn for turn, manifest in enumerate(self._conflicts)}
         parts.sort(
             key=lambda it: (turns.get(it.request.id, len(turns)), not it.last_check.is_awaited)
