@@ -99,7 +99,7 @@ class Session:
             reply = heartbeat.decode_reply(frame)
             if isinstance(reply, heartbeat.Update):
                 # Each may cost us signatures to check, and a frame holds hundreds.
-                await self._rate_limit.pay(len(reply.notices) + len(reply.log))
+                await self._rate_limit.pay(len(reply.notices) + len(reply.log or ()))
                 return reply
             if self._replies.full():
                 raise PeerFault("the registry replied to nothing")
