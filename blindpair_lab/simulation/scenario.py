@@ -109,6 +109,7 @@ class Scenario:
         world.etcd.around_tickets = self._read_books
         await self._play(world.now_s + _LEAD_S)
         await _until(lambda: not any(map(self._is_awaited, world.living("volunteer"))), _SETTLE_S)
+        await asyncio.sleep(_LOOK_EVERY_S)  # A registry frees a convict's victims at its next tick.
         await _until(lambda: not any(leaks(world)), _SETTLE_S)
         self._leaks = list(leaks(world))
         if self._schedule.seed % _ALL_RUN_ON_ONE_IN:

@@ -245,7 +245,7 @@ def _objections_to_rests(history: History, volunteer: Conduct) -> Iterator[str]:
         cheaters = list(_cheaters_among(history, parties, rest)) if volunteer in parties else []
         if not cheaters:
             yield f"rested at {rest.at:.1f} s, with nobody who had cheated it"
-        elif not any(_outlasts(its, rest) for each in cheaters for its in each.rests):
+        elif not any(_outlasts(its, rest, history) for each in cheaters for its in each.rests):
             yield f"rested from {rest.at:.1f} s, and for longer than its cheater"
         elif _lacks_its_denial(history, parties, cheaters, rest) and volunteer in parties[2:]:
             yield f"rested from {rest.at:.1f} s as a dealer, though no check had failed"
@@ -281,12 +281,12 @@ def _cheaters_among(history: History, parties: list[Conduct], rest: Rest) -> Ite
             yield from ring
 
 
-def _outlasts(cheaters: Rest, other: Rest) -> bool:
+def _outlasts(cheaters: Rest, other: Rest, history: History) -> bool:
     """A registry gives a machine one rest at a time, so no cheater can pay for two quarrels."""
     return (
         (cheaters.registry, cheaters.parties) == (other.registry, other.parties)
         and cheaters.at <= other.at + _LOGGED_WITHIN_S
-        and other.until_at <= cheaters.until_at + _LOGGED_WITHIN_S
+        and min(other.until_at, history.ended_at) <= cheaters.until_at + _LOGGED_WITHIN_S
     )
 
 

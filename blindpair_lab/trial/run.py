@@ -207,6 +207,7 @@ class _Trial:
 
         while is_awaited():  # noqa: ASYNC110 (it is news from other processes)
             await asyncio.sleep(_LOOK_EVERY_S)
+        await asyncio.sleep(_LOOK_EVERY_S)  # A registry frees a convict's victims at its next tick.
 
     async def _judge(
         self, records: list[Record], is_settled: bool, cost: report.Cost

@@ -53,6 +53,10 @@ NOT_FUZZED = {
         "protocol.ohttp.KeyConfig",
     ),
     "is what 0.4.0 stored, and is read only to take that over": ("protocol5",),
+    "is sealed to a partner, so tests/volunteer/test_quiet_cheaters.py fuzzes it": (
+        "mpc.check.Result",
+        "volunteer.openings",
+    ),
     "is asked for only after an amendment": ("ledger.membership.Versions",),
 }
 

@@ -8,12 +8,13 @@ from msgspec.structs import replace
 
 from blindpair.mpc import check
 from blindpair.mpc.host import Event, Host, Round
+from blindpair.protocol import envelopes, hpke
 from blindpair.protocol.dispatch import Cancel
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Ground
 from blindpair.volunteer.channels import Engine
-from blindpair.volunteer.openings import GIVE_UP_S
-from blindpair_lab.cheating.cheaters import miscount
+from blindpair.volunteer.openings import _SEALED_AS, GIVE_UP_S
+from blindpair_lab.cheating.cheaters import flipped, miscount
 from blindpair_lab.trial.exclusion import EXCLUSION_S
 from tests.judge.test_rulings import culprits
 from tests.support.rig import Machine, Rig
@@ -157,3 +158,19 @@ def test_a_letter_shows_the_registries_no_attempt_and_a_spoilt_one_changes_nothi
     silence.honest.core.take_letter(silence.rig.member(Seat.DEALER_A).key, letter)
     silence.honest.core.tick()
     assert silence.asking.id in silence.honest.core._openings.awaited
+
+
+def test_nothing_that_a_partner_seals_fails_a_sound_check_or_is_taken_for_our_bug(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("blindpair.volunteer.core.log_bug", pytest.fail)
+    silence = Silence()
+    rig, honest = silence.rig, silence.honest
+    rig.until(lambda: honest.letters)
+    sender, sealed = honest.letters.popleft()
+    true, _ = hpke.Recipient(rig.sealing_secrets[honest.key]).open(_SEALED_AS, sealed)
+    key = rig.roster[honest.key].sealing_key
+    for at in range(len(true)):
+        for mangled in (true[:at], flipped(true, at), true[:at] + b"\xff" + true[at + 1 :]):
+            honest.core.take_letter(sender, envelopes.seal(key, _SEALED_AS, mangled))
+    assert (honest.notices, honest.conflicts, honest.away_until_s) == ([], [], 0)
