@@ -11,7 +11,7 @@ from blindpair.base.codec import encode
 from blindpair.protocol.dispatch import Tell
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Accusation, Complaint, Ground, Logged, complain, deny
-from blindpair.volunteer.channels import Context, Peer, Request
+from blindpair.volunteer.channels import Channel, Context, Peer, Request
 
 _DRAW_S = 10  # by which a listing's date may come before the start of a machine that is new in it
 
@@ -25,6 +25,7 @@ class Complaints:
         self._caught: set[bytes] = set()  # the accused of those, if they have surely cheated
         self._denied: set[Accusation] = set()
         self._stalls: dict[Accusation, float] = {}  # when each is due
+        self._unlinked: dict[bytes, Channel] = {}  # by the accused, of those that a link would undo
 
     def has_caught(self, members: tuple[bytes, ...]) -> bool:
         """We refuse such a machine at once, whatever the gateways and registries do."""
@@ -47,6 +48,18 @@ class Complaints:
         due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
         ground = Ground.SILENT_PARTNER if suspect.is_host else Ground.SILENT_DEALER
         self._stalls.setdefault(self._accusation(request, suspect, ground), due_s)
+
+    def of_absence(self, request: Request) -> None:
+        """Our partner's link has not come up. That is a stall, unless it soon does.
+
+        A dealer's is none, since a gateway could bring that about by withholding an envelope.
+        """
+        if (
+            self._accusation(request, request.partner_seat, Ground.SILENT_PARTNER)
+            not in self._stalls
+        ):
+            self._unlinked[request.partner.key] = request.partner
+            self.of_stall(request, request.partner_seat)
 
     def publish(self, notice: Logged) -> None:
         """Gateways get it too, so that they can act while no registry answers."""
@@ -79,7 +92,9 @@ class Complaints:
         for stall, due_s in list(self._stalls.items()):
             if due_s <= self._context.clock.now_s():
                 del self._stalls[stall]
-                if self._directory.is_serving(stall.accused):
+                link = self._unlinked.pop(stall.accused, None)
+                has_come = link is not None and link in self._context.watch
+                if self._directory.is_serving(stall.accused) and not has_come:
                     self._context.outbox.report(complain(self._context.signer, stall))
 
     def _deny_false_failures(self, open_checks: Container[bytes]) -> None:

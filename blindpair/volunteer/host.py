@@ -247,6 +247,8 @@ class Hosting:
             self._complaints.of_breach(hosted.request, suspect)
         elif outcome is Outcome.SILENT and hosted.has_stalled(suspect):
             self._complaints.of_stall(hosted.request, suspect)
+        elif outcome is Outcome.SILENT and suspect.is_host:
+            self._complaints.of_absence(hosted.request)
         self._context.end(hosted.request, outcome, suspect)
 
     def _engine(self, partner: Channel) -> Host:

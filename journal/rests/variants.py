@@ -1,4 +1,4 @@
-"""The three ways that lost, in ../what-a-rest-does-to-running-attempts.md: variants.py WAY SEED..."""
+"""The ways that lost, in ../what-a-rest-does-to-running-attempts.md: variants.py WAY SEED..."""
 
 import sys
 from collections.abc import Collection

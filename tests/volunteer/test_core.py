@@ -115,6 +115,20 @@ def test_a_member_that_never_starts_is_named(rig: Rig, absent: Seat) -> None:
     assert asking.report(Seat.HOST_A) == (Outcome.SILENT, absent)
 
 
+@pytest.mark.parametrize("heals", [False, True])
+def test_a_partner_whose_link_never_comes_up_has_stalled(rig: Rig, heals: bool) -> None:
+    """So the roster parts the two, and their questions get other committees."""
+    host, partner = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
+    rig.kill(partner.key)  # The roster still has it, as if only this link were cut.
+    asking = rig.ask()
+    rig.until(lambda: Seat.HOST_A in asking.ended)
+    if heals:
+        rig.machines[partner.key] = partner
+    rig.wait(rig.directory.config.rules.silence_s + 3)
+    made = [(each.accusation.accused, each.accusation.is_stall) for each in host.complaints]
+    assert made == ([] if heals else [(partner.key, True)])
+
+
 @pytest.mark.parametrize("victim", Seat)
 @pytest.mark.parametrize("trick", ["withholds", "cancels", "hangs up"])
 def test_a_gateway_cannot_make_one_honest_member_complain_of_another(
