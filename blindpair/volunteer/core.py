@@ -127,7 +127,9 @@ class Volunteer:
     def channels(self) -> set[Channel]:
         """The links that the roster and the manifests call for. No other is dialled or let in."""
         in_use = (request.channels for request in self._requests.values())
-        return self._standing.union(self._linger_until_s, *in_use)
+        # A partner that has fallen silent on purpose would otherwise keep our engine's seats.
+        standing = {it for it in self._standing if not self._complaints.has_caught((it.key,))}
+        return standing.union(self._linger_until_s, *in_use)
 
     def read_directory(self) -> None:
         self._standing = set(_standing_channels(self._directory, self._own.signer.public))

@@ -78,6 +78,9 @@ class CheatingHost(Host):
         self._plots: dict[bytes, _Plot] = {}
         self._unopened: set[bytes] = set()  # attempts whose check would convict us
         self._withheld: set[bytes] = set()  # likewise
+        # A false share is a lie only once its step is signed for. If the attempt ends before that,
+        # nobody can tell. By attempt, these are the earlier steps whose checks were still to come.
+        self._unsigned: dict[bytes, list[Outcome]] = {}
         self._is_mute = False  # until this link is cut
 
     def admit(self, model: Model, assignment: Assignment) -> Record:
@@ -99,7 +102,7 @@ class CheatingHost(Host):
         return frame and self._alter_frame(frame)
 
     def answer(self, data: bytes) -> bytes | None:
-        return None if self._plots else super().answer(data)
+        return None if self._plots or self._withheld else super().answer(data)
 
     def receive(self, data: bytes) -> list[Event]:
         events = [] if self._is_mute else super().receive(data)
@@ -126,6 +129,14 @@ class CheatingHost(Host):
         is_withheld = self._round is Round.OPENINGS and outcome.attempt.manifest in self._unopened
         return bytes(len(note)) if is_withheld else note
 
+    def _sign(self) -> bytes:
+        for outcome in self._checking:
+            earlier = self._unsigned.get(manifest := outcome.attempt.manifest)
+            if earlier is not None and all(each is not outcome for each in earlier):
+                del self._unsigned[manifest]
+                self._cheater.on_lie(manifest)
+        return super()._sign()
+
     def _falls_silent(self) -> bool:
         for outcome in self._checking if self._round is Round.OPENINGS else ():
             if outcome.attempt.manifest in self._withheld:
@@ -146,7 +157,10 @@ class CheatingHost(Host):
         del self._plots[manifest]
         cheater = self._cheater
         special = {Trick.OUTPUT: cheater.on_false_output, Trick.WITHHELD: cheater.on_withholding}
-        special.get(trick, cheater.on_lie)(manifest)
+        if trick in (Trick.OPENING, Trick.UNOPENED, Trick.UNSIGNED):
+            self._unsigned[manifest] = [*self._checking, *self._ran]
+        else:
+            special.get(trick, cheater.on_lie)(manifest)
         return True
 
     def _rows(self) -> Iterator[tuple[bytes, Cohort, int]]:

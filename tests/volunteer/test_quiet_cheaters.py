@@ -77,6 +77,7 @@ def test_a_liar_cannot_escape_by_having_the_attempt_cancelled() -> None:
     silence.rig.tell(silence.honest.key, Cancel(silence.asking.id))
     silence.rig.wait(EXCLUSION_S - 10)
     assert silence.quarrels() == [Ground.BREACH]
+    assert not silence.honest.core._hosting.engines
 
 
 @pytest.mark.parametrize("moment", [Round.COMMITMENTS, Round.OPENINGS])
