@@ -29,7 +29,13 @@ from blindpair.protocol.changes import Changes
 from blindpair.protocol.config import Config
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S
 from blindpair.protocol.log import witnesses
-from blindpair.protocol.roster import Listing, Publication, RosterVersion, SignedRoster
+from blindpair.protocol.roster import (
+    Listing,
+    Publication,
+    RosterVersion,
+    SignedRoster,
+    listing_digest,
+)
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import (
     Agenda,
@@ -84,6 +90,7 @@ class Agreement:
         self._votes: dict[Signed[Call], Vote | None] = {}  # None for one that was not to be had
         self._held: dict[int, Signed[Call]] = {}  # each registry's first sound call, while calling
         self._versions: Versions | None = None
+        self._disowned: set[bytes] = set()  # the randomness of draws that rival one we have signed
         self._known: RosterVersion | None = None
         self._since_s: dict[str, tuple[object, float]] = {}
         self._now_s = 0.0
@@ -144,6 +151,7 @@ class Agreement:
         call = Call(epoch, int(self._now_s), vote_digest, bytes(32), publication)
         call = replace(call, commitment=agendas.commit_to(self._secret_of(call)))
         self.statement, self._held = replace(self.statement, call=self._sign(call)), {}
+        self._disowned.clear()
 
     def wanted_votes(self) -> list[Signed[Call]]:
         """The `holders` have a copy of any that its maker has taken back."""
@@ -214,6 +222,7 @@ class Agreement:
     def _follow(self, written: Mapping[int, Agenda]) -> None:
         """Take the first of the furthest agendas, unless we have acted on one that is as far."""
         sound = {at: it for at, it in written.items() if agendas.is_justified(self.config, it)}
+        sound = {at: it for at, it in sound.items() if it.randomness() not in self._disowned}
         known = filter(None, (self._adopted, *sound.values(), self.agenda))
         first = max(known, key=lambda agenda: agenda.progress, default=None)
         if not _agree(first, self.agenda):  # Its receipts may name other holders.
@@ -279,7 +288,15 @@ class Agreement:
             if len(votes) == len(agenda.opening.calls):
                 listing = derive_listing(self.config, agenda, votes)
                 self._versions = Versions(self.config, self._signer, self.position, listing)
+                if self._has_signed_a_rival_of(listing):  # We were wiped. The others have that one.
+                    self._disowned.add(agenda.randomness())
+                    self.agenda = self._adopted = self._versions = None
         return self._versions
+
+    def _has_signed_a_rival_of(self, listing: Listing) -> bool:
+        if not (partial := self.statement.partial) or partial.version.epoch != listing.epoch:
+            return False
+        return partial.version.listing_digest != listing_digest(encode(listing))
 
     def _secret_of(self, call: Call) -> bytes:
         """It follows from our key, so a restart between call and reveal spoils no epoch."""

@@ -295,7 +295,7 @@ def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -
     chamber.agenda, chamber.statements = None, [Statement()] * 4
     chamber.agreements = [chamber.seat(at, chamber.agreements[at].memory) for at in chamber.seats]
     chamber.withholding = set(chamber.seats)
-    chamber.sit(rounds=1)
+    chamber.sit(rounds=6)  # until all have missed them
     chamber.withholding = set()
     chamber.sit(rounds=60)
     assert chamber.roster().epoch == 2

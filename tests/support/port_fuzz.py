@@ -66,7 +66,7 @@ from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import decode_credential
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Question, Seat
-from blindpair.protocol.notices import Verdict
+from blindpair.protocol.notices import Lasting, Verdict
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MIRROR_PATH,
@@ -74,9 +74,7 @@ from blindpair.protocol.roster import (
     Roster,
     SignedRoster,
 )
-from blindpair.registry import agenda, votes
-from blindpair.registry.archive import LastingNotice
-from blindpair.registry.catching_up import Exclusions
+from blindpair.registry import agenda, shelf, votes
 from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
 from blindpair_lab.local.processes import die_with
@@ -112,7 +110,9 @@ _IN_ACCOUNTS = (
     *("gateway", "issuer", "office", tickets.Record, HourlyReport, rotation.Ballot),
     *(records.Group, records.Transfer, records.Totals, Proof, witness.Question),
 )
-_IN_REGISTRIES = ("registry", votes.Vote, agenda.Statement, agenda.Agenda, LastingNotice, Upheld)
+_IN_REGISTRIES = (
+    *("registry", votes.Vote, shelf.Copy, agenda.Statement, agenda.Agenda, Lasting, Upheld),
+)
 
 Attack = Callable[[], Awaitable[None]]
 Meddle = Callable[[], Iterable[Any]]  # gives calls to make while an attempt is under way
@@ -198,13 +198,11 @@ class Fuzzer:
             await self._beside_an_answer(self._as_colleague, heartbeat.Reply, *_IN_REGISTRIES)
 
     async def restart_a_registry(self) -> None:
-        """Only then does it ask for `Exclusions`. It cannot read the vote that the impostor has
-        taken back, so nobody is removed for the rest of the epoch (F8): `withdraw` comes first.
-        """
-        self._to_tell[Exclusions] = self._forger.covering(Exclusions, in_one=True)
+        """It then follows the others afresh, and believes that its disk may be old."""
+        self._to_tell[heartbeat.Update] = self._forger.covering(heartbeat.Update, in_one=True)
         async with self._impostor(self._of("registry")[-1], self._as_registry):
             self._restart(self._of("registry")[0])
-            await self._beside_an_answer(partial(asyncio.sleep, 0.5), Exclusions)
+            await self._beside_an_answer(partial(asyncio.sleep, 0.5), heartbeat.Update)
 
     async def as_replica(self) -> None:
         """The ledger does not withstand a replica that lies, so this comes after the last ask."""
@@ -639,15 +637,25 @@ class Fuzzer:
             epoch, opening = agreed.opening.epoch + 1, agreed.opening.digest()
             publication, now_s = self._roster.listing.publication, int(time.time())
             call = agenda.Call(epoch, now_s, votes.vote_digest(vote), bytes(32), publication)
-            forger.take_as_example(agreed, agreed.opening, call, agenda.Reveal(opening, bytes(32)))
-            forger.take_as_example(agenda.Opinion(opening, ()))
-        claims = (forger.make(kind) for kind in (agenda.Call, agenda.Reveal, agenda.Opinion))
+            forger.take_as_example(agreed, agreed.opening, call, agenda.Wish(epoch))
+            forger.take_as_example(agenda.Reveal(epoch, opening, bytes(32)))
+            forger.take_as_example(agenda.Receipt(epoch, call.vote_digest, ()))
+        kinds = (agenda.Wish, agenda.Call, agenda.Receipt, agenda.Reveal, agenda.Opinion)
+        claims = map(forger.make, kinds)
         signed = [agenda.sign_claim(config, signer, position, claim) for claim in claims]
-        yield f"{layout.VOTES}{operator}:0/0", vote
+        beside = forger.frame(shelf.Copy)
+        yield (
+            f"{layout.VOTES}{operator}:0/0",
+            shelf._record(vote) + shelf._record(beside),
+            vote,
+            beside,
+        )
         yield f"{layout.VOTES}{operator}:0", votes.vote_digest(vote)
-        statement = forger.encoded([*signed, forger.make(Certificate | None)], agenda.Statement)
+        statement = forger.encoded(
+            [*signed, forger.make(Certificate | None), signed[-1:]], agenda.Statement
+        )
         yield f"{layout.STATEMENTS}{operator}:{table}", statement
-        for prefix, kind in ((layout.NOTICES, LastingNotice), (layout.UPHELD, Upheld)):
+        for prefix, kind in ((layout.NOTICES, Lasting), (layout.UPHELD, Upheld)):
             items = [forger.frame(kind) for _ in range(3)]
             yield f"{prefix}{own}/0", encode(items), *items
         yield f"{layout.CHAINS}{own}", forger.frame(Chain)
@@ -847,7 +855,7 @@ class Fuzzer:
         request = heartbeat.decode_request(await link.receive())
         self.reached[f"registry's impostor, asked {request!r}"] += 1
         if not isinstance(request, heartbeat.Join):
-            self._tell(link, Exclusions if isinstance(request, heartbeat.Excluding) else bytes)
+            self._tell(link, heartbeat.Update if isinstance(request, heartbeat.Follow) else bytes)
             await asyncio.sleep(_REPLY_S)
             return
         link.post(encode(heartbeat.Ruling()))
