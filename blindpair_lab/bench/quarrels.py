@@ -7,6 +7,7 @@ the work, and at the largest groups, whose caps are soonest used up.
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from random import Random
 from statistics import mean
 from typing import NamedTuple
@@ -15,6 +16,7 @@ import msgspec
 
 from blindpair.protocol.assignment import draw_committee, has_committee
 from blindpair_lab.bench.paper import Paper
+from blindpair_lab.local.plan import cores
 
 EPOCHS = 12
 RUNS = 3
@@ -182,6 +184,12 @@ def measure(attack: Attack, runs: int = RUNS) -> Harm:
         figures = (msgspec.structs.astuple(harm)[1:] for harm in harms)
         means.append(list(map(mean, zip(*figures, strict=True))))
     return Harm(attack.name, *map(max, zip(*means, strict=True)))
+
+
+def measure_all() -> list[Harm]:
+    """It takes two minutes of processor time."""
+    with ProcessPoolExecutor(min(len(ATTACKS), cores())) as pool:
+        return list(pool.map(measure, ATTACKS))
 
 
 def as_table(harms: list[Harm]) -> Iterator[str]:

@@ -34,7 +34,7 @@ def odds(
     if quarrels:
         from blindpair_lab.bench import quarrels as bench
 
-        harms = list(map(bench.measure, bench.ATTACKS))
+        harms = bench.measure_all()
         typer.echo(msgspec.json.encode(harms) if as_json else "\n".join(bench.as_table(harms)))
         return
     coalitions = SMALL_COALITIONS if small else COALITIONS
