@@ -40,6 +40,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Twin PCGs](twin-pcgs.md): two generators on one matrix, and a sixth less processor time.
 - [Constant time on every path](constant-time-on-every-path.md): bitsliced AES, ARM, and three ways to see a leak.
 - [The cost of an exchange](cost-of-an-exchange.md): recording the circuit once, and running it in C.
+- [One check for a lot of tokens](one-check-for-a-lot.md): an eighth off a host, and what a liar sees meanwhile.
+- [A short path for exchanges](a-short-path-for-exchanges.md): every Python call is dear after a sleep, and why the loop is not in C.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
 - **Overturned** by [the second engine](the-second-engine.md): [the form of a lookup](lookup-form.md), [far fewer bytes](far-fewer-bytes.md),
   [exchanges against bytes](exchanges-against-bytes.md), [eleven exchanges](eleven-exchanges.md), [hashes abreast](hashes-abreast.md) and
@@ -78,6 +80,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot, and newcomers who went first.
 - [A gateway of many cores](a-gateway-of-many-cores.md), and [halving its work](half-a-gateway.md).
 - [A volunteer under load](a-volunteers-load.md), [keeping its owner's limits](keeping-a-volunteers-limits.md), and [its overhead](a-volunteers-overhead.md).
+- [Dealing on other threads](dealing-on-other-threads.md), and why hosting and the slots stay on one.
+- [The PCG in one pass](the-pcg-in-one-pass.md), and a path for processors without VAES.
 - [The other half](the-other-half.md) of an answer's cost: an account by role.
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
@@ -137,8 +141,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 81 | 2 | 3 | 10 |
-| New | 107 | 82 | 4 | 2 | 19 |
+| Old | 96 | 82 | 2 | 2 | 10 |
+| New | 107 | 84 | 4 | 2 | 17 |
 
 ### Wrong answers, and who can read
 
@@ -247,9 +251,9 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. Fixed.
-- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.** *Not reached.*
+- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. Fixed.
 - [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignored a conflict of an earlier epoch. Fixed.
-- [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. **Open.** *Not reached.*
+- [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. Fixed.
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. Fixed.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
@@ -325,7 +329,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-10](bug-n-clients-10-endless-patience.md): `ask --patience-s inf` ended the background process. Fixed.
 - [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
 - [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. Fixed.
-- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.** *Tried and failed.*
+- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. Fixed.
 - [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. Fixed.
 - [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed.
 - [N-files-1](bug-n-files-1-old-files.md): an old invitation, or an old copy of the office, took a folder back. Fixed.

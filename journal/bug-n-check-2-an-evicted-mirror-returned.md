@@ -22,3 +22,5 @@ For the second, the word of two of four is enough, in a vote and at a start. So 
 `test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away`, in `tests/registry/test_lying_registry_on_paper.py`, has that case as an expected failure.
 
 **An independent review** read the second fix. One lying registry can neither evict a mirror by it, nor bring one back.
+
+**Since fixed.** An eviction is a notice that three registries sign, and one vote no longer lists a machine.

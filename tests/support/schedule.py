@@ -65,7 +65,7 @@ LONG = (
     "tests/bugs/federation/test_registry_port.py",
     "tests/ledger/test_gate.py",
     "tests/lab/test_upgrade.py",
-    "tests/bugs/disputes/test_memory.py",
+    "tests/volunteer/test_memory.py",
     "tests/web/test_replay.py",
     "tests/ledger/test_shedding.py",
     "tests/ops/test_all_dealers.py",
