@@ -25,7 +25,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), [admitting parts](admitting-parts.md), [checking tickets](checking-tickets.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
 - The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a full ledger](a-full-ledger.md), [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md), and [trying to break them](breaking-five-replicas.md).
 - The clients: [one agent for each folder](one-agent-for-each-folder.md), [a wait and an hour online](a-wait-and-an-hour-online.md), [where the replay runs](where-the-replay-runs.md), and [an independent review](a-review-of-the-python-client.md).
-- Cheaters: [one for one](one-for-one.md), which overturns say, allowances and rumours.
+- Cheaters: [one for one](one-for-one.md), which overturns say, allowances and rumours; [what a host says](what-a-host-says.md); and [what a rest does to running attempts](what-a-rest-does-to-running-attempts.md).
 - The federation: [upgrading without founding again](upgrading-without-founding-again.md), and [ten groups or a pilot](ten-groups-or-a-pilot.md).
 - **Overturned** by these: [the meter](the-meter.md) and [its debit as the pay](the-debit-is-the-pay.md), with all the fixes that rested on them, and much of [the supervisor](ledger-supervisor.md).
 

@@ -23,3 +23,5 @@ A host that reports silence and then signs output costs the token one of its eig
 **What remains,** as an expected failure. The answer still fails, since the roster does not part such couples. Attempts that made some output before they fell silent still count towards the eight, and so do those beyond the 16. In rehearsals of a cut that never healed, the eighth or ninth try used the token up, after 11 to 12 minutes.
 
 **In 0.5.0,** [tickets](tickets.md) keep the credit. The first try still fails, and its test is still expected to.
+
+**Since [one for one](what-a-host-says.md#stalls),** a partner's link that never comes up is a stall, so the roster parts that pair. A dealer's is not. The test's rehearsal has no registries, and so still fails.

@@ -50,6 +50,16 @@ def test_a_liar_and_its_victim_are_kept_apart_without_the_ledger() -> None:
     assert play(staged.a_host_signs_no_lie_while_the_roster_cannot_change, 20)["unsigned lies"] > 0
 
 
+def test_a_gateway_acts_on_a_hosts_own_word_while_no_registry_answers() -> None:
+    stage = staged.a_host_signs_no_lie_while_no_registry_answers
+    [result] = simulate([1], 1, f"{staged.__name__}:{stage.__name__}")
+    [at] = [at for at, line in enumerate(result.timeline) if line.endswith(" lies")]
+    liar = result.timeline[at].split()[1]
+    later = [line.split() for line in result.timeline[at:] if " seals " in line]
+    assert len(later) > 3
+    assert not any(liar in words for words in later)
+
+
 def test_a_wrong_token_convicts_though_its_asker_has_hung_up() -> None:
     tally = play(staged.a_host_sends_a_wrong_token_that_nobody_reads, 4)
     assert tally["evictions"] == tally["corruptions"] == tally["hung_up"] == 4

@@ -107,6 +107,13 @@ def a_host_signs_no_lie_while_the_roster_cannot_change(schedule: Schedule) -> Sc
     return dataclasses.replace(plain, is_engine_real=True, delay_s=0.06, asks=asks)
 
 
+def a_host_signs_no_lie_while_no_registry_answers(schedule: Schedule) -> Schedule:
+    """Twenty more ask while only its victim can have told the gateways."""
+    plain = _with_a_liar(schedule, (Trick.UNSIGNED,), ScheduledFault(0, Harm.PAUSE, "registry", 60))
+    later = [(15.0 + number, Ask("later", 1, number, 0)) for number in range(20)]
+    return dataclasses.replace(plain, registries=1, asks=plain.asks + later)
+
+
 def a_host_sends_a_wrong_token_and_dies(schedule: Schedule) -> Schedule:
     """It is back 2 s later."""
     strike = _striker(schedule, "committee", ScheduledFault(0, Harm.RESTART, "committee", 2))
