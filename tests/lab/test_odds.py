@@ -35,6 +35,7 @@ from blindpair_lab.bench.quarrels import Attack
 from blindpair_lab.bench.rests import Load, Peak
 from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
+from tests.support.fragments import Assembly
 from tests.support.tokens import mint
 
 
@@ -99,7 +100,7 @@ def is_fished(
 ) -> bool:
     """A gateway tries every trick on a client that never gives up, until it names friends."""
     fisher, gateway = Fisher(int.from_bytes(secret)), bytes(32)
-    query = Query(MODEL, "why", 1, 8)
+    query, assembly = Query(MODEL, "why", 1, 8), Assembly()
     request = Request(
         query, Book(credit, os.urandom(8)), Shortlist(roster, secret), os.urandom, None
     )
@@ -108,9 +109,10 @@ def is_fished(
             request.book = Book(credit, os.urandom(8)) if request.needs_credit else request.book
             request.begin(now_s)
         if sent := request.poll(gateway, roster, now_s):
-            poll = sent.poll.open(gateway)
+            poll, held = assembly.take(sent.poll, gateway)
             is_wanted = isinstance(poll.step, Ask) and reads(poll.step.committee)
-            request.hear(sent, Reply(None, OFFER) if is_wanted else fisher.say(poll), now_s)
+            reply = Reply(None, OFFER) if is_wanted else fisher.say(poll)
+            request.hear(sent, Reply(reply.stream, reply.decision, held), now_s)
         if any(map(reads, fisher.shown)):
             return True
     return False

@@ -37,6 +37,7 @@ from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.dated import dated
 from blindpair.ledger.membership import Proof
 from blindpair.ledger.replica import recovery, witness
 from blindpair.ledger.reports import HourlyReport
@@ -658,6 +659,8 @@ class Fuzzer:
         for prefix, kind in ((layout.NOTICES, Lasting), (layout.UPHELD, Upheld)):
             items = [forger.frame(kind) for _ in range(3)]
             yield f"{prefix}{own}/0", encode(items), *items
+        slot = f"{layout.ORDER}{operator}:{self._rng.randrange(layout.ORDER_SLOTS)}"
+        yield slot, dated(time.time(), self._rng.randbytes(self._rng.randrange(1000)))
         yield f"{layout.CHAINS}{own}", forger.frame(Chain)
         yield f"{layout.HANDOVERS}{own}", forger.frame(SignedRoster)
         if self._rng.random() < 0.3:
