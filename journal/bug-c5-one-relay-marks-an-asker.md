@@ -16,7 +16,7 @@ With 500 dead entries, one group kept clients from the honest relay, and from th
 We rejected a rule by the clock, which would not ask in an overdue epoch on one relay's word. It misses epochs that end early, and stops all questions while a relay and the registries are down together.
 If only one relay answers, it and a lying gateway can still mark a question. Those two can link it to the address anyway.
 
-**Tests.** In `bugs/clients/`: `test_one_relay.py`, and `test_page.py::test_the_only_relay_cannot...` in Chromium. `client/test_client.py::test_the_only_relay_that_answers...`, `client/test_session.py`, `web/test/session.test.ts`, and two of `bugs/federation/test_one_group.py`.
+**Tests.** In `bugs/clients/`: `test_one_relay.py`, and `test_page.py::test_the_only_relay_cannot...` in Chromium. `client/test_client.py::test_the_only_relay_that_answers...`, `client/test_session.py`, `web/test/session.test.ts`, and two of `registry/test_one_group.py`.
 
 **Cost.** Clients fetch certificates and rosters twice as often. While only one relay answers, a question that starts a session leaves one poll later, and one asked just after an epoch has begun waits for the next refresh, which is at most 15 s away.
 

@@ -11,7 +11,7 @@
 A DNS name can still point at a relay's own network. With TLS the call then fails on the certificate. Under the rule `plain_http` nothing stopped that, nor a private address.
 So a URL without TLS must now name an IP address. That may be private only if all the registries' are, and never link-local.
 
-**Tests.** In `bugs/federation/test_one_group.py`, the two tests that a service cannot point others elsewhere, and `registry/test_caps.py::test_no_spelling_of_loopback...`.
+**Tests.** In `registry/test_one_group.py`, the two tests that a service cannot point others elsewhere, and `registry/test_caps.py::test_no_spelling_of_loopback...`.
 
 **Cost.** Under `plain_http`, a group without TLS can no longer go by a DNS name.
 

@@ -19,7 +19,7 @@
 | nginx and the relay's `tls` and URL | | See [C4](bug-c4-nginx-as-a-relay.md), and `relays=GROUP=URL` |
 | An epoch dated tomorrow lasted until then | Its age was negative | An epoch dated over a minute ahead is due at once |
 
-**Tests.** `bugs/federation/test_upgrading_guide.py`, `bugs/federation/test_wrong_clocks.py`, `ops/test_deploy.py::test_no_service_can_reach...`. The runbook's step has none.
+**Tests.** `bugs/federation/test_upgrading_guide.py`, `registry/test_wrong_clocks.py`, `ops/test_deploy.py::test_no_service_can_reach...`. The runbook's step has none.
 
 **Cost.** None.
 

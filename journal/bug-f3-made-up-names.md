@@ -18,7 +18,7 @@ In 55% of committees, a host's own group judged its partner's view (S5). F3b is 
 
 We considered counting `min_groups` again after each removal. Attackers would spare one machine of each group, so it gains nothing. A flood ends the epoch within seconds, and the caps then apply again.
 
-**Tests.** `bugs/federation/test_one_group.py`, `bugs/disputes/test_draw.py`, `bugs/second/test_own_judge.py`, the vectors, and `protocol/test_groups.py`, whose property test compares the search with trying everything.
+**Tests.** `registry/test_one_group.py`, `protocol/test_draw.py`, `bugs/second/test_own_judge.py`, the vectors, and `protocol/test_groups.py`, whose property test compares the search with trying everything.
 Tests that counted on six judges who all lend now expect no committee.
 
 **Cost.** The smallest federation has twelve groups, not eight. With only four that lend, the loss of one group's last machine stops the service. The rules have one more field.

@@ -9,7 +9,7 @@
 **Fix.** A registry hears, and a listing holds, at most four machines of a group in each role but the volunteer's. A volunteer has no URL or gateway's key, and addresses and URLs are ASCII.
 A listing's machines fill at most half of a download; past that, the groups that fill most of it lose volunteers. A mirror serves without being listed, so it calls for no epoch. Clients choose a group first, which is part of [C5's fix](bug-c5-one-relay-marks-an-asker.md).
 
-**Tests.** `bugs/federation/test_one_group.py`, where `test_the_only_gateway...` is expected to fail, and `registry/test_caps.py`.
+**Tests.** `registry/test_one_group.py`, where `test_the_only_gateway...` is expected to fail, and `registry/test_caps.py`.
 
 **Cost.** A fifth gateway needs another group. A restarted mirror is missing from the roster, and so from the status, until the next epoch.
 

@@ -19,7 +19,7 @@ A new test found one more way. Votes were kept by digest alone, so a liar could 
 **Fixed: spoiling the pairs.** If over 5% of the volunteers or addresses would rest on one vote of a bare majority, a registry that is missing calls at once, and the others give the epoch up before any secret is out.
 No rule for listing a machine has changed, so a liar can thin the roster no more than before.
 
-**Tests.** `bugs/federation/test_lying_registry_on_paper.py`, and `registry/test_liar.py`, whose liar acts at random between any two steps of the others.
+**Tests.** `registry/test_lying_registry_on_paper.py`, and `registry/test_liar.py`, whose liar acts at random between any two steps of the others.
 
 **Cost.** The agendas' keys and `Call` have changed, and a federation may have at most 20 registries. After two failed epochs, the next has one vote fewer, or waits 2 s and not 1 s for a registry that is away.
 A bare majority whose votes differ much waits 2 s more.

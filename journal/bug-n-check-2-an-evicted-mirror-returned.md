@@ -19,6 +19,6 @@ When one registry's vote is missing, a single vote lists a machine. A registry t
 For the second, the word of two of four is enough, in a vote and at a start. So all but one must delete the file to forgive it.
 
 **What remains.** The mirror returns if only one of those that vote knows of its eviction. That takes three faults among four registries, such as one that lies, one that is away, and one that missed that roster and has not restarted since.
-`test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away`, in `tests/bugs/federation/test_lying_registry_on_paper.py`, has that case as an expected failure.
+`test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away`, in `tests/registry/test_lying_registry_on_paper.py`, has that case as an expected failure.
 
 **An independent review** read the second fix. One lying registry can neither evict a mirror by it, nor bring one back.

@@ -9,7 +9,7 @@ It could also enrol its key in another role, push itself out with an invitation 
 
 **Fix.** A judge's word that it is draining counts for nothing, and its place at a registry goes only to another judge. The listing counts sightings of judges by group: if enough votes have any of a group's judges, one is listed, before any other machine with that key.
 
-**Tests.** `test_one_of_six_judges...` and `test_nor_can_it_by_enrolling_anew`, in `bugs/federation/test_one_group.py`.
+**Tests.** `test_one_of_six_judges...` and `test_nor_can_it_by_enrolling_anew`, in `registry/test_one_group.py`.
 
 **Cost.** None that we know of: no honest judge drains. No format has changed.
 

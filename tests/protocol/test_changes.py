@@ -20,6 +20,7 @@ CHANGES = st.builds(
     Changes,
     st.dictionaries(POSITIONS, st.sampled_from(Removal)),
     st.sets(st.tuples(POSITIONS, POSITIONS)),
+    st.just(False),  # A version's number says whether it is crowded.
 )
 
 

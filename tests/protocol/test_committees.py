@@ -15,11 +15,11 @@ from blindpair.protocol.assignment import check_committee, draw_committee, has_c
 from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import Machine, Removal, Roster, check_listing
-from blindpair.registry.attendance import UPHEAVAL_SHARE
+from blindpair.registry.timetable import UPHEAVAL_SHARE
 from tests.support.federation import JUDGES, Federation, operator_of
 
 SEED = bytes(32)
-RULES = Rules("tiny", bytes(32))
+RULES = Rules("tiny", bytes(32), max_pairs=250)
 
 
 def volunteers(operators: list[int], region: str = "main") -> list[Machine]:
@@ -129,7 +129,7 @@ def test_the_reserve_keeps_the_pairs_at_work_until_a_new_epoch_is_due() -> None:
     federation = Federation(max_pairs=30).populate(200)
     roster, chance = federation.roster(), random.Random(1)
     drawn = roster.pairs
-    assert (len(roster.working_pairs()), len(roster.reserve_pairs())) == (30, 10)
+    assert (len(roster.working_pairs()), len(roster.reserve_pairs())) == (30, 70)
     assert {host for pair in roster.reserve_pairs() for host in pair} <= set(roster.dealers)
     removals: dict[bytes, Removal] = {}
     while len(removals) < UPHEAVAL_SHARE * len(drawn):

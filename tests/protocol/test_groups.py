@@ -26,6 +26,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import Vote
 from tests.support.federation import LENDERS, Federation
 
@@ -237,7 +238,7 @@ def listed_after_silence(federation: Federation, dead: int, *, has_restarted: bo
             presences[enrolment].reachable = True
             attendance.hear(presences[enrolment], draining=False)
         attendance.tick(now_s)
-    federation.machines = [each.machine for each in attendance.vote().enrolments]
+    federation.machines = [each.machine for each in Outlook(attendance).vote(0).enrolments]
     return federation.listing()
 
 
@@ -265,10 +266,10 @@ def test_a_newcomer_who_could_complete_a_committee_need_not_wait_for_the_epoch()
     attendance = Attendance(directory, 0)
     for now_s in range(100):
         attendance.tick(now_s)
-    assert not attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 5)
+    assert not Outlook(attendance).wants_new_epoch(listing.starts_at_s + 5)
     [newcomer] = lend(federation, LENDERS[3:4], 1)
     attendance.join(newcomer.key, federation.enrolment(newcomer))
-    assert attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 5)
+    assert Outlook(attendance).wants_new_epoch(listing.starts_at_s + 5)
 
 
 def test_two_groups_that_flood_the_draw_are_paired_no_more_often_than_their_caps_imply() -> None:

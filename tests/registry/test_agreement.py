@@ -12,14 +12,22 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.protocol.roster import Publication, Removal, Roster, RosterVersion
+from blindpair.protocol.changes import Changes, Couples, Removals
+from blindpair.protocol.roster import (
+    Certificate,
+    Publication,
+    Removal,
+    Roster,
+    RosterVersion,
+    listing_digest,
+    sign_version,
+)
 from blindpair.registry import agenda as agendas
-from blindpair.registry.agenda import Agenda, Changes, Couples, Opening, Removals, Statement
+from blindpair.registry.agenda import Agenda, Opening, Statement
 from blindpair.registry.agreement import Agreement, Memory, decode_memory
-from blindpair.registry.votes import Vote, open_vote, vote_digest
+from blindpair.registry.votes import Vote, derive_listing, open_vote, vote_digest
 from blindpair_lab.local.plan import FEDERATION
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 
 
 class Chamber:
@@ -31,7 +39,9 @@ class Chamber:
         self.sees = [self.enrolments] * size
         self.removals: list[Removals] = [{} for _ in self.seats]
         self.separated: list[Couples] = [set() for _ in self.seats]
-        self.lasting: list[tuple[tuple[bytes, bytes], ...]] = [()] * size
+        self.crowded: set[int] = set()  # those that find the pairs crowded
+        self.shown: dict[int, RosterVersion] = {}  # to each registry, by a machine
+        self.copies: dict[int, set[bytes]] = defaultdict(set)  # votes' digests, by their holder
         self.clock_error_s = [0] * size
         self.evicted_mirrors: list[tuple[str, ...]] = [()] * size
         self.wants_epoch = [1] * size
@@ -62,19 +72,32 @@ class Chamber:
     def think(self, index: int) -> Agreement:
         agreement = self.agreements[index]
         now_s = self.now_s + self.clock_error_s[index]
-        agreement.read(self.written, list(self.statements), now_s)
+        agreement.read(self.written, list(self.statements), now_s, self.shown.get(index))
         for call in agreement.wanted_votes():
-            digest = call.claim.vote_digest
-            opened = open_vote(self.config, self.votes[digest], digest)
-            agreement.take_vote(call, None if call.registry in self.withholding else opened)
-        agreement.speak(lambda _: Changes(self.removals[index], self.separated[index]))
-        if agreement.should_call(agreement.next_epoch <= self.wants_epoch[index]):
-            seen = self.sees[index]
-            keys, mirrors = tuple(each.machine.key for each in seen), self.evicted_mirrors[index]
-            vote = encode(Vote(seen, keys, (), self.lasting[index], (), mirrors))
+            agreement.take_vote(call, self.find_vote(agreement, call))
+        agreement.wish(agreement.epoch < self.wants_epoch[index])
+        if agreement.should_call():
+            vote = encode(self.vote_of(index))
             self.votes[vote_digest(vote)] = vote
-            agreement.call(vote_digest(vote), Publication(), self.chance.randbytes(32))
+            agreement.call(vote_digest(vote), Publication())
+        changes = Changes(self.removals[index], self.separated[index], index in self.crowded)
+        agreement.speak(lambda _: changes)
+        self.copies[index].update(agreement.copies())
         return agreement
+
+    def vote_of(self, index: int) -> Vote:
+        keys = tuple(each.machine.key for each in self.sees[index])
+        return Vote(self.sees[index], keys, (), self.evicted_mirrors[index])
+
+    def find_vote(self, agreement: Agreement, call: agendas.Signed[agendas.Call]) -> Vote | None:
+        digest = call.claim.vote_digest
+        holders = {it.registry for it in agreement.holders() if digest in self.copies[it.registry]}
+        if digest not in self.votes or {call.registry, *holders} <= self.withholding:
+            return None
+        return open_vote(self.config, self.votes[digest], digest)
+
+    def signed_by_liar(self, claim: agendas.Claim) -> agendas.Signed[agendas.Claim]:
+        return agendas.sign_claim(self.config, self.federation.registries[0], 0, claim)
 
     def say(self, index: int) -> None:
         self.statements[index] = statement = self.agreements[index].statement
@@ -122,24 +145,21 @@ def test_one_registry_can_neither_thin_the_roster_nor_remove_nor_force_a_draw(
 
 def test_an_epochs_first_version_already_has_the_separations_that_a_majority_remember() -> None:
     chamber = Chamber()
-    a, b, c = (machine.key for machine in chamber.federation.machines[-3:])
-    chamber.lasting = [((a, b), (a, c), (c, a)), ((b, a),), ()]
-    chamber.sit(0, 1, 2, rounds=60)
-    [first] = chamber.signed[1, 0]
-    assert len(first.separated) == 1
-    assert chamber.roster().separated == {frozenset((a, b))}
+    chamber.separated = [{(11, 12), (11, 13), (13, 11)}, {(11, 12)}, set()]
+    chamber.sit(0, 1, rounds=60)
+    [first] = chamber.signed[min(chamber.signed)]
+    assert first.separated == ((11, 12),)
+    assert chamber.roster().signed.certificate.version == first
 
 
-@known_bug("N-check-17", "the convict is in service again")
 def test_an_epoch_that_was_called_before_an_eviction_does_not_undo_it() -> None:
     """The fourth registry dies after its call, so the others wait for its reveal."""
     chamber = Chamber(4)
     chamber.sit()
     convict = chamber.roster().listing.machines[-1].key
     chamber.wants_epoch = [2] * 4
-    for index in chamber.seats:
-        chamber.think(index)
-        chamber.say(index)
+    while not all(each.call and each.call.claim.epoch == 2 for each in chamber.statements):
+        chamber.sit(rounds=1)
     chamber.removals = [{len(chamber.enrolments) - 1: Removal.EVICTED}] * 4
     served = []
     for index in (0, 1, 2) * 30:
@@ -182,8 +202,13 @@ def test_a_secret_is_revealed_for_one_opening_only() -> None:
     assert chamber.agenda
     honest, reveal = chamber.agenda.opening, chamber.statements[1].reveal
     ground = replace(honest, calls=honest.calls[1:])
-    chamber.agreements[1].agenda = chamber.agenda = Agenda(ground)
-    assert chamber.think(1).statement.reveal == reveal
+    receipt = agendas.Receipt(1, bytes(32), tuple(map(agendas.name_of, ground.calls)))
+    signers = enumerate(chamber.federation.registries)
+    receipts = tuple(agendas.sign_claim(chamber.config, it, at, receipt) for at, it in signers)
+    chamber.agreements[1], chamber.agenda = chamber.seat(1, Memory()), Agenda(ground, receipts)
+    chamber.sit(1)
+    assert chamber.agreements[1].memory.agenda == chamber.agenda
+    assert chamber.statements[1].reveal == reveal
     assert not agendas.reveals_for(chamber.config, ground, [reveal])
 
 
@@ -192,16 +217,17 @@ def test_an_agenda_without_its_proof_is_put_right() -> None:
     chamber.sit()
     honest = chamber.agenda
     assert honest
-    opinion = agendas.Opinion(honest.opening.digest(), ((4, Removal.EVICTED),))
-    liars = agendas.sign_claim(chamber.config, chamber.federation.registries[0], 0, opinion)
+    first = honest.receipts[0]
     for forged in (
         None,
-        Agenda(Opening(2, honest.opening.calls)),
+        Agenda(Opening(2, honest.opening.calls), honest.receipts),
+        Agenda(Opening(1, honest.opening.calls[1:]), honest.receipts),
         replace(honest, reveals=honest.reveals[:1]),
         replace(honest, reveals=honest.reveals[::-1]),
-        replace(honest, version=1, opinions=(liars, liars)),
-        replace(honest, version=1, opinions=(liars, replace(liars, registry=1))),
+        replace(honest, receipts=(first, first)),
+        replace(honest, receipts=(first, replace(first, registry=2))),
     ):
+        assert not (forged and agendas.is_justified(chamber.config, forged))
         chamber.agenda = forged
         assert chamber.think(1).motion() == honest
 
@@ -215,18 +241,25 @@ def test_a_registry_that_dislikes_the_draw_cannot_spoil_it(trick: str) -> None:
     chamber.sit(rounds=60)
     drawn, honest = chamber.roster().listing, chamber.agenda
     assert honest
-    version = {"a later version": honest.version + 1, "last version": 2**32 - 1}.get(trick)
+    signed, liar = chamber.roster().signed.certificate.version, chamber.federation.registries[0]
     if trick == "erasing":
         chamber.statements[1:] = [Statement()] * 2
-    elif trick == "last version":
-        chamber.agenda = replace(honest, version=version)
+    elif trick == "other reveals":
+        chamber.agenda = replace(honest, reveals=honest.reveals[:2])
     else:
-        chamber.agenda = replace(honest, reveals=honest.reveals[:2], version=version or 1)
+        version = replace(signed, number=2 if trick == "a later version" else 2**32 - 1)
+        partial = Certificate(version, ((0, sign_version(chamber.config, liar, version)),))
+        evicted = Changes({3: Removal.EVICTED}, set()).packed()
+        opinion = agendas.sign_claim(
+            chamber.config, liar, 0, agendas.Opinion(1, signed.listing_digest, evicted)
+        )
+        grounds = opinion, opinion, replace(opinion, registry=1)
+        chamber.statements[0] = replace(chamber.statements[0], partial=partial, grounds=grounds)
     chamber.think(1), chamber.think(2)
     chamber.removals[1] = chamber.removals[2] = {4: Removal.GONE, 5: Removal.GONE}
     chamber.sit(rounds=60)
     assert chamber.roster().listing == drawn
-    assert agendas.decode_agenda(encode(chamber.agenda)).version == honest.version + 1
+    assert chamber.roster().version == signed.number + 1
     assert len(chamber.roster().removals) == 2
 
 
@@ -251,7 +284,7 @@ def test_a_registry_never_signs_a_second_roster_for_one_version(
         chamber.agreements[2] = chamber.seat(2, chamber.agreements[2].memory)
     chamber.sit(1, 2, rounds=60)
     assert all(len(versions) == 1 for versions in chamber.signed.values())
-    assert chamber.roster().epoch == (2 if restart_together else 1)
+    assert chamber.roster().epoch == 1
 
 
 def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -> None:
@@ -269,13 +302,12 @@ def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -
 
 
 @pytest.mark.parametrize("size", [3, 4])
-@pytest.mark.parametrize(
-    "is_restored", [False, pytest.param(True, marks=known_bug("N-registry-4", "two rosters"))]
-)
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_lost_disks_and_a_restore_together_bring_no_second_roster(
     size: int, is_restored: bool
 ) -> None:
-    """The last registry misses the first roster. Then only registry 0, now away, remembers it."""
+    """The last registry misses the first roster. Then only registry 0, now away, remembers it,
+    and the machines. One of them joins the last registry."""
     chamber = Chamber(size)
     chamber.sit(*chamber.seats[:-1])
     first = chamber.roster()
@@ -283,33 +315,46 @@ def test_lost_disks_and_a_restore_together_bring_no_second_roster(
         chamber.agreements[index] = chamber.seat(index, Memory())
     if is_restored:
         chamber.agenda, chamber.statements = None, [Statement()] * size
+        chamber.shown[size - 1] = first.signed.certificate.version
     chamber.sit(*chamber.seats[1:], rounds=60)
     second = chamber.roster()
     assert second.epoch > first.epoch or second.listing == first.listing, "two rosters of one epoch"
+
+
+def two_draws(chamber: Chamber) -> list[Agenda]:
+    """All reveal, and nobody draws. Then all the secrets make one draw, and all but one another."""
+    while not all(statement.reveal for statement in chamber.statements):
+        chamber.now_s += 0.3
+        for index in chamber.seats:
+            motion = chamber.think(index).motion()
+            chamber.write(index, None if motion and motion.reveals else motion)
+            chamber.say(index)
+    assert chamber.agenda
+    said = (each.reveal for each in chamber.statements)
+    reveals = agendas.reveals_for(chamber.config, chamber.agenda.opening, said)
+    return [replace(chamber.agenda, reveals=reveals[skipped:]) for skipped in (0, 1)]
+
+
+def lure(chamber: Chamber, index: int, agenda: Agenda) -> RosterVersion | None:
+    """What one signs, if the ledger shows only that agenda, and everyone's opinion of it."""
+    votes = [chamber.vote_of(call.registry) for call in agenda.opening.calls]
+    digest = listing_digest(encode(derive_listing(chamber.config, agenda, votes)))
+    opinion = agendas.Opinion(1, digest, Changes({}, set()).packed())
+    for at, signer in enumerate(chamber.federation.registries):
+        signed = agendas.sign_claim(chamber.config, signer, at, opinion)
+        chamber.statements[at] = replace(chamber.statements[at], opinion=signed)
+    chamber.written = {0: agenda, index: agenda}
+    partial = chamber.think(index).statement.partial
+    return partial.version if partial else None
 
 
 def _most_rosters_of_one_version(size: int) -> int:
     """Registry 0 shows each other one either of two draws, hides what they sign, and signs all."""
     most = 0
     for choices in itertools.product((0, 1), repeat=size - 1):
-        chamber = Chamber(size)
-        while not all(statement.reveal for statement in chamber.statements):
-            chamber.now_s += 0.3
-            for index in chamber.seats:
-                motion = chamber.think(index).motion()
-                chamber.write(index, None if motion and motion.reveals else motion)
-                chamber.say(index)
-        assert chamber.agenda
-        opening, said = chamber.agenda.opening, (each.reveal for each in chamber.statements)
-        reveals, signed = (
-            agendas.reveals_for(chamber.config, opening, said),
-            Counter[RosterVersion](),
-        )
-        for index, choice in enumerate(choices, 1):
-            chamber.agenda = Agenda(opening, reveals[choice:])
-            partial = chamber.think(index).statement.partial
-            assert partial
-            signed[partial.version] += 1
+        draws = two_draws(chamber := Chamber(size))
+        signed = Counter(lure(chamber, at, draws[choice]) for at, choice in enumerate(choices, 1))
+        assert None not in signed
         most = max(most, sum(1 + count >= chamber.config.majority for count in signed.values()))
     return most
 
@@ -329,7 +374,7 @@ def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> 
         if luck < 0.02:
             chamber.agreements[index] = chamber.seat(index, Memory())
         elif luck < 0.06:
-            chamber.wants_epoch[index] = chamber.agreements[index].next_epoch
+            chamber.wants_epoch[index] = chamber.agreements[index].epoch + 1
         elif luck < 0.2:
             chamber.removals[index] = {chance.randrange(3, 6): chance.choice(list(Removal))}
             chamber.separated[index] = {(6, chance.randrange(7, 9))}

@@ -9,7 +9,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, check_enrolment
 from blindpair.registry import votes
 from blindpair.registry.attendance import Attendance, Presence
-from tests.bugs.federation.test_one_group import agreed
+from tests.registry.test_one_group import agreed
 from tests.support.federation import Federation
 
 

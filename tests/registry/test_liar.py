@@ -6,15 +6,24 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
+from blindpair.protocol.changes import Changes
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry import agenda as agendas
-from blindpair.registry.agenda import Agenda, Call, Opening, Opinion, Reveal, Statement
-from blindpair.registry.agreement import GIVE_UP_S, PATIENCE_S, Memory
-from blindpair.registry.votes import Vote, rests_on_one, vote_digest
+from blindpair.registry.agenda import (
+    Agenda,
+    Call,
+    Opening,
+    Opinion,
+    Receipt,
+    Reveal,
+    Statement,
+    Wish,
+)
+from blindpair.registry.agreement import GIVE_UP_S, Memory
+from blindpair.registry.votes import Vote, vote_digest
 from tests.registry.test_agreement import Chamber
 from tests.support.federation import operator_of
-from tests.support.known_bugs import known_bug
 
 _SECRET = bytes(32)
 
@@ -35,6 +44,7 @@ class Meddled(Chamber):
             for seen in (self.enrolments, padded, ())
         ]
         self.votes = {vote_digest(lie): lie for lie in self.lies}  # The first is the others' too.
+        self.calls: dict[tuple[int, bytes], agendas.Signed[Call]] = {}  # all so far, by name
         self.published: dict[int, Roster] = {}
 
     def run(self, seconds: float, *honest: int) -> None:
@@ -51,30 +61,33 @@ class Meddled(Chamber):
                 self.meddle()
 
     def meddle(self) -> None:
-        config, luck, agenda = self.config, self.luck, self.agenda
+        config, luck, others = self.config, self.luck, self.statements[1:]
         self.withholding = {0} if luck.random() < 0.5 else set()
-        epoch = (agenda.opening.epoch if agenda else 0) + (not agenda or luck.random() < 0.7)
+        epoch = max(1, *(each.epoch for each in self.agreements[1:]))
         digest, commitment = vote_digest(luck.choice(self.lies)), agendas.commit_to(_SECRET)
-        call = Call(epoch, int(self.now_s), digest, commitment, Publication(), luck.randrange(3))
-        statement = Statement(self.signed_by_liar(call))
-        calls = agendas.calls_for(config, epoch, (each.call for each in self.statements[1:]))
-        if len(calls) >= config.majority - 1:
-            chosen = luck.sample(calls, luck.randint(config.majority - 1, len(calls)))
-            calls = agendas.calls_for(config, epoch, [statement.call, *chosen])
-            self.write(0, Agenda(Opening(epoch, calls)))
-        elif agenda:
-            opening = agenda.opening
-            reveal = self.signed_by_liar(Reveal(opening.digest(), _SECRET))
-            removals = ((luck.randrange(14), Removal.GONE),)
-            opinion = self.signed_by_liar(Opinion(opening.digest(), removals))
-            statement = replace(statement, reveal=reveal, opinion=opinion)
-            said = [reveal, *(each.reveal for each in self.statements[1:])]
-            some = (each for each in said if luck.random() < 0.8)
-            self.write(0, Agenda(opening, agendas.reveals_for(config, opening, some)))
+        call = self.signed_by_liar(Call(epoch, int(self.now_s), digest, commitment, Publication()))
+        self.calls |= {agendas.name_of(it): it for it in (call, *(e.call for e in others)) if it}
+        receipts = agendas.genuine(config, epoch, (each.receipt for each in others))
+        names = (name for each in receipts for name in each.claim.calls if luck.random() < 0.5)
+        receipt = self.signed_by_liar(Receipt(epoch, digest, tuple(dict.fromkeys(names))))
+        statement = Statement(self.signed_by_liar(Wish(epoch + 1)), call, receipt)
+        chosen = luck.sample(receipts, min(len(receipts), config.majority - luck.randrange(2)))
+        receipts = agendas.genuine(config, epoch, [receipt, *chosen])
+        calls = [self.calls[name] for name in sorted(agendas.receipted(config, receipts))]
+        luck.shuffle(calls)
+        agenda = Agenda(Opening(epoch, agendas.genuine(config, epoch, calls)), receipts)
+        opened = self.written.get(luck.choice(self.seats[1:]))
+        if opened and opened.opening.epoch == epoch and luck.random() < 0.7:
+            reveal = self.signed_by_liar(Reveal(epoch, opened.opening.digest(), _SECRET))
+            statement = replace(statement, reveal=luck.choice([reveal, None]))
+            some = (it for it in [reveal, *(each.reveal for each in others)] if luck.random() < 0.8)
+            agenda = replace(opened, reveals=agendas.reveals_for(config, opened.opening, some))
+        if honest := luck.choice(others).opinion:
+            changes = Changes({luck.randrange(14): Removal.GONE}, set()).packed()
+            opinion = Opinion(epoch, honest.claim.listing_digest, changes)
+            statement = replace(statement, opinion=self.signed_by_liar(opinion))
+        self.write(0, agenda)
         self.statements[0] = statement
-
-    def signed_by_liar(self, claim: agendas.Claim) -> agendas.Signed[agendas.Claim]:
-        return agendas.sign_claim(self.config, self.federation.registries[0], 0, claim)
 
     def dead_pairs(self) -> int:
         living = {each.machine.key for each in self.enrolments}
@@ -92,13 +105,13 @@ def test_each_roster_that_is_due_comes_within_one_turn_of_all_and_is_sound(
         due = max(chamber.published, default=0) + 1
         chamber.wants_epoch, since_s = [due] * size, chamber.now_s
         while max(chamber.published, default=0) < due:
-            assert chamber.now_s - since_s < (size + 1) * (GIVE_UP_S + 2 * PATIENCE_S)
+            assert chamber.now_s - since_s < GIVE_UP_S
             chamber.run(1, *honest)
     assert all(len(roster.pairs) == 4 for roster in chamber.published.values())
     assert not chamber.dead_pairs()
+    assert list(chamber.published) == [1, 2, 3], "the liar had a draw repeated"
 
 
-@known_bug("F8", "the liar delayed a roster")
 def test_a_liar_delays_no_roster() -> None:
     for seed in range(6):
         chamber = Meddled(4, seed)
@@ -106,7 +119,7 @@ def test_a_liar_delays_no_roster() -> None:
         assert chamber.published, "the liar delayed a roster"
 
 
-@pytest.mark.parametrize("strays", [0, pytest.param(1, marks=known_bug("F8", "no roster came"))])
+@pytest.mark.parametrize("strays", [0, 1])
 def test_nor_does_it_stop_them_beside_a_volunteer_that_only_one_other_hears(strays: int) -> None:
     """All are up. It objects to each opening that lacks its call, and takes the call back."""
     chamber = Meddled(4, seed=0)
@@ -115,13 +128,14 @@ def test_nor_does_it_stop_them_beside_a_volunteer_that_only_one_other_hears(stra
     for index in (1, 2, 3) * 300:
         chamber.sit(index, rounds=1)
         epoch = chamber.agenda.opening.epoch + 1 if chamber.agenda else 0
-        calls = agendas.calls_for(chamber.config, epoch, (it.call for it in chamber.statements[1:]))
+        calls = agendas.genuine(chamber.config, epoch, (it.call for it in chamber.statements[1:]))
         call = Call(epoch, int(chamber.now_s), vote_digest(chamber.lies[0]), _SECRET, Publication())
-        chamber.statements[0] = Statement(chamber.signed_by_liar(call) if len(calls) < 2 else None)
+        chamber.statements[0] = Statement(
+            call=chamber.signed_by_liar(call) if len(calls) < 2 else None
+        )
     assert chamber.signed, "no roster came"
 
 
-@known_bug("F8", "the dead volunteer is still in service")
 def test_nor_does_it_stop_the_removals_by_taking_back_a_vote_that_another_has_yet_to_read() -> None:
     """It signs in that one's place, so the epoch stands, and then gives no opinion."""
     chamber = Chamber(4)
@@ -133,7 +147,6 @@ def test_nor_does_it_stop_the_removals_by_taking_back_a_vote_that_another_has_ye
     assert chamber.roster().removals, "the dead volunteer is still in service"
 
 
-@known_bug("F8", "pairs cannot work")
 def test_nor_does_it_spoil_the_pairs_while_another_is_away() -> None:
     chamber = Chamber(4)
     dead = [
@@ -151,34 +164,30 @@ def test_nor_does_it_spoil_the_pairs_while_another_is_away() -> None:
 def test_after_two_failed_epochs_a_bare_majority_still_makes_the_next(
     away: int, is_half_blind: bool
 ) -> None:
-    """Whether or not the one whose turn it is to be left out is among them."""
     chamber, present = Chamber(4), [at for at in range(4) if at != away]
     if is_half_blind:
-        chamber.sees[present[0]] = chamber.sees[present[1]] = chamber.enrolments[:-4]
-    for epoch in (1, 2):
-        while not chamber.agenda or chamber.agenda.opening.epoch < epoch:
-            chamber.sit(rounds=1)
-        chamber.agreements = [chamber.seat(at, Memory()) for at in chamber.seats]  # without secrets
-        chamber.statements = [replace(each, reveal=None) for each in chamber.statements]
-    chamber.sit(*present, rounds=int((GIVE_UP_S + 3 * PATIENCE_S + 1) / 0.3))
+        chamber.sees[present[0]] = chamber.enrolments[:-4]
+        chamber.sees[present[1]] = chamber.enrolments[:-8] + chamber.enrolments[-4:]
+    chamber.withholding = set(chamber.seats)
+    while min(each.epoch for each in chamber.agreements) < 2:
+        chamber.sit(rounds=1)
+    chamber.sit(rounds=1)
+    chamber.withholding = set()
+    chamber.sit(*present, rounds=int((GIVE_UP_S + 7) / 0.3))
     roster = chamber.roster(present[0])
     assert (roster.epoch, len(roster.pairs)) == (3, 4)
-    assert chamber.agenda
-    assert agendas.left_out(chamber.config, chamber.agenda.opening) == 3
 
 
-def test_a_registry_cannot_make_its_vote_needed_by_showing_its_volunteers_to_one_other() -> None:
-    chamber = Chamber(4)
-    federation, plain = chamber.federation, Vote(chamber.enrolments, (), ())
-    registries = (
-        replace(chamber.config.registries[0], operator="gate"),
-        *chamber.config.registries[1:],
-    )
-    config = replace(chamber.config, registries=registries)
-    for group, is_doubtful in (("gate", False), ("lender1", True)):
-        more = (federation.add(Role.VOLUNTEER, f"{group}/more{at}") for at in range(8))
-        wider = Vote((*chamber.enrolments, *map(federation.enrolment, more)), (), ())
-        assert rests_on_one(config, {1: wider, 2: plain, 3: plain}) == is_doubtful
+@pytest.mark.parametrize("seed", range(6))
+def test_an_opinion_that_it_shows_to_one_registry_stops_no_removal(seed: int) -> None:
+    """Each two of the others would remove a machine that the third would not."""
+    chamber = Meddled(4, seed)
+    chamber.removals = [{at: Removal.GONE for at in (1, 2, 3) if at != own} for own in range(4)]
+    chamber.run(GIVE_UP_S, 1, 2, 3)
+    chamber.removals, chamber.statements[0] = [{13: Removal.EVICTED}] * 4, Statement()
+    chamber.sit(1, 2, 3, rounds=5)
+    assert (chamber.roster().epoch, chamber.roster().changes.removals[13]) == (1, Removal.EVICTED)
+    assert set(chamber.roster().changes.removals) <= {1, 2, 3, 13}
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -194,7 +203,7 @@ def test_four_agree_and_recover_whatever_is_paused_wiped_or_saved_late(seed: int
         elif luck < 0.02:
             away = chance.randrange(6)
         elif luck < 0.07:
-            chamber.wants_epoch = [chamber.agreements[index].next_epoch] * 4
+            chamber.wants_epoch = [chamber.agreements[index].epoch + 1] * 4
             chamber.sees[index] = chamber.enrolments[: chance.choice([10, 12, 14])]
         elif luck < 0.15:
             chamber.removals = [{chance.randrange(3, 6): chance.choice(list(Removal))}] * 4

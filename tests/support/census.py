@@ -39,7 +39,6 @@ NOT_FUZZED = {
     ),
     "is read only by a client or a browser": (
         "protocol.bhttp.Response",
-        "protocol.changes.PackedChanges",
         "protocol.launching.Federation",
         "protocol.polls.Offer",
         "protocol.polls.PackedRemovals",

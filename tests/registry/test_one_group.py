@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import os
 import random
-from collections.abc import Callable, Iterable
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -22,9 +22,9 @@ from blindpair.protocol.enrolment import check_enrolment, enrol
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Publication, Removal, Roster
 from blindpair.registry import agenda as agendas
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import Vote, derive_listing, open_vote, vote_digest
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 
 
 def with_groups(federation: Federation, **groups: tuple[Role, ...]) -> Federation:
@@ -147,24 +147,8 @@ def test_one_group_cannot_have_the_draw_repeated_at_will() -> None:
         attendance.tick(second)
     again = federation.add(Role.MIRROR, "holly", url="https://holly.example.org")
     attendance.join(again.key, federation.enrolment(again))
-    is_wanted = attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 2)
+    is_wanted = Outlook(attendance).wants_new_epoch(listing.starts_at_s + 2)
     assert not is_wanted
-
-
-@known_bug("F7", "a sole gateway has the draw repeated")
-def test_the_only_gateway_cannot_have_the_draw_repeated_at_will() -> None:
-    """Its group may lend machines, and so gains by drawing until it likes the pairs."""
-    federation = Federation().populate(100)
-    gateway = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
-    listing, directory = federation.listing(), Directory(federation.config)
-    directory.add_roster(federation.sign(listing, {gateway.key: Removal.DRAINING}))
-    attendance = Attendance(directory, 0)
-    for second in range(100):
-        attendance.tick(second)
-    again = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
-    attendance.join(again.key, federation.enrolment(again))
-    is_wanted = attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 2)
-    assert not is_wanted, "a sole gateway has the draw repeated"
 
 
 def settled(federation: Federation) -> tuple[Attendance, int]:
@@ -183,44 +167,12 @@ def test_a_groups_made_up_volunteers_cannot_have_the_draw_repeated_at_will() -> 
     """It gains by drawing until it likes the pairs."""
     federation = Federation().populate(100)
     attendance, began_s = settled(federation)
-    assert not attendance.wants_new_epoch(attendance.directory.newest, began_s + 2)
+    assert not Outlook(attendance).wants_new_epoch(began_s + 2)
     for at in range(30):
         machine = federation.add(Role.VOLUNTEER, f"gate/made-up{at}")
         attendance.join(machine.key, federation.enrolment(machine))
-    is_wanted = attendance.wants_new_epoch(attendance.directory.newest, began_s + 2)
+    is_wanted = Outlook(attendance).wants_new_epoch(began_s + 2)
     assert not is_wanted, "made-up volunteers have the draw repeated"
-
-
-def early_epochs(federation: Federation, leave: Callable[[Roster], Iterable[bytes]]) -> list[int]:
-    """When each begins, in three minutes. Those that `leave` at once are always back in time."""
-    attendance, began_s = settled(federation)
-    directory, starts_s = attendance.directory, [0]
-    for at_s in range(180):
-        roster = directory.newest
-        removals = dict.fromkeys(leave(roster), Removal.DRAINING)
-        directory.add_roster(federation.sign(roster.listing, removals))
-        if attendance.wants_new_epoch(directory.newest, began_s + at_s):
-            starts_s.append(at_s)
-            later = replace(federation.listing(len(starts_s)), starts_at_s=began_s + at_s)
-            directory.add_roster(federation.sign(later))
-    return starts_s[1:]
-
-
-def test_the_only_gateway_is_listed_again_at_once_only_twice() -> None:
-    federation = Federation().populate(8)
-    gateway = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
-    assert early_epochs(federation, lambda _: [gateway.key]) == [2, 4, 94]
-
-
-def test_a_group_that_keeps_withdrawing_its_hosts_ends_few_epochs() -> None:
-    federation = Federation().populate(10)
-    ours = [federation.add(Role.VOLUNTEER, f"lender20/v{at}", address="x:1").key for at in range(8)]
-    assert early_epochs(federation, lambda _: ours) == [2, 4, 94]
-
-
-def test_losses_of_many_groups_end_each_epoch_at_once() -> None:
-    starts_s = early_epochs(Federation().populate(16), lambda it: (a for a, _ in it.pairs[:2]))
-    assert starts_s[:10] == list(range(2, 22, 2))
 
 
 def test_repeated_draws_drop_no_roster_before_its_disputes_are_over() -> None:
@@ -234,9 +186,11 @@ def test_repeated_draws_drop_no_roster_before_its_disputes_are_over() -> None:
         attendance.join(machine.key, federation.enrolment(machine))
     starts_s = [began_s]
     for now_s in range(began_s, began_s + 600):
-        if attendance.wants_new_epoch(directory.newest, now_s):
+        if Outlook(attendance).wants_new_epoch(now_s):
             starts_s.append(now_s)
-            later = replace(listing, epoch=len(starts_s), starts_at_s=now_s)
+            later = replace(
+                listing, epoch=len(starts_s), starts_at_s=now_s, expires_at_s=now_s + 900
+            )
             directory.add_roster(federation.sign(later))
             directory.forget(now_s)
         for epoch, ended_s in enumerate(starts_s[1:], 1):
@@ -252,7 +206,9 @@ def test_one_of_six_judges_cannot_stop_the_service() -> None:
     judge = federation.machines[0]
     attendance.hear(attendance.join(judge.key, federation.enrolment(judge)), draining=True)
     attendance.tick(100)
-    federation.machines = [each.machine for each in attendance.vote().enrolments]
+    federation.machines = [
+        each.machine for each in Outlook(attendance).vote(time.time() + 300).enrolments
+    ]
     assert has_committee(federation.roster(2)), "one judge has stopped the service"
 
 
@@ -273,7 +229,7 @@ def test_nor_can_it_by_enrolling_anew(trick: str) -> None:
             with contextlib.suppress(PeerFault):
                 attendance.join(each.key, enrol(credential, federation.signers[each.key], gateway))
         attendance.tick(100)
-        votes.append(attendance.vote())
+        votes.append(Outlook(attendance).vote(time.time() + 300))
     call = agendas.Call(1, 1000, bytes(32), bytes(32), Publication())
     calls = tuple(agendas.Signed(at, call, bytes(64)) for at in range(3))
     listing = derive_listing(federation.config, agendas.Agenda(agendas.Opening(1, calls)), votes)

@@ -6,14 +6,13 @@ import os
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import PeerFault
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import agenda as agendas
-from blindpair.registry.agenda import Agenda, Changes, Opening, Statement
+from blindpair.registry.agenda import Agenda, Opening, Statement
 from blindpair.registry.agreement import Memory
-from blindpair.registry.votes import Vote, open_vote, vote_digest
-from tests.registry.test_agreement import Chamber
+from blindpair.registry.votes import Vote, vote_digest
+from tests.registry.test_agreement import Chamber, lure, two_draws
 from tests.support.federation import GROUPS, LENDERS
 from tests.support.known_bugs import known_bug
 
@@ -29,51 +28,29 @@ class Liar(Chamber):
         self.lie = b""  # its vote
         self._secret = os.urandom(32)
 
-    def step(self, index: int) -> None:
-        """As `Seat._round`, where a vote that cannot be fetched is `None`."""
-        agreement = self.agreements[index]
-        agreement.read(self.written, list(self.statements), self.now_s)
-        for call in agreement.wanted_votes():
-            digest = call.claim.vote_digest
-            try:
-                agreement.take_vote(
-                    call, open_vote(self.config, self.votes.get(digest, b""), digest)
-                )
-            except PeerFault:
-                agreement.take_vote(call, None)
-        agreement.speak(lambda _: Changes({}, set()))
-        if agreement.should_call(agreement.next_epoch == 1):
-            vote = encode(Vote(self.enrolments, self.reachable, ()))
-            self.votes[vote_digest(vote)] = vote
-            agreement.call(vote_digest(vote), Publication(), os.urandom(32))
-        self.write(index, agreement.motion())
-        self.say(index)
+    def vote_of(self, index: int) -> Vote:
+        return Vote(self.enrolments, self.reachable, ())
 
     def meddle(self) -> None:
-        epoch, signer = (
-            self.agenda.opening.epoch + 1 if self.agenda else 1,
-            self.federation.registries[0],
-        )
-        if (
-            len(calls := agendas.calls_for(self.config, epoch, (s.call for s in self.statements)))
-            >= 2
-        ):
-            commitment = agendas.commit_to(self._secret)
-            call = agendas.Call(
-                epoch, int(self.now_s), vote_digest(self.lie), commitment, Publication()
-            )
-            opening = Opening(epoch, (agendas.sign_claim(self.config, signer, 0, call), *calls[:2]))
-            reveal = agendas.Reveal(opening.digest(), self._secret)
-            self.write(0, Agenda(opening))
-            self.statements[0] = Statement(
-                reveal=agendas.sign_claim(self.config, signer, 0, reveal)
-            )
+        epoch = max(1, self.agreements[1].epoch)
+        commitment, digest = agendas.commit_to(self._secret), vote_digest(self.lie)
+        call = self.signed_by_liar(agendas.Call(epoch, 1000, digest, commitment, Publication()))
+        self.statements[0] = Statement(self.signed_by_liar(agendas.Wish(epoch)), call)
+        calls = agendas.genuine(self.config, epoch, (each.call for each in self.statements))
+        if len(calls) >= 3:
+            opening, names = Opening(epoch, calls[:3]), tuple(map(agendas.name_of, calls[:3]))
+            receipt = self.signed_by_liar(agendas.Receipt(epoch, digest, names))
+            reveal = self.signed_by_liar(agendas.Reveal(epoch, opening.digest(), self._secret))
+            self.statements[0] = Statement(None, call, receipt, reveal)
+            receipts = agendas.genuine(self.config, epoch, (it.receipt for it in self.statements))
+            self.write(0, Agenda(opening, receipts))
 
     def run(self, seconds: float) -> None:
         for _ in range(int(seconds / 0.25)):
             self.now_s += 0.25
             for index in HONEST:
-                self.step(index)
+                self.write(index, self.think(index).motion())
+                self.say(index)
             self.meddle()
 
 
@@ -111,28 +88,19 @@ def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version(
     """A signature leaves a registry only in its statement, which the gate lets no other change
     (`ledger/test_gate.py`). But the write may be under way while its writer is wiped."""
     chamber = Chamber(4)
-    while not all(each.reveal for each in chamber.statements):
-        chamber.now_s += 0.3
-        for index in chamber.seats:
-            motion = chamber.think(index).motion()
-            chamber.write(index, None if motion and motion.reveals else motion)
-            chamber.say(index)
-    opening = chamber.agenda.opening  # type: ignore[union-attr]
-    reveals = agendas.reveals_for(chamber.config, opening, (s.reveal for s in chamber.statements))
+    draws = two_draws(chamber)
 
     def signs(index: int, draw: int) -> object:
-        chamber.agenda = Agenda(opening, reveals[draw:])
-        partial = chamber.think(index).statement.partial
+        version = lure(chamber, index, draws[draw])
         chamber.say(index)
-        return partial and partial.version
+        return version
 
     earlier = chamber.statements[2]
     first = {signs(1, 0), signs(2, 0)}
     chamber.agreements[2] = chamber.seat(2, Memory())
     if is_saved_late:  # Its next compare-and-set then fails, and it reads again.
         late, chamber.statements[2] = chamber.statements[2], earlier
-        chamber.agenda = Agenda(opening, reveals[1:])
-        chamber.think(2)
+        lure(chamber, 2, draws[1])
         chamber.statements[2] = late
     second = {signs(2, 1), signs(3, 1)}
     # With the liar's signature, each set of two is a majority.

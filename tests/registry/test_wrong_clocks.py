@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from blindpair.protocol.directory import Directory
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
 from tests.support.federation import Federation
 
 
@@ -15,5 +16,5 @@ def test_an_epoch_dated_tomorrow_does_not_last_until_then() -> None:
     listing = replace(federation.listing(), starts_at_s=now_s + 86400, expires_at_s=now_s + 87300)
     directory = Directory(federation.config)
     directory.add_roster(federation.sign(listing))
-    is_wanted = Attendance(directory, 0).wants_new_epoch(directory.newest, now_s + 3600)
+    is_wanted = Outlook(Attendance(directory, 0)).wants_new_epoch(now_s + 3600)
     assert is_wanted, "the epoch lasts on"

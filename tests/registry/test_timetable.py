@@ -1,0 +1,206 @@
+"""Which changes bring a renewal, which a new draw, and how many pairs then work. All on paper."""
+
+import os
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.protocol.config import Role
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.enrolment import enrol
+from blindpair.protocol.roster import (
+    CROWDED,
+    Certificate,
+    Machine,
+    Publication,
+    Removal,
+    Roster,
+    sign_version,
+)
+from blindpair.registry.agenda import Agenda, Call, Opening, Signed
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.demand import MEMORY_S
+from blindpair.registry.outlook import Outlook
+from blindpair.registry.votes import Vote, derive_listing
+from tests.registry.test_agreement import Chamber
+from tests.support.federation import Federation, operator_of
+
+
+class Town:
+    """Registries that all hear the same, and have been up for 100 s when they first draw."""
+
+    def __init__(self, federation: Federation) -> None:
+        self.federation, self.directory, self.now_s = federation, Directory(federation.config), 0
+        self.attendance = Attendance(self.directory, 0)
+        self.outlook = Outlook(self.attendance)
+        self.wait(100)
+        self.join(*federation.machines)
+        self.sign_listing()
+
+    @property
+    def roster(self) -> Roster:
+        return self.directory.newest
+
+    def wait(self, seconds: float) -> None:
+        for _ in range(int(seconds)):
+            self.now_s += 1
+            for presence in self.attendance.presences.values():
+                presence.heard_s = self.now_s
+            self.outlook.tick(self.now_s)
+
+    def join(self, *machines: Machine, limit: int = 100) -> None:
+        for machine in machines:
+            credential = self.federation.credential(machine.operator, limit)
+            enrolment = enrol(credential, self.federation.signers[machine.key], machine)
+            self.attendance.join(machine.key, enrolment).reachable = True
+
+    def remove(self, keys: Iterable[bytes], *, for_good: bool = False) -> None:
+        removals = dict.fromkeys(keys, Removal.DRAINING)
+        for key in removals:
+            self.attendance.presences[key].draining = for_good
+        signed = self.federation.sign(self.roster.listing, self.roster.removals | removals)
+        self.directory.add_roster(signed)
+
+    def sign_listing(self, lie: Callable[[Vote], Vote] = lambda vote: vote) -> None:
+        epoch, vote = max(self.directory.rosters, default=0) + 1, self.outlook.vote(self.now_s)
+        call = Signed(0, Call(epoch, self.now_s, bytes(32), os.urandom(32), Publication()), b"")
+        agenda, votes = Agenda(Opening(epoch, (call,) * 3)), [lie(vote), vote, vote]
+        listing = derive_listing(self.federation.config, agenda, votes)
+        self.directory.add_roster(self.federation.sign(listing))
+
+    def run(
+        self, seconds: int, leave: Callable[[Roster], Iterable[bytes]] | None = None
+    ) -> list[int]:
+        """When each listing came. Those that `leave` at once are always back in time."""
+        starts_s = []
+        for at_s in range(seconds):
+            self.remove(leave(self.roster) if leave else ())
+            if self.outlook.wants_new_epoch(self.now_s):
+                starts_s.append(at_s)
+                self.sign_listing()
+            self.wait(1)
+        return starts_s
+
+    def fill(self, pairs: Iterable[tuple[bytes, bytes]], fullness: int) -> None:
+        for host in (host for pair in pairs for host in pair):
+            self.attendance.presences[host].fullness = fullness
+        self.wait(1)
+
+
+def four(volunteers: int) -> Federation:
+    return Federation([""] * 4).populate(volunteers)
+
+
+def test_the_only_gateway_cannot_have_the_draw_repeated_at_will() -> None:
+    """Its group may lend machines, and so gains by drawing until it likes the pairs."""
+    federation = four(100)
+    gateway = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
+    town = Town(federation)
+    drawn = town.roster
+    town.remove([gateway.key], for_good=True)
+    town.join(again := federation.add(Role.GATEWAY, "gate", url="https://gate.example.org"))
+    assert town.run(10) == [2]
+    assert town.roster.serving(Role.GATEWAY) == [again]
+    assert (town.roster.pairs, town.roster.dealers) == (drawn.pairs, drawn.dealers)
+    town.sign_listing(lambda vote: replace(vote, renewal=()))
+    assert town.roster.pairs == drawn.pairs, "a lying registry has the draw repeated"
+
+
+def test_the_only_gateway_is_listed_again_at_once_only_twice() -> None:
+    """Nor do its renewals make the draw last any longer."""
+    federation = four(8)
+    gateway = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
+    town = Town(federation)
+    drawn = town.roster.listing.randomness
+    assert town.run(301, lambda _: [gateway.key]) == [2, 4, 94, 184, 274, 300]
+    assert town.roster.listing.randomness != drawn
+
+
+def test_a_group_that_keeps_withdrawing_its_hosts_ends_few_epochs() -> None:
+    federation = four(10)
+    ours = [federation.add(Role.VOLUNTEER, f"lender20/v{at}", address="x:1").key for at in range(8)]
+    town = Town(federation)
+    pairs = town.roster.pairs
+    assert town.run(180, lambda roster: filter(roster.machine, ours)) == [2, 4, 94]
+    assert town.roster.pairs == pairs
+
+
+def test_losses_of_many_groups_end_each_epoch_at_once() -> None:
+    town = Town(four(16))
+    for pairs in (7, 6, 5, 4, 3, 2):
+        drawn = town.roster.listing.randomness
+        town.remove((a for a, _ in town.roster.pairs[:2]), for_good=True)
+        assert town.run(3)
+        assert (len(town.roster.pairs), town.roster.listing.randomness != drawn) == (pairs, True)
+
+
+def test_newcomers_of_many_groups_are_paired_at_once() -> None:
+    town = Town(federation := four(8))
+    town.join(*(federation.add(Role.VOLUNTEER, operator_of(at), address="x:1") for at in (8, 9)))
+    assert (town.run(10), len(town.roster.pairs)) == ([2], 5)
+
+
+def test_a_lost_hosts_partner_is_paired_again_and_has_it_back_when_it_returns() -> None:
+    town = Town(four(9))
+    pairs = town.roster.pairs
+    town.remove(pairs[0][:1], for_good=True)
+    assert town.run(10) == [2]
+    assert (town.roster.pairs[:3], len(town.roster.working_pairs())) == (pairs[1:], 4)
+    town.attendance.presences[pairs[0][0]].draining = False
+    assert town.run(10) == [0]
+    assert town.roster.pairs == pairs
+
+
+@pytest.mark.parametrize("bound", ["invitation", "cap"])
+def test_a_seat_that_was_given_up_stays_empty_for_one_listing(bound: str) -> None:
+    """Its last holder can still start a quarrel, which must not come free."""
+    federation, count = four(16), 1 if bound == "invitation" else 2
+
+    def lend() -> list[Machine]:
+        return [federation.add(Role.VOLUNTEER, "lender30/v") for _ in range(count)]
+
+    first, town = lend(), Town(federation)
+    assert all(town.roster.is_seated(each.key) for each in first)
+    town.remove((each.key for each in first), for_good=True)
+    town.attendance.presences[first[0].key].linked = False
+    town.join(*(second := lend()), limit=1 if bound == "invitation" else 100)
+    for seats in (0, count):
+        town.wait(300)
+        town.sign_listing()
+        assert sum(town.roster.is_seated(each.key) for each in second) == seats
+
+
+def test_the_pairs_that_work_follow_the_load_of_the_last_hour() -> None:
+    town = Town(four(40))
+    assert len(town.roster.working_pairs()) == 10
+    town.fill(town.roster.working_pairs(), 60)
+    town.fill(town.roster.pairs, 0)
+    for wait_s, lie, pairs in ((300, 0, 12), (MEMORY_S, 20, 10)):
+        town.wait(wait_s)
+        town.sign_listing(partial(replace, working=(lie,)))
+        assert len(town.roster.working_pairs()) == pairs
+
+
+def test_all_pairs_work_once_most_are_crowded_and_go_on_through_the_next_draw() -> None:
+    town = Town(federation := four(40))
+    working = town.roster.working_pairs()
+    for count in (5, 6):
+        town.fill(working[:count], 100)
+        assert town.outlook.changes(town.roster.listing).is_crowded == (count == 6)
+    version = replace(town.roster.signed.certificate.version, number=CROWDED)
+    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
+    town.roster.amend(Certificate(version, tuple(enumerate(signatures))))
+    assert (town.roster.working_pairs()[:10], town.roster.reserve_pairs()) == (working, [])
+    town.fill(working, 0)
+    assert town.run(300) == [297]
+    assert len(town.roster.working_pairs()) == 20
+
+
+def test_it_takes_a_majority_of_registries_to_put_more_pairs_to_work() -> None:
+    chamber = Chamber(4)
+    for count in (1, 2, 3):
+        chamber.crowded = set(range(count))
+        chamber.sit()
+        assert chamber.roster().changes.is_crowded == (count == 3)
