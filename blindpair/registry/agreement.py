@@ -85,6 +85,7 @@ class Agreement:
         self._held: dict[int, Signed[Call]] = {}  # each registry's first sound call, while calling
         self._versions: Versions | None = None
         self._known: RosterVersion | None = None
+        self._contrary: Agenda | None = None  # the last that differed from what we have signed
         self._since_s: dict[str, tuple[object, float]] = {}
         self._now_s = 0.0
 
@@ -213,7 +214,20 @@ class Agreement:
 
     def _follow(self, written: Mapping[int, Agenda]) -> None:
         """Take the first of the furthest agendas, unless we have acted on one that is as far."""
-        sound = {at: it for at, it in written.items() if agendas.is_justified(self.config, it)}
+        signed = self.statement.partial
+        if signed and self._versions and self._versions.is_superseded_by(signed.version):
+            # After a wipe we may find a liar's first, and then the one that we signed.
+            self._contrary, self.agenda, self._adopted, self._versions = (
+                self.agenda,
+                None,
+                None,
+                None,
+            )
+        sound = {
+            at: agenda
+            for at, agenda in written.items()
+            if agendas.is_justified(self.config, agenda) and not _agree(agenda, self._contrary)
+        }
         known = filter(None, (self._adopted, *sound.values(), self.agenda))
         first = max(known, key=lambda agenda: agenda.progress, default=None)
         if not _agree(first, self.agenda):  # Its receipts may name other holders.

@@ -68,7 +68,7 @@ class Versions:
         """Our statement, with a further version if one is due. A majority have signed `known`."""
         statement = statements[self._position]
         last = statement.partial.version if statement.partial else None
-        if any(each and self._is_superseded_by(each) for each in (last, known)):
+        if any(each and self.is_superseded_by(each) for each in (last, known)):
             return statement
         is_first = not last or last.epoch < self.listing.epoch
         self._signed_number = last.number if last and not is_first else 0
@@ -103,7 +103,7 @@ class Versions:
                 self._certificate = Certificate(version, tuple(signed[: self._config.majority]))
         return SignedRoster(self._encoded, self._certificate) if self._certificate else None
 
-    def _is_superseded_by(self, version: RosterVersion) -> bool:
+    def is_superseded_by(self, version: RosterVersion) -> bool:
         return version.epoch >= self.listing.epoch and version.listing_digest != self._digest
 
     def _changes_in(self, version: RosterVersion | None) -> Changes:

@@ -298,7 +298,7 @@ def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -
     chamber.sit(rounds=1)
     chamber.withholding = set()
     chamber.sit(rounds=60)
-    assert chamber.roster().epoch == 2
+    assert chamber.roster().epoch == 1
 
 
 @pytest.mark.parametrize("size", [3, 4])

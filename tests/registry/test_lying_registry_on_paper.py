@@ -14,7 +14,6 @@ from blindpair.registry.agreement import Memory
 from blindpair.registry.votes import Vote, vote_digest
 from tests.registry.test_agreement import Chamber, lure, two_draws
 from tests.support.federation import GROUPS, LENDERS
-from tests.support.known_bugs import known_bug
 
 HONEST = (1, 2, 3)
 
@@ -109,7 +108,7 @@ def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version(
 
 @pytest.mark.parametrize(
     "witnesses",
-    [(1, 2), pytest.param((1,), marks=known_bug("N-check-2", "the evicted mirror is in service"))],
+    [(1, 2), (1,)],
 )
 def test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away(
     monkeypatch: pytest.MonkeyPatch, witnesses: tuple[int, ...]
@@ -138,7 +137,7 @@ def test_one_registry_cannot_keep_a_mirror_out_by_calling_it_evicted(
     monkeypatch.setitem(GROUPS, "pages", (Role.MIRROR,))
     chamber = Chamber(4)
     mirror = chamber.federation.add(Role.MIRROR, "pages")
-    chamber.sees[1] = (*chamber.enrolments, chamber.federation.enrolment(mirror))
+    chamber.sees[1] = chamber.sees[2] = (*chamber.enrolments, chamber.federation.enrolment(mirror))
     chamber.evicted_mirrors[0] = (mirror.operator,) * 2
     chamber.sit(0, 1, 2)
     assert chamber.roster().is_serving(mirror.key)

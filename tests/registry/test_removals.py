@@ -17,6 +17,8 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
+from blindpair.registry.timetable import Timetable
 from blindpair.registry.votes import Vote
 from tests.support.amending import amended, roster_under
 from tests.support.federation import JUDGES, Federation, operator_of
@@ -76,10 +78,10 @@ def test_a_registrys_own_pause_makes_nobody_look_silent() -> None:
     attendance, machine = Attendance(court.directory, 0), court.volunteers[0]
     attendance.join(machine.key, court.federation.enrolment(machine))
     attendance.tick(600)
-    assert attendance.removals((machine,)) == {}
+    assert Outlook(attendance).removals((machine,)) == {}
     for now_s in range(601, 606):
         attendance.tick(now_s)
-    assert attendance.removals((machine,)) == {0: Removal.GONE}
+    assert Outlook(attendance).removals((machine,)) == {0: Removal.GONE}
 
 
 def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> None:
@@ -97,7 +99,7 @@ def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> No
         attendance.join(second.machine.key, second)
     presence.linked = False
     attendance.join(second.machine.key, second)
-    assert attendance.vote().enrolments == (second,)
+    assert Outlook(attendance).vote(0).enrolments == (second,)
 
 
 def test_a_sibling_that_was_away_returns_and_no_new_key_does() -> None:
@@ -117,7 +119,7 @@ def test_an_address_holds_one_machine_of_an_operator() -> None:
     new = court.federation.add(Role.VOLUNTEER, old.operator, address=old.address)
     for machine in (old, new):
         attendance.join(machine.key, court.federation.enrolment(machine)).reachable = True
-    assert [enrolment.machine for enrolment in attendance.vote().enrolments] == [new]
+    assert [enrolment.machine for enrolment in Outlook(attendance).vote(0).enrolments] == [new]
 
 
 @pytest.mark.parametrize("has_spare", [False, True])
@@ -133,7 +135,7 @@ def test_a_lost_judge_stays_listed_if_no_committee_could_be_drawn_without_it(
         for judge in others:
             attendance.join(judge.key, court.federation.enrolment(judge))
         attendance.tick(now_s)
-    listed = {enrolment.machine for enrolment in attendance.vote().enrolments}
+    listed = {enrolment.machine for enrolment in Outlook(attendance).vote(0).enrolments}
     assert len(listed) == JUDGES
     assert (lost in listed) != has_spare
 
@@ -145,7 +147,7 @@ def test_an_epoch_is_cut_short_once_two_groups_have_lost_their_judges(lost: int)
     federation = court.federation
     roster = Roster(federation.config, federation.sign(federation.listing(), removals))
     now_s = roster.listing.starts_at_s + 10
-    assert Attendance(court.directory, 0).wants_new_epoch(roster, now_s) == (lost == 2)
+    assert Timetable([roster], (), now_s, False).is_listing_due() == (lost == 2)
 
 
 def test_a_pardon_lets_the_operator_back_but_never_the_key() -> None:
@@ -169,7 +171,7 @@ def test_a_registry_that_has_restarted_recalls_a_dead_judge_from_anothers_vote()
     attendance.recall_judges(Vote(enrolments, (), ()))
     for now_s in range(100):
         attendance.tick(now_s)
-    assert attendance.vote().enrolments == enrolments
+    assert Outlook(attendance).vote(0).enrolments == enrolments
 
 
 def test_no_amendment_waits_for_a_machine_that_is_leaving() -> None:

@@ -25,7 +25,7 @@ from blindpair.registry.demand import MEMORY_S
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import Vote, derive_listing
 from tests.registry.test_agreement import Chamber
-from tests.support.federation import Federation, operator_of
+from tests.support.federation import LENDERS, Federation, operator_of
 
 
 class Town:
@@ -204,3 +204,33 @@ def test_it_takes_a_majority_of_registries_to_put_more_pairs_to_work() -> None:
         chamber.crowded = set(range(count))
         chamber.sit()
         assert chamber.roster().changes.is_crowded == (count == 3)
+
+
+def test_an_epoch_is_cut_short_once_a_quarter_of_its_pairs_are_separated() -> None:
+    town = Town(federation := four(14))
+    for count in (1, 2):
+        parted = federation.sign(town.roster.listing, separated=town.roster.pairs[:count])
+        town.directory.add_roster(parted)
+        assert town.outlook.wants_new_epoch(town.now_s + 10) == (count == 2)
+
+
+def test_one_registrys_vote_neither_shrinks_a_groups_seats_nor_restores_them() -> None:
+    federation = four(0)
+    for number in range(40):
+        federation.add(Role.VOLUNTEER, f"{LENDERS[number % 10]}/m{number}", address="x:1")
+    town = Town(federation)
+    silent = town.outlook.vote(town.now_s + 300)
+
+    def resting(group: str) -> Vote:
+        """Two of its four machines, as hosts in failed checks. That leaves 2 of its 8 seats."""
+        two = [each for each in federation.machines if each.group == group][:2]
+        return replace(silent, resting=tuple((each.key, each.operator, 3) for each in two))
+
+    more = [federation.add(Role.VOLUNTEER, f"gate/more{at}") for at in range(4)]
+    silent = replace(silent, enrolments=(*silent.enrolments, *map(federation.enrolment, more)))
+    call = Signed(0, Call(2, 0, bytes(32), bytes(32), Publication()), b"")
+    for lie in (silent, resting("lender1")):
+        votes = [resting("gate"), lie, resting("gate")]
+        listing = derive_listing(federation.config, Agenda(Opening(2, (call,) * 3)), votes)
+        groups = [listing.machines[at].group for at in listing.dealers]
+        assert (listing.group_cap, groups.count("gate"), len(groups)) == (8, 2, 38)

@@ -56,6 +56,7 @@ NOT_FUZZED = {
         "mpc.check.Result",
         "volunteer.openings",
     ),
+    "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
     "is asked for only after an amendment": ("ledger.membership.Versions",),
 }
 

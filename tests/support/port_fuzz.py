@@ -76,7 +76,6 @@ from blindpair.protocol.roster import (
 )
 from blindpair.registry import agenda, votes
 from blindpair.registry.archive import LastingNotice
-from blindpair.registry.catching_up import Exclusions
 from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
 from blindpair_lab.local.processes import die_with
@@ -198,13 +197,10 @@ class Fuzzer:
             await self._beside_an_answer(self._as_colleague, heartbeat.Reply, *_IN_REGISTRIES)
 
     async def restart_a_registry(self) -> None:
-        """Only then does it ask for `Exclusions`. It cannot read the vote that the impostor has
-        taken back, so nobody is removed for the rest of the epoch (F8): `withdraw` comes first.
-        """
-        self._to_tell[Exclusions] = self._forger.covering(Exclusions, in_one=True)
+        """It must read the vote that the impostor has taken back from another's copy."""
         async with self._impostor(self._of("registry")[-1], self._as_registry):
             self._restart(self._of("registry")[0])
-            await self._beside_an_answer(partial(asyncio.sleep, 0.5), Exclusions)
+            await self._beside_an_answer(partial(asyncio.sleep, 0.5))
 
     async def as_replica(self) -> None:
         """The ledger does not withstand a replica that lies, so this comes after the last ask."""
@@ -639,13 +635,18 @@ class Fuzzer:
             epoch, opening = agreed.opening.epoch + 1, agreed.opening.digest()
             publication, now_s = self._roster.listing.publication, int(time.time())
             call = agenda.Call(epoch, now_s, votes.vote_digest(vote), bytes(32), publication)
-            forger.take_as_example(agreed, agreed.opening, call, agenda.Reveal(opening, bytes(32)))
-            forger.take_as_example(agenda.Opinion(opening, ()))
-        claims = (forger.make(kind) for kind in (agenda.Call, agenda.Reveal, agenda.Opinion))
+            forger.take_as_example(
+                agreed, agreed.opening, call, agenda.Reveal(epoch, opening, bytes(32))
+            )
+            forger.take_as_example(agenda.Opinion(epoch, opening, self._roster.changes.packed()))
+        kinds = agenda.Wish, agenda.Call, agenda.Receipt, agenda.Reveal, agenda.Opinion
+        claims = (forger.make(kind) for kind in kinds)
         signed = [agenda.sign_claim(config, signer, position, claim) for claim in claims]
-        yield f"{layout.VOTES}{operator}:0/0", vote
+        yield f"{layout.VOTES}{operator}:0/0", len(vote).to_bytes(4) + vote, vote
         yield f"{layout.VOTES}{operator}:0", votes.vote_digest(vote)
-        statement = forger.encoded([*signed, forger.make(Certificate | None)], agenda.Statement)
+        statement = forger.encoded(
+            [*signed, forger.make(Certificate | None), signed[-1:]], agenda.Statement
+        )
         yield f"{layout.STATEMENTS}{operator}:{table}", statement
         for prefix, kind in ((layout.NOTICES, LastingNotice), (layout.UPHELD, Upheld)):
             items = [forger.frame(kind) for _ in range(3)]
@@ -847,7 +848,7 @@ class Fuzzer:
         request = heartbeat.decode_request(await link.receive())
         self.reached[f"registry's impostor, asked {request!r}"] += 1
         if not isinstance(request, heartbeat.Join):
-            self._tell(link, Exclusions if isinstance(request, heartbeat.Excluding) else bytes)
+            self._tell(link, heartbeat.Reply if isinstance(request, heartbeat.Follow) else bytes)
             await asyncio.sleep(_REPLY_S)
             return
         link.post(encode(heartbeat.Ruling()))
