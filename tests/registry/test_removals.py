@@ -18,6 +18,7 @@ from blindpair.protocol.notices import (
 from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.outlook import Outlook
+from blindpair.registry.timetable import Timetable
 from blindpair.registry.votes import Vote
 from tests.support.amending import amended, roster_under
 from tests.support.federation import JUDGES, Federation, operator_of
@@ -84,10 +85,9 @@ def test_a_registrys_own_pause_makes_nobody_look_silent() -> None:
 
 
 def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> None:
-    """At once, since the first had no seat. `test_coming_back.py` has one that did."""
     court = Court()
     attendance, credential = (
-        Attendance(Directory(court.federation.config), 0),
+        Attendance(court.directory, 0),
         court.federation.credential("gate/v0", 1),
     )
     first, second = (
@@ -147,8 +147,7 @@ def test_an_epoch_is_cut_short_once_two_groups_have_lost_their_judges(lost: int)
     federation = court.federation
     roster = Roster(federation.config, federation.sign(federation.listing(), removals))
     now_s = roster.listing.starts_at_s + 10
-    (directory := Directory(federation.config)).add_roster(roster.signed)
-    assert Outlook(Attendance(directory, 0)).wants_new_epoch(now_s) == (lost == 2)
+    assert Timetable([roster], (), now_s, False).is_listing_due() == (lost == 2)
 
 
 def test_a_pardon_lets_the_operator_back_but_never_the_key() -> None:

@@ -28,6 +28,8 @@ NOT_FUZZED = {
         "protocol.privacy_pass.Draw",
         "protocol.tickets.Use",
         "registry.agreement.Memory",
+        "registry.suspension.OpenConflict",
+        "registry.suspension.Record",
     ),
     "is a file that people carry": ("ledger.credentials.Admission", "ops"),
     "is read only under the signatures of a majority": (
@@ -39,6 +41,7 @@ NOT_FUZZED = {
         "protocol.bhttp.Response",
         "protocol.launching.Federation",
         "protocol.polls.Offer",
+        "protocol.polls.PackedRemovals",
         "protocol.polls.Refusal",
         "protocol.polls.Reply",
         "protocol.polls.Stream",
@@ -53,6 +56,7 @@ NOT_FUZZED = {
         "mpc.check.Result",
         "volunteer.openings",
     ),
+    "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
     "is asked for only after an amendment": ("ledger.membership.Versions",),
 }
 

@@ -37,7 +37,6 @@ from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.dated import dated
 from blindpair.ledger.membership import Proof
 from blindpair.ledger.replica import recovery, witness
 from blindpair.ledger.reports import HourlyReport
@@ -67,7 +66,7 @@ from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import decode_credential
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Question, Seat
-from blindpair.protocol.notices import Lasting, Verdict
+from blindpair.protocol.notices import Verdict
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MIRROR_PATH,
@@ -75,7 +74,8 @@ from blindpair.protocol.roster import (
     Roster,
     SignedRoster,
 )
-from blindpair.registry import agenda, shelf, votes
+from blindpair.registry import agenda, votes
+from blindpair.registry.archive import LastingNotice
 from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
 from blindpair_lab.local.processes import die_with
@@ -111,9 +111,7 @@ _IN_ACCOUNTS = (
     *("gateway", "issuer", "office", tickets.Record, HourlyReport, rotation.Ballot),
     *(records.Group, records.Transfer, records.Totals, Proof, witness.Question),
 )
-_IN_REGISTRIES = (
-    *("registry", votes.Vote, shelf.Copy, agenda.Statement, agenda.Agenda, Lasting, Upheld),
-)
+_IN_REGISTRIES = ("registry", votes.Vote, agenda.Statement, agenda.Agenda, LastingNotice, Upheld)
 
 Attack = Callable[[], Awaitable[None]]
 Meddle = Callable[[], Iterable[Any]]  # gives calls to make while an attempt is under way
@@ -199,11 +197,10 @@ class Fuzzer:
             await self._beside_an_answer(self._as_colleague, heartbeat.Reply, *_IN_REGISTRIES)
 
     async def restart_a_registry(self) -> None:
-        """It then follows the others afresh, and believes that its disk may be old."""
-        self._to_tell[heartbeat.Update] = self._forger.covering(heartbeat.Update, in_one=True)
+        """It must read the vote that the impostor has taken back from another's copy."""
         async with self._impostor(self._of("registry")[-1], self._as_registry):
             self._restart(self._of("registry")[0])
-            await self._beside_an_answer(partial(asyncio.sleep, 0.5), heartbeat.Update)
+            await self._beside_an_answer(partial(asyncio.sleep, 0.5))
 
     async def as_replica(self) -> None:
         """The ledger does not withstand a replica that lies, so this comes after the last ask."""
@@ -638,29 +635,22 @@ class Fuzzer:
             epoch, opening = agreed.opening.epoch + 1, agreed.opening.digest()
             publication, now_s = self._roster.listing.publication, int(time.time())
             call = agenda.Call(epoch, now_s, votes.vote_digest(vote), bytes(32), publication)
-            forger.take_as_example(agreed, agreed.opening, call, agenda.Wish(epoch))
-            forger.take_as_example(agenda.Reveal(epoch, opening, bytes(32)))
-            forger.take_as_example(agenda.Receipt(epoch, call.vote_digest, ()))
-        kinds = (agenda.Wish, agenda.Call, agenda.Receipt, agenda.Reveal, agenda.Opinion)
-        claims = map(forger.make, kinds)
+            forger.take_as_example(
+                agreed, agreed.opening, call, agenda.Reveal(epoch, opening, bytes(32))
+            )
+            forger.take_as_example(agenda.Opinion(epoch, opening, self._roster.changes.packed()))
+        kinds = agenda.Wish, agenda.Call, agenda.Receipt, agenda.Reveal, agenda.Opinion
+        claims = (forger.make(kind) for kind in kinds)
         signed = [agenda.sign_claim(config, signer, position, claim) for claim in claims]
-        beside = forger.frame(shelf.Copy)
-        yield (
-            f"{layout.VOTES}{operator}:0/0",
-            shelf._record(vote) + shelf._record(beside),
-            vote,
-            beside,
-        )
+        yield f"{layout.VOTES}{operator}:0/0", len(vote).to_bytes(4) + vote, vote
         yield f"{layout.VOTES}{operator}:0", votes.vote_digest(vote)
         statement = forger.encoded(
             [*signed, forger.make(Certificate | None), signed[-1:]], agenda.Statement
         )
         yield f"{layout.STATEMENTS}{operator}:{table}", statement
-        for prefix, kind in ((layout.NOTICES, Lasting), (layout.UPHELD, Upheld)):
+        for prefix, kind in ((layout.NOTICES, LastingNotice), (layout.UPHELD, Upheld)):
             items = [forger.frame(kind) for _ in range(3)]
             yield f"{prefix}{own}/0", encode(items), *items
-        slot = f"{layout.ORDER}{operator}:{self._rng.randrange(layout.ORDER_SLOTS)}"
-        yield slot, dated(time.time(), self._rng.randbytes(self._rng.randrange(1000)))
         yield f"{layout.CHAINS}{own}", forger.frame(Chain)
         yield f"{layout.HANDOVERS}{own}", forger.frame(SignedRoster)
         if self._rng.random() < 0.3:
@@ -858,7 +848,7 @@ class Fuzzer:
         request = heartbeat.decode_request(await link.receive())
         self.reached[f"registry's impostor, asked {request!r}"] += 1
         if not isinstance(request, heartbeat.Join):
-            self._tell(link, heartbeat.Update if isinstance(request, heartbeat.Follow) else bytes)
+            self._tell(link, heartbeat.Reply if isinstance(request, heartbeat.Follow) else bytes)
             await asyncio.sleep(_REPLY_S)
             return
         link.post(encode(heartbeat.Ruling()))
