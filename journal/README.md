@@ -82,6 +82,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [aiohttp's client is in, and pyhpke is not](pyhpke-and-aiohttp.md).
+- [The roster in four phases](the-roster-in-four-phases.md): receipts, renewals, and versions that need no order.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure. Later, [a registry's clock and its peak](a-registrys-clock-and-peak.md).
 - **Overturned** by [one limit](one-limit.md): [slow pairs](slow-pairs.md), [aiming at 60 s](the-slowest-answers.md) and [a last resort](a-last-resort.md).
 - **Overturned** by [gateways that hold only attempts](gateways-hold-attempts.md): [stepping aside](stepping-aside.md).
@@ -137,8 +138,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 81 | 2 | 3 | 10 |
-| New | 107 | 82 | 4 | 2 | 19 |
+| Old | 96 | 82 | 2 | 3 | 9 |
+| New | 107 | 84 | 4 | 2 | 17 |
 
 ### Wrong answers, and who can read
 
@@ -247,9 +248,9 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. Fixed.
-- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.** *Not reached.*
+- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. Fixed.
 - [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignored a conflict of an earlier epoch. Fixed.
-- [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. **Open.** *Not reached.*
+- [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. Fixed.
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. Fixed.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
@@ -305,7 +306,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed.
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
-- [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. **Partly fixed.** *Not reached.*
+- [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. Fixed.
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.** *Not reached.*
 - [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six could stop the service. Fixed.
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
@@ -356,4 +357,4 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.
-- [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Open.** *Not reached.*
+- [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Partly fixed.** *Not reached.*

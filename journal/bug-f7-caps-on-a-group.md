@@ -32,3 +32,7 @@ A third independent review found that this bound at first counted services too. 
 
 **Still open.** Those three draws, which the expected failure shows. To refuse the first would cost up to five minutes of service at an honest restart. A group without which there is no committee is not held back, since an honest one's return would wait too.
 The cure would be an epoch that lists a service anew and keeps the pairs. It needs the time of the draw in the listing, and was not built.
+
+## Later
+
+[The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.

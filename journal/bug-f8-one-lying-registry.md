@@ -42,3 +42,7 @@ With restores it found [N-registry-3](bug-n-registry-3-a-restore-stopped-the-ros
 - Adopting no agenda whose votes cannot be read would pass the first test, and cure nothing: the liar would withhold its reveal, or keep overwriting the agenda.
 - Leaving out whoever spoilt the last epoch fails, since a liar can show its vote to some, and so have an honest registry blamed.
 - Requiring two votes of three for an address would let the liar, with one registry that is cut off from the volunteers, thin the hosts to its friends. That trades an outage for a leak.
+
+## Later
+
+[The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.

@@ -10,3 +10,7 @@ Nothing carries a removal over from the epoch before, as `carried_over` does for
 **Test.** `test_an_epoch_that_was_called_before_an_eviction_does_not_undo_it`, in `tests/registry/test_agreement.py`, is expected to fail.
 
 **Open.** No fix has been tried. Every registry must derive the same first version, so a removal that came after the votes would have to travel with the reveals.
+
+## Later
+
+[The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.

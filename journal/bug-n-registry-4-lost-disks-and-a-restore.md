@@ -15,3 +15,7 @@ It takes all of these at once: the ledger is restored to before a roster; the re
 - It asks the machines that enrol for their newest roster, and goes on from the next epoch. That would cover every roster that a machine has seen. But a registry's epoch now comes only from a justified agenda, so this is a new way to move it, which needs its own review.
 
 **Test.** `test_lost_disks_and_a_restore_together_bring_no_second_roster`, in `tests/registry/test_agreement.py`, an expected failure with three registries and with four. It passes without the restore.
+
+## Later
+
+[The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.

@@ -26,6 +26,7 @@ from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import Vote, derive_listing
 from tests.registry.test_agreement import Chamber
 from tests.support.federation import LENDERS, Federation, operator_of
+from tests.support.known_bugs import known_bug
 
 
 class Town:
@@ -125,6 +126,14 @@ def test_a_group_that_keeps_withdrawing_its_hosts_ends_few_epochs() -> None:
     pairs = town.roster.pairs
     assert town.run(180, lambda roster: filter(roster.machine, ours)) == [2, 4, 94]
     assert town.roster.pairs == pairs
+
+
+@known_bug("F7", "one group has the draw repeated")
+def test_nor_can_a_group_that_every_committee_needs_have_the_draw_repeated() -> None:
+    town = Town(Federation([""] * 4).populate(16, operators=4))
+    drawn = town.roster.listing.randomness
+    town.run(10, lambda roster: (it.key for it in roster.listing.machines if it.group == "gate"))
+    assert town.roster.listing.randomness == drawn, "one group has the draw repeated"
 
 
 def test_losses_of_many_groups_end_each_epoch_at_once() -> None:
