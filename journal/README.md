@@ -86,6 +86,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [aiohttp's client is in, and pyhpke is not](pyhpke-and-aiohttp.md).
+- [The roster in four phases](the-roster-in-four-phases.md): receipts, renewals, and versions that need no order.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure. Later, [a registry's clock and its peak](a-registrys-clock-and-peak.md).
 - **Overturned** by [one limit](one-limit.md): [slow pairs](slow-pairs.md), [aiming at 60 s](the-slowest-answers.md) and [a last resort](a-last-resort.md).
 - **Overturned** by [gateways that hold only attempts](gateways-hold-attempts.md): [stepping aside](stepping-aside.md).
@@ -141,7 +142,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 82 | 2 | 2 | 10 |
+| Old | 96 | 83 | 2 | 2 | 9 |
 | New | 107 | 84 | 4 | 2 | 17 |
 
 ### Wrong answers, and who can read
@@ -309,7 +310,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed.
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
-- [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. **Partly fixed.** *Not reached.*
+- [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. Fixed.
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.** *Not reached.*
 - [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six could stop the service. Fixed.
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
@@ -360,4 +361,4 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.
-- [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Open.** *Not reached.*
+- [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Partly fixed.** *Not reached.*

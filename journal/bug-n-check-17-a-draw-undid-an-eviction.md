@@ -11,4 +11,6 @@ Nothing carries a removal over from the epoch before, as `carried_over` does for
 
 **Open.** No fix has been tried. Every registry must derive the same first version, so a removal that came after the votes would have to travel with the reveals.
 
-**Since fixed.** An epoch's first version has the removals that a majority hold.
+## Later
+
+[The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.

@@ -85,9 +85,10 @@ def test_a_registrys_own_pause_makes_nobody_look_silent() -> None:
 
 
 def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> None:
+    """At once, since the first had no seat. `test_coming_back.py` has one that did."""
     court = Court()
     attendance, credential = (
-        Attendance(court.directory, 0),
+        Attendance(Directory(court.federation.config), 0),
         court.federation.credential("gate/v0", 1),
     )
     first, second = (
