@@ -9,6 +9,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
 from blindpair.model.model import Model
+from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.mpc.job import ENGINE_VERSION
 from blindpair.protocol.config import PROTOCOLS, Rules, with_model
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
@@ -39,7 +40,7 @@ _FIXED_BY_PROTOCOL = ("poll_request_bytes", "poll_response_bytes")
 # All that `with_model` sets.
 OF_THE_MODEL = (
     *("model_digest", "model_name", "alphabet", "has_temperature", "exchanges_per_token"),
-    *("is_replayed", "reach_tokens"),
+    *("is_replayed", "reach_tokens", "longest_prompt"),
 )
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2
@@ -99,7 +100,8 @@ def _refuse_conflicts(rules: Rules) -> None:
 
 
 def _parse(name: str, text: str) -> float:
-    if not isinstance(usual := asdict(_USUAL).get(name), int | float):
+    examples = asdict(_USUAL) | {"longest_prompt": MOST_PROMPT_BYTES}
+    if not isinstance(usual := examples.get(name), int | float):
         raise BadInput(f"there is no rule named {name}")
     try:
         value = float(text) if isinstance(usual, float) else int(text)

@@ -141,7 +141,8 @@ class _ForgingHost(CheatingHost):
 
     def _forge(self, attempt: Attempt, mac_key: int) -> None:
         # A request's memory starts with a ring of one-hot tokens: masked, share and MAC.
-        length = history_length(attempt.engine.model.layers)
+        positions = attempt.engine.intake(attempt.assignment.job).positions
+        length = history_length(attempt.engine.model.layers, positions)
         tokens = attempt._memory[: length * 3 * INPUT_TOKENS].reshape(-1, 3, INPUT_TOKENS)
         under_way = attempt.prepare()
         _, share, mac = tokens[(under_way.dealt.step.start + len(under_way.sent)) % length]

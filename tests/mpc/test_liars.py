@@ -71,8 +71,8 @@ class ForgerWithTheKeys(Forger):
 @pytest.mark.parametrize("side", Side)
 @pytest.mark.parametrize(
     ("position", "openings"),
-    [(40, 6), (64, 18), (65, 18), (66, 18)],
-    ids=["prompt", "first of a lot", "middle of a lot", "last of a lot"],
+    [(40, 6), (63, 21), (64, 18), (65, 18), (66, 18)],
+    ids=["prompt", "first token", "first of a lot", "middle of a lot", "last of a lot"],
 )
 def test_every_opening_is_checked_and_the_check_shows_nothing_but_the_keys(
     position: int, openings: int, side: Side

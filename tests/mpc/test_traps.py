@@ -524,8 +524,8 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
-        *(("tiny", path, "16 a07efa3b2b43b336b1d3c5cd1f15d1d5") for path in supported_paths()),
-        ("small", None, "16 7510791bf03481d32f581a851c489826"),
+        *(("tiny", path, "16 a0b1b181fc89843da2c2d7d18237662d") for path in supported_paths()),
+        ("small", None, "16 3838137b7ca36f82236cb6970ff1db34"),
     ],
 )
 def test_preprocessing_and_shares_are_the_same_on_every_processor(
