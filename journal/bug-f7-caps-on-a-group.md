@@ -9,7 +9,7 @@
 **Fix.** A registry hears, and a listing holds, at most four machines of a group in each role but the volunteer's. A volunteer has no URL or gateway's key, and addresses and URLs are ASCII.
 A listing's machines fill at most half of a download; past that, the groups that fill most of it lose volunteers. A mirror serves without being listed, so it calls for no epoch. Clients choose a group first, which is part of [C5's fix](bug-c5-one-relay-marks-an-asker.md).
 
-**Tests.** `bugs/federation/test_one_group.py`, where `test_the_only_gateway...` is expected to fail, and `registry/test_caps.py`.
+**Tests.** `registry/test_one_group.py`, where `test_the_only_gateway...` is expected to fail, and `registry/test_caps.py`.
 
 **Cost.** A fifth gateway needs another group. A restarted mirror is missing from the roster, and so from the status, until the next epoch.
 
@@ -32,3 +32,7 @@ A third independent review found that this bound at first counted services too. 
 
 **Still open.** Those three draws, which the expected failure shows. To refuse the first would cost up to five minutes of service at an honest restart. A group without which there is no committee is not held back, since an honest one's return would wait too.
 The cure would be an epoch that lists a service anew and keeps the pairs. It needs the time of the draw in the listing, and was not built.
+
+## Later
+
+[The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.

@@ -37,10 +37,12 @@ from blindpair.volunteer.channels import (
     Request,
     Watch,
 )
+from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.dealer import Dealing, Order
-from blindpair.volunteer.disputes import Complaints, Disputes
+from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.host import Hosting
 from blindpair.volunteer.memory import Lent, Memory
+from blindpair.volunteer.openings import Openings
 
 FEW_REQUESTS = 8
 """With more, news waits for the next advert. Gateways could not bear more from a busy network."""
@@ -98,8 +100,9 @@ class Volunteer:
         context = Context(signer, directory, engine, self._clock, outbox, self._watch, self._end)
         self._requests: dict[bytes, Request] = {}
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
-        self._disputes = Disputes(context, seats)
-        self._complaints = Complaints(context, equipment.enrolment, equipment.unix_time)
+        self._complaints = complaints = Complaints(context, equipment.unix_time)
+        self._disputes = Disputes(context, seats, complaints)
+        self._openings = Openings(context, equipment.sealing_secret, self._disputes, complaints)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context)
         self._advertiser = Advertiser(context, capacity, self._nonces, self._requests.values())
@@ -111,6 +114,9 @@ class Volunteer:
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
+    def fullness(self) -> int:
+        return self._advertiser.fullness()
+
     def hosting(self) -> frozenset[bytes]:
         return frozenset(request.id for request in self._requests.values() if request.seat.is_host)
 
@@ -121,7 +127,9 @@ class Volunteer:
     def channels(self) -> set[Channel]:
         """The links that the roster and the manifests call for. No other is dialled or let in."""
         in_use = (request.channels for request in self._requests.values())
-        return self._standing.union(self._linger_until_s, *in_use)
+        # A partner that has fallen silent on purpose would otherwise keep our engine's seats.
+        standing = {it for it in self._standing if not self._complaints.has_caught((it.key,))}
+        return standing.union(self._linger_until_s, *in_use)
 
     def read_directory(self) -> None:
         self._standing = set(_standing_channels(self._directory, self._own.signer.public))
@@ -150,7 +158,8 @@ class Volunteer:
     @property
     def is_drained(self) -> bool:
         may_get_more = self._watch.channels(Peer.GATEWAY) and not self._advertiser.is_closed
-        return not (self._requests or may_get_more) and self._clock.now_s() >= self._needed_until_s
+        has_work = self._requests or self._openings.awaited
+        return not (has_work or may_get_more) and self._clock.now_s() >= self._needed_until_s
 
     def connect(self, channel: Channel) -> None:
         self._watch.add(channel)
@@ -175,6 +184,15 @@ class Volunteer:
                 self._route(channel, message)
         except Exception as error:
             self._cut_for(error, channel)
+        self._send_frames()
+
+    def take_letter(self, partner: bytes, sealed: bytes) -> None:
+        try:
+            self._openings.take_letter(partner, sealed)
+        except PeerFault:
+            pass  # It counts as no answer.
+        except Exception as bug:
+            log_bug(bug)
         self._send_frames()
 
     def answer(self, partner: Channel, data: bytes) -> bytes | None:
@@ -214,7 +232,8 @@ class Volunteer:
         self._hosting.tick()
         self._dealing.tick()
         self._disputes.tick()
-        self._complaints.tick()
+        self._openings.tick()
+        self._complaints.tick(self._openings.awaited)
         self._end_unwanted()
         self._send_frames()
         self._tell_gateways(at_once=len(self._requests) <= FEW_REQUESTS)
@@ -311,7 +330,7 @@ class Volunteer:
                 self._end(request, Outcome.ABANDONED)
 
     def _has_accused_member(self, terms: Terms) -> bool:
-        return self._directory.has_accused(self._own.signer.public, terms.committee.members)
+        return self._complaints.has_caught(terms.committee.members)
 
     def _cut(self, channel: Channel, outcome: Outcome) -> None:
         self._outbox.close(channel)

@@ -92,6 +92,7 @@ class Node:
         self._threads = Threads(settings.usable_cores, throttle)
         self._switchboard = Switchboard(member, equipment, throttle, self._threads)
         self.core = self._switchboard.core
+        member.follower.fullness = self.core.fullness
         self.was_reached = False  # by a registry, at our address
 
     def hosting(self) -> frozenset[bytes]:

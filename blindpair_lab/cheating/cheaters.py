@@ -49,6 +49,7 @@ class Cheater:
     ) -> None:
         self._orders, self.on_lie, self.random = orders, on_lie, random
         self.on_false_output = on_false_output or on_lie
+        self.on_withholding = on_lie
         self.dares: Callable[[bytes], bool] = lambda _: True  # to lie in this manifest's attempt
         self.engine = Engine(partial(CheatingHost, self), partial(CheatingDealer, self))
 
@@ -76,6 +77,11 @@ class CheatingHost(Host):
         self._cheater = cheater
         self._plots: dict[bytes, _Plot] = {}
         self._unopened: set[bytes] = set()  # attempts whose check would convict us
+        self._withheld: set[bytes] = set()  # likewise
+        # A false share is a lie only once its step is signed for. If the attempt ends before that,
+        # nobody can tell. By attempt, these are the earlier steps whose checks were still to come.
+        self._unsigned: dict[bytes, list[Outcome]] = {}
+        self._is_mute = False  # until this link is cut
 
     def admit(self, model: Model, assignment: Assignment) -> Record:
         record = super().admit(model, assignment)
@@ -86,6 +92,8 @@ class CheatingHost(Host):
         return record
 
     def send(self) -> bytes | None:
+        if self._falls_silent():
+            return None
         if self._sent or not self._plots:
             return super().send()
         self._alter_openings()
@@ -94,10 +102,10 @@ class CheatingHost(Host):
         return frame and self._alter_frame(frame)
 
     def answer(self, data: bytes) -> bytes | None:
-        return None if self._plots else super().answer(data)
+        return None if self._plots or self._withheld else super().answer(data)
 
     def receive(self, data: bytes) -> list[Event]:
-        events = super().receive(data)
+        events = [] if self._is_mute else super().receive(data)
         events = [self._hide_conflict(event) for event in events]
         if not self._plots:
             return events
@@ -121,6 +129,21 @@ class CheatingHost(Host):
         is_withheld = self._round is Round.OPENINGS and outcome.attempt.manifest in self._unopened
         return bytes(len(note)) if is_withheld else note
 
+    def _sign(self) -> bytes:
+        for outcome in self._checking:
+            earlier = self._unsigned.get(manifest := outcome.attempt.manifest)
+            if earlier is not None and all(each is not outcome for each in earlier):
+                del self._unsigned[manifest]
+                self._cheater.on_lie(manifest)
+        return super()._sign()
+
+    def _falls_silent(self) -> bool:
+        for outcome in self._checking if self._round is Round.OPENINGS else ():
+            if outcome.attempt.manifest in self._withheld:
+                last_check = self._records[outcome.attempt.manifest].last_check
+                last_check._own, last_check.is_awaited, self._is_mute = None, False, True
+        return self._is_mute
+
     def _hide_conflict(self, event: Event) -> Event:
         if isinstance(event, Released) or event.manifest not in self._unopened:
             return event
@@ -132,7 +155,12 @@ class CheatingHost(Host):
         if plot is None or plot.trick is not trick or plot.reached < plot.moment:
             return False
         del self._plots[manifest]
-        (self._cheater.on_false_output if trick is Trick.OUTPUT else self._cheater.on_lie)(manifest)
+        cheater = self._cheater
+        special = {Trick.OUTPUT: cheater.on_false_output, Trick.WITHHELD: cheater.on_withholding}
+        if trick in (Trick.OPENING, Trick.UNOPENED, Trick.UNSIGNED):
+            self._unsigned[manifest] = [*self._checking, *self._ran]
+        else:
+            special.get(trick, cheater.on_lie)(manifest)
         return True
 
     def _rows(self) -> Iterator[tuple[bytes, Cohort, int]]:
@@ -150,7 +178,9 @@ class CheatingHost(Host):
 
     def _alter_checks(self) -> None:
         for outcome in self._checking if self._round is Round.COMMITMENTS else ():
-            if self._strikes(outcome.attempt.manifest, Trick.CHECK):
+            if is_withheld := self._strikes(outcome.attempt.manifest, Trick.WITHHELD):
+                self._withheld.add(outcome.attempt.manifest)
+            if is_withheld or self._strikes(outcome.attempt.manifest, Trick.CHECK):
                 miscount(outcome, self._cheater.random.randbytes(32))
 
     def _alter_frame(self, data: bytes) -> bytes:

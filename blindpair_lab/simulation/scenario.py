@@ -33,14 +33,9 @@ from blindpair_lab.trial.history import Books, Conduct, History, Record
 from blindpair_lab.trial.metering import MeteredCaller
 from blindpair_lab.trial.people import Person, address_of
 from blindpair_lab.trial.report import retries_of
+from blindpair_lab.trial.rests import Rests
 from blindpair_lab.trial.violations import Kind, Violation
-from blindpair_lab.trial.witness import (
-    add_reading,
-    books_of,
-    first_suspension,
-    removal_in,
-    suspensions_in,
-)
+from blindpair_lab.trial.witness import add_reading, books_of, removal_in
 from blindpair_lab.workloads.workload import Ask
 
 _BOOT_S = 30.0
@@ -114,6 +109,7 @@ class Scenario:
         world.etcd.around_tickets = self._read_books
         await self._play(world.now_s + _LEAD_S)
         await _until(lambda: not any(map(self._is_awaited, world.living("volunteer"))), _SETTLE_S)
+        await asyncio.sleep(_LOOK_EVERY_S)  # A registry frees a convict's victims at its next tick.
         await _until(lambda: not any(leaks(world)), _SETTLE_S)
         self._leaks = list(leaks(world))
         if self._schedule.seed % _ALL_RUN_ON_ONE_IN:
@@ -212,20 +208,18 @@ class Scenario:
     def _conduct(self, volunteer: Machine) -> Conduct:
         keys = frozenset(key.hex() for key in volunteer.keys)
         evicted_at_s, stopped_at_s = self._evicted_at_s(volunteer), volunteer.stopped_at_s
-        suspensions = suspensions_in(self._log.of("Suspended"), self._schedule.registries)
-        suspended_at_s, cause = first_suspension(keys, suspensions)
+        rests = Rests(self._log.lines, self._faults.blows)
         return Conduct(
             volunteer.name,
             keys,
             volunteer.corruptions,
             evicted_at_s,
             stopped_at_s,
-            suspended_at_s,
-            suspended_for=cause,
+            rests.of(keys),
+            suspended_at=rests.suspended_at(keys),
             operator=volunteer.name,
             signs_its_lies=volunteer.orders.signs_its_lies,
             only_drops=volunteer.orders.only_drops,
-            convicted_again_at=max(self._logged_at_s("ConvictedAgain", volunteer), default=None),
             forgeries=volunteer.forgeries,
             colludes=bool(volunteer.keys & self._world.ring.members()),
             dealings=volunteer.dealings,
@@ -274,7 +268,7 @@ class Scenario:
                 each.corruptions
             )
         tally["evictions"] = sum(each.evicted_at is not None for each in history.volunteers)
-        tally["suspensions"] = sum(each.suspended_at is not None for each in history.volunteers)
+        tally["suspensions"] = sum(each.rests_from is not None for each in history.volunteers)
         tally["on the real engine"] = int(self._schedule.is_engine_real)
         tally["simulated seconds"] = round(self._ended_at_s)
         return tally

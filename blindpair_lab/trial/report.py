@@ -93,6 +93,7 @@ class Report(msgspec.Struct, kw_only=True):
     cheaters_suspended: int
     honest_suspended: int
     never_signed: list[Career]
+    work_after_lying_s: list[float]  # for each liar, from its first lie, with nothing excused
     judges_share: float | None
     setbacks: dict[str, Setback]
     double_charges: int
@@ -128,7 +129,7 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
     outcomes = Counter(record.outcome for record in records)
     subjects = Counter(kind for kind, _ in {(each.kind, each.subject) for each in violations})
     charged = history.books[-1].charges if history.books else {}
-    suspended = [each for each in volunteers if each.suspended_at is not None]
+    suspended = [each for each in volunteers if each.rests_from is not None]
     exclusions_s = [s for each in volunteers if (s := exclusion_s(history, each)) is not None]
     answers = outcomes["finished"]
     finish_s = service.finish_s(records)
@@ -182,6 +183,9 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
             for each in volunteers
             if each.corruptions and not each.signs_its_lies
         ],
+        work_after_lying_s=sorted(
+            _career(history, it).worked_s for it in volunteers if it.corruptions
+        ),
         judges_share=_ratio(cost.judges_core_s, cost.core_s) if cost.judges_core_s else None,
         setbacks={
             fault: Setback(len(added_s), percentile(added_s, 50), percentile(added_s, 100))
@@ -220,7 +224,7 @@ def add_linking(report: Report, linking: Linking) -> None:
 def _career(history: History, cheater: Conduct) -> Career:
     first_at = cheater.corruptions[0].at
     last_at = max([first_at, *(attempt.at for attempt in history.attempts_with(cheater))])
-    is_out = cheater.suspended_at is not None
+    is_out = cheater.rests_from is not None
     return Career(len(cheater.corruptions), round(last_at - first_at, 3), is_out)
 
 

@@ -207,6 +207,7 @@ class _Trial:
 
         while is_awaited():  # noqa: ASYNC110 (it is news from other processes)
             await asyncio.sleep(_LOOK_EVERY_S)
+        await asyncio.sleep(_LOOK_EVERY_S)  # A registry frees a convict's victims at its next tick.
 
     async def _judge(
         self, records: list[Record], is_settled: bool, cost: report.Cost
@@ -216,7 +217,7 @@ class _Trial:
             records=records,
             books=self._witness.books,
             is_settled=is_settled,
-            volunteers=self._witness.conduct(self._faults.stopped_at),
+            volunteers=self._witness.conduct(self._faults.stopped_at, self._faults.blows),
             ended_at=self._now(),
             blows=self._faults.blows,
             removals=self._witness.removals(),

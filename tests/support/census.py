@@ -39,7 +39,6 @@ NOT_FUZZED = {
     ),
     "is read only by a client or a browser": (
         "protocol.bhttp.Response",
-        "protocol.changes.PackedChanges",
         "protocol.launching.Federation",
         "protocol.polls.Offer",
         "protocol.polls.PackedRemovals",
@@ -53,6 +52,11 @@ NOT_FUZZED = {
         "protocol.ohttp.KeyConfig",
     ),
     "is what 0.4.0 stored, and is read only to take that over": ("protocol5",),
+    "is sealed to a partner, so tests/volunteer/test_quiet_cheaters.py fuzzes it": (
+        "mpc.check.Result",
+        "volunteer.openings",
+    ),
+    "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
     "is asked for only after an amendment": ("ledger.membership.Versions",),
 }
 

@@ -14,9 +14,9 @@ from blindpair.net.links import Link, Links
 from blindpair.net.member import Member
 from blindpair.protocol.assignment import FEWEST_JUDGES, Committee
 from blindpair.protocol.config import Role
-from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.notices import ConflictNotice, Notice
+from blindpair.protocol.notices import Complaint, ConflictNotice, Notice
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.channels import Engine
 from blindpair_lab.cheating.cheaters import Cheater
@@ -49,6 +49,7 @@ class LiveCommittee:
         self.tasks: dict[bytes, asyncio.Task[None]] = {}
         self.adverts: dict[bytes, AdvertisedCapacity] = {}
         self.late: set[bytes] = set()  # members that hear of conflicts only at `catch_up`
+        self.complaints: list[Complaint] = []
         self._conflicts: list[ConflictNotice] = []
         self._links: dict[bytes, Link] = {}
         self._askings: dict[bytes, Asking] = {}
@@ -131,6 +132,8 @@ class LiveCommittee:
             member.follower.tell = self._pass_on  # type: ignore[method-assign]
 
     async def _pass_on(self, notice: Notice) -> None:
+        if isinstance(notice, Complaint):
+            self.complaints.append(notice)
         if isinstance(notice, ConflictNotice):
             self._conflicts.append(notice)
             for key in self.nodes.keys() - self.late:
@@ -138,7 +141,7 @@ class LiveCommittee:
 
     def _show(self, member: bytes, *conflicts: ConflictNotice) -> None:
         for notice, registry in itertools.product(conflicts, self.federation.config.registries):
-            self.nodes[member].member.follower._take_notice(notice, registry.key)
+            self.nodes[member].member.follower.take_notice(notice, registry.key)
 
     async def _listen(self, link: Link) -> None:
         self._links[link.peer] = link
@@ -146,5 +149,5 @@ class LiveCommittee:
             for message in decode_from_volunteer(await link.receive()):
                 if isinstance(message, AdvertisedCapacity):
                     self.adverts[link.peer] = message
-                else:
+                elif not isinstance(message, Tell):
                     self._askings[message.manifest].hear(link.peer, message)

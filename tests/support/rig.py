@@ -15,9 +15,9 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.committee_messages import Preprocessing
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.protocol.notices import Complaint, ConflictNotice, Logged
 from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.channels import TICK_S, Channel, Engine, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
@@ -42,7 +42,10 @@ class Machine:
         self.key, self.is_frozen, self.deals = key, False, True
         self.ends: dict[Channel, End] = {}
         self.submissions: list[Submission] = []
-        self.complaints: list[Complaint] = []
+        self.notices: list[Logged] = []
+        self.letters: deque[tuple[bytes, bytes]] = deque()  # unread, with their senders
+        self.away_until_s = 0.0
+        self._rig = rig
         self.conflicts: list[ConflictNotice] = []
         self.sent: list[tuple[Channel, Message | bytes]] = []
         equipment = Equipment(
@@ -72,11 +75,23 @@ class Machine:
     def submit(self, submission: Submission) -> None:
         self.submissions.append(submission)
 
-    def report(self, notice: Complaint | ConflictNotice) -> None:
-        if isinstance(notice, Complaint):
-            self.complaints.append(notice)
-        else:
+    def report(self, notice: Logged | ConflictNotice) -> None:
+        if not isinstance(notice, ConflictNotice):
+            self.notices.append(notice)
+        elif notice not in self.conflicts:
             self.conflicts.append(notice)
+
+    def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
+        if other := self._rig.machines.get(partner):
+            other.letters.append((self.key, letter))
+        then(other is not None and not other.is_frozen and other.away_until_s <= self._rig.now_s)
+
+    def step_out(self, for_s: float) -> None:
+        self.away_until_s = self._rig.now_s + for_s
+
+    @property
+    def complaints(self) -> list[Complaint]:
+        return [notice for notice in self.notices if isinstance(notice, Complaint)]
 
     def attach(self, channel: Channel, end: End) -> None:
         if channel in self.ends:
@@ -91,6 +106,8 @@ class Machine:
         return None
 
     def work(self) -> None:
+        while self.letters:
+            self.core.take_letter(*self.letters.popleft())
         for channel, end in list(self.ends.items()):
             while end.inbox and self.ends.get(channel) is end:
                 data = end.inbox.popleft()
@@ -155,6 +172,16 @@ class Rig:
         for machine in self.machines.values():
             machine.core.read_directory()
 
+    def log_notices(self) -> None:
+        """As the registries would. A host is told of its partner's word that a check has failed."""
+        for notice in [each for machine in self.machines.values() for each in machine.notices]:
+            self.log(notice)
+
+    def log(self, notice: Logged) -> None:
+        is_news = self.directory.add_notice(notice, self.now_s)
+        if is_news and isinstance(notice, Complaint) and notice.accusation.dealers:
+            self.directory.add_mail(notice, self.now_s)
+
     def kill(self, key: bytes) -> None:
         machine = self.machines.pop(key)
         for channel in list(machine.ends):
@@ -211,5 +238,7 @@ class Rig:
                 for message in decode_from_volunteer(data):
                     if isinstance(message, AdvertisedCapacity):
                         self.adverts[gateway, volunteer] = message
+                    elif isinstance(message, Tell):
+                        continue
                     elif asking := self._askings.get(message.manifest):
                         asking.hear(volunteer, message)

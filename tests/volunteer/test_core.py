@@ -73,7 +73,7 @@ def test_a_dead_member_is_reported_at_once(rig: Rig, victim: Seat) -> None:
     rig.wait(rig.directory.config.rules.silence_s + 3)  # the roster still has it
     [complaint] = rig.member(WATCHER[victim]).complaints
     assert complaint.accusation.accused == asking.committee.members[victim]
-    assert not complaint.accusation.is_deliberate
+    assert complaint.accusation.is_stall
 
 
 @pytest.mark.parametrize("victim", [Seat.HOST_B, Seat.DEALER_A])
@@ -115,6 +115,20 @@ def test_a_member_that_never_starts_is_named(rig: Rig, absent: Seat) -> None:
     assert asking.report(Seat.HOST_A) == (Outcome.SILENT, absent)
 
 
+@pytest.mark.parametrize("heals", [False, True])
+def test_a_partner_whose_link_never_comes_up_has_stalled(rig: Rig, heals: bool) -> None:
+    """So the roster parts the two, and their questions get other committees."""
+    host, partner = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
+    rig.kill(partner.key)  # The roster still has it, as if only this link were cut.
+    asking = rig.ask()
+    rig.until(lambda: Seat.HOST_A in asking.ended)
+    if heals:
+        rig.machines[partner.key] = partner
+    rig.wait(rig.directory.config.rules.silence_s + 3)
+    made = [(each.accusation.accused, each.accusation.is_stall) for each in host.complaints]
+    assert made == ([] if heals else [(partner.key, True)])
+
+
 @pytest.mark.parametrize("victim", Seat)
 @pytest.mark.parametrize("trick", ["withholds", "cancels", "hangs up"])
 def test_a_gateway_cannot_make_one_honest_member_complain_of_another(
@@ -154,7 +168,7 @@ def test_a_dealer_whose_first_message_is_garbage_is_complained_of(rig: Rig) -> N
     rig.wait(1)
     host.core.receive(Channel(Peer.DEALER, dealer.key), b"garbage")
     accusations = [complaint.accusation for complaint in host.complaints]
-    assert [(each.accused, each.is_deliberate) for each in accusations] == [(dealer.key, True)]
+    assert [(each.accused, each.is_stall) for each in accusations] == [(dealer.key, False)]
 
 
 def test_an_idle_dealer_stalls_only_its_own_request(rig: Rig) -> None:
