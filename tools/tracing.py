@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Callable
+from statistics import median
 from typing import Any
 from unittest import mock
 
@@ -96,7 +97,7 @@ class _GatewayTrace:
 
     def vetted(self, result: object, core: Core, ask: Ask, now_s: float) -> None:
         if isinstance(result, Refusal):
-            admission = core.admission
+            hosts = filter(None, map(core.health.volunteers.get, ask.committee.hosts))
             note(
                 "g_refusal",
                 run=_short(core.runs.current),
@@ -108,8 +109,8 @@ class _GatewayTrace:
                 known=ask.epoch in core._directory.rosters,
                 tokens=ask.answer_length,
                 left=ask.left_s,
-                load=admission.load,
-                expected=[round(each, 3) for each in admission.paces.expected(admission.load)],
+                load=len(core.in_flight),
+                promised=[round(host.token_s(len(host.hosting) + 1), 3) for host in hosts],
             )
 
     def queued(self, core: Core, attempt: Attempt) -> None:
@@ -133,14 +134,13 @@ class _GatewayTrace:
         self._say(attempt, "g_ledger", result=type(refusal).__name__)
 
     def ticked(self, _: None, core: Core, now_s: float, __: int) -> None:
-        admission, directory = core.admission, core._directory
+        directory = core._directory
         note(
             "g_tick",
             run=_short(core.runs.current),
-            load=admission.load,
-            limit=round(min(admission.limit, 9999)),
-            pace=round(admission.paces.usual.token_s, 3),
-            silent=admission.paces.is_silent,
+            load=core.load.attempts,
+            seats=core.load.seats,
+            pace=round(median([each.progress.token_s for each in core.in_flight] or [0]), 3),
             no_ledger=core.writer.lacks_ledger,
             held=len(core.queue._held_back),
             linked=len(core.health.volunteers),
@@ -178,6 +178,6 @@ def _obstacle(core: Core, key: bytes, seat: Seat, is_retry: bool, now_s: float) 
         "leaving": known.heartbeat.is_leaving,
         "said full": known.said_full,
         "unheard": not known.takes_work(now_s),
-        "no room": not known.has_room(seat, 24 if is_retry else 0),
+        "no room": not (known.has_spare_room(seat) if is_retry else known.has_room(seat)),
     }
     return next((why for why, holds in reasons.items() if holds), "")

@@ -405,7 +405,7 @@ class Request:
         if refusal.reason is Reason.UNAVAILABLE or is_outdated:
             self._step_down(choice, refusal, now_s)
         elif refusal.reason is Reason.TOO_LONG:
-            self._shorten_part(refusal)
+            self._shorten_part(choice, refusal, now_s)
         elif refusal.reason is not Reason.STALE:
             self._find_no_room(error_for(refusal))
 
@@ -420,7 +420,7 @@ class Request:
         if following and following.place in self._unavailable:
             self._find_no_room(error_for(refusal))
 
-    def _shorten_part(self, refusal: Refusal) -> None:
+    def _shorten_part(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         """Each part takes a ticket, so there are no more than a token has open in one deadline."""
         have, length = len(self.output), self._query.length
         longest = lengths.round_down(refusal.fits)
@@ -433,8 +433,10 @@ class Request:
         if parts and self._in_parts:
             self._longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
-        else:
+        elif parts:
             self._find_no_room(error_for(refusal, parts))
+        else:  # It is too long for this committee, but the next may be faster.
+            self._step_down(choice, refusal, now_s)
 
     def _find_no_room(self, refusal: Refused) -> None:
         """A question that may have been charged goes on asking, until its time is up."""

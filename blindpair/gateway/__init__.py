@@ -7,8 +7,7 @@ core.py         polls, volunteers' messages and batch boundaries in; replies and
 submissions.py  the checks of a token and its ticket, and why a refusal is final
 batch.py        what leaves on a batch boundary: new attempts, and their tickets for the ledger
 output.py       the output on which an attempt's hosts agree
-admission.py    the concurrency limit, and the rule for slow pairs
-pace.py         how fast the pairs are, which admission goes by
+admission.py    whether a committee may have an attempt, and when an answer should leave one
 health.py       volunteers' heartbeats, seats and circuit breakers
 disputes.py     the proof that a gateway passes on when someone has lied
 messages.py     what a server and the core say to each other

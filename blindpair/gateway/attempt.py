@@ -7,9 +7,9 @@ only this one changes it.
 import enum
 import math
 
-from blindpair.gateway.health import Volunteer
+from blindpair.gateway.health import Volunteer, token_s
 from blindpair.gateway.messages import Delivery
-from blindpair.gateway.output import Output, Pace
+from blindpair.gateway.output import Output
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Side
 from blindpair.protocol import tickets
@@ -20,8 +20,8 @@ from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Use
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
-_SILENCE_COUNTS_S = 5.0  # by then, a member would have reported a neighbour that is cut off
-_GONE_AFTER_S = 5.0  # without a poll
+_TOKENS_AT_ONCE = 14  # Output comes in lots of nine, and this allows half as much again.
+_SPAN_S = 3.5  # a pace is measured over at least this long
 
 
 class State(enum.Enum):
@@ -54,8 +54,26 @@ class Ending(enum.Enum):
     BAD_ENVELOPE = enum.auto()
     OBJECTED = enum.auto()  # the client disputed a tag, or exposed a canary
     REPLACED = enum.auto()  # by a later ticket of its token, saved here
-    SET_ASIDE = enum.auto()  # so that others can finish in time
     LATE = enum.auto()
+
+
+class Progress:
+    """Seconds a token of late: the better of the last two spans, since one pause says nothing."""
+
+    def __init__(self) -> None:
+        self.token_s = 0.0  # until there have been two
+        self._latest_s = 0.0
+        self._mark: tuple[int, float] | None = None
+
+    def note(self, count: int, at_s: float) -> None:
+        before, began_at_s = self._mark = self._mark or (count, at_s)
+        if at_s <= began_at_s:
+            return
+        latest_s = (at_s - began_at_s) / (count - before)
+        self.token_s = min(self.token_s, latest_s)  # A recovery counts at once.
+        if at_s - began_at_s >= _SPAN_S:
+            self.token_s, self._latest_s = min(self._latest_s, latest_s), latest_s
+            self._mark = count, at_s
 
 
 class Attempt:
@@ -89,15 +107,22 @@ class Attempt:
         self._charged_at_s = math.inf
 
         self.output = Output(self.length)
-        self.pace = Pace(now_s)
+        self.promised_s = token_s(members)  # for each token
+        self.progress = Progress()
+        self.earlier_paces_s: list[float] = []  # of the committees that this part left as slow
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
 
         for seat in Seat:
-            members[seat].seats[self.manifest] = (seat, self.length)
+            members[seat].seated(seat)[self.manifest] = self.length
 
     # Its life
+
+    def follow(self, earlier: "Attempt") -> None:
+        """That is its token's last attempt here."""
+        if earlier.state is State.RUNNING:
+            self.earlier_paces_s = [*earlier.earlier_paces_s, earlier.progress.token_s or math.inf]
 
     def hold_until(self, at_s: float) -> None:
         self.due_at_s = max(self.due_at_s, at_s)
@@ -137,7 +162,7 @@ class Attempt:
         if self.output.count > before:
             # The hosts report out of step, and the count is only as fresh as the one behind.
             behind = side if self.output.sent_by(side) == self.output.count else 1 - side
-            self.pace.note(self.output.count, self._delivered_at_s[behind])
+            self.progress.note(self.output.count, self._delivered_at_s[behind])
             self.idle_s = 0.0
 
     def wait(self, batch_s: float) -> None:
@@ -145,7 +170,7 @@ class Attempt:
 
     def vacate(self, seat: Seat) -> bool:
         """Whether that member still had its seat."""
-        return self.members[seat].seats.pop(self.manifest, None) is not None
+        return self.members[seat].seated(seat).pop(self.manifest, None) is not None
 
     def fetch(self, index: int, now_s: float) -> Stream:
         """Nothing leaves but what both hosts have signed."""
@@ -168,14 +193,10 @@ class Attempt:
         return self.length - self.output.count
 
     @property
-    def silence_s(self) -> float:
-        """For how long its output has stopped, if that is longer than any report takes."""
-        return self.idle_s if self.output.count and self.idle_s > _SILENCE_COUNTS_S else 0.0
-
-    @property
     def is_stalled(self) -> bool:
         if self.output.count:
-            return self.idle_s > _NEXT_TOKEN_WITHIN_S
+            lot_s = min(_TOKENS_AT_ONCE * self.promised_s, _FIRST_TOKEN_WITHIN_S)
+            return self.idle_s > max(_NEXT_TOKEN_WITHIN_S, lot_s)
         # If every start is slow, a retry must outlast what its predecessor could not.
         return self.idle_s > _FIRST_TOKEN_WITHIN_S * (2 if self.is_retry else 1)
 
@@ -193,11 +214,6 @@ class Attempt:
         is_drained = index + TOKENS_PER_REPLY >= self.output.count
         is_cut_short = self.state is State.ENDED and self.tokens_left > 0
         return self.is_objected_to or (is_cut_short and is_drained)
-
-    def awaits_retry(self, now_s: float) -> bool:
-        """It ended unfinished, and its client has neither given it up nor gone elsewhere."""
-        is_lost = self.state is State.ENDED and self.tokens_left > 0 and not self.is_objected_to
-        return is_lost and now_s - self.fetched_at_s < _GONE_AFTER_S
 
     def couple(self, seat: Seat, suspect: Seat | None) -> tuple[bytes, bytes]:
         """The two ends of the link on which `seat` had trouble. It can blame only its own links."""

@@ -12,12 +12,12 @@ from collections import Counter, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
-from blindpair.gateway import disputes, health, submissions
-from blindpair.gateway.admission import Admission
+from blindpair.gateway import admission, disputes, health, submissions
 from blindpair.gateway.attempt import Attempt, Ending, State
 from blindpair.gateway.batch import Queue, Save, Writer
 from blindpair.gateway.disputes import Prosecute
@@ -40,7 +40,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import Expose
-from blindpair.protocol.lengths import USUAL_MAX_TOKENS
+from blindpair.protocol.lengths import always_whole
 from blindpair.protocol.polls import Ask, GatewayStatus, Offer, Poll, Reason, Refusal, Reply, Submit
 from blindpair.protocol.roster import Removal
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Entry, NotNow, Record, Use
@@ -71,6 +71,11 @@ class Send:
 Effect = Send | Save | Prosecute
 
 
+class Load(NamedTuple):
+    attempts: int = 0  # in flight
+    seats: int = 0  # how many usual answers the working pairs would take from us now, in all
+
+
 @dataclass
 class Totals:
     endings: Counter[Ending] = field(default_factory=Counter)
@@ -85,7 +90,6 @@ class Core:
         self._rules = directory.config.rules
         self._random = random
         self.health = Health()
-        self.admission = Admission(self._rules)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
         self.runs = submissions.Runs(random)
@@ -105,6 +109,7 @@ class Core:
         self._hears_no_pair = True
         self._retries_first_until_s = 0.0
         self.status = GatewayStatus()
+        self.load = Load()
         self.totals = Totals()
 
     def take_effects(self) -> list[Effect]:
@@ -144,11 +149,13 @@ class Core:
 
     def _should_move(self, attempt: Attempt, index: int, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
-            is_too_slow = attempt.is_stalled or attempt in self.admission.slow
-            return is_too_slow and attempt.tickets_open(now_s) > 0
+            return self._is_too_slow(attempt, now_s) and attempt.tickets_open(now_s) > 0
         # After a loss its successor must leave in the batch that every client can reach.
         is_told = attempt.is_objected_to or now_s >= self.queue.offers_from_s(attempt.ended_at_s)
         return is_told and attempt.has_failed(index)
+
+    def _is_too_slow(self, attempt: Attempt, now_s: float) -> bool:
+        return attempt.is_stalled or admission.is_behind(attempt, self._rules, now_s)
 
     def _object(self, holder: bytes, objection: TagMismatch | Expose, now_s: float) -> None:
         """Each attempt is objected to once, since that costs others far more than the client."""
@@ -175,11 +182,8 @@ class Core:
         return Offer((a, b, c, d), self.runs.current)
 
     def _is_better(self, ask: Ask, members: list[Volunteer], than: Attempt, now_s: float) -> bool:
-        """A move that only saves time takes none of the seats that are kept for faults."""
-        pace_s = self.admission.paces.of_pair(ask.committee.hosts, members)
         is_other_pair = ask.committee.hosts != than.committee.hosts
-        has_room = than.is_stalled or all(map(Volunteer.has_room, members, Seat))
-        return is_other_pair and has_room and self.admission.is_better(pace_s, than, now_s)
+        return is_other_pair and admission.is_better(members, than, self._rules, now_s)
 
     def _submit(self, holder: bytes, submit: Submit, now_s: float) -> NotNow | Refusal | None:
         manifest, pending = _manifest_of(submit), self._pending.get(holder)
@@ -215,12 +219,16 @@ class Core:
         self._enqueue(Attempt(submit, token, use, members, now_s))
         return None
 
+    @property
+    def _whole(self) -> int:
+        return always_whole(self._rules.exchanges_per_token)
+
     def _vet(self, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
         members = self._refusal_for_any_committee(ask, now_s) or self._committee_for(ask, now_s)
         if isinstance(members, Refusal) and not _goes_first(ask):
             # A long answer that is told how much fits goes on in parts.
-            is_split = members.fits and ask.answer_length > USUAL_MAX_TOKENS
+            is_split = members.fits and ask.answer_length > self._whole
             self.totals.refusals[members.reason] += not is_split
         return members
 
@@ -231,17 +239,11 @@ class Core:
             return self._refusal(Reason.BUSY)
         if ask.epoch not in self._directory.rosters:
             return self._refusal(submissions.why_unknown(self._directory, ask.epoch))
-        tokens, left_s = ask.answer_length, ask.left_s
         if _goes_first(ask):
-            # The ledger takes such a ticket only after a charge, so a newcomer gains nothing by it.
-            objection = self.admission.objection_to_retry(ask.committee.hosts, tokens, left_s)
-        elif self.queue.is_jammed:
-            objection = Reason.BUSY, 0  # It needs no place, so it would pass those that wait.
-        elif now_s < self._retries_first_until_s:
-            objection = Reason.STALE, 0
-        else:
-            objection = self.admission.objection(tokens, left_s)
-        return self._refusal(*objection) if objection else None
+            return None
+        if self.queue.is_jammed:  # A newcomer needs no place, so it would pass those that wait.
+            return self._refusal(Reason.BUSY)
+        return self._refusal(Reason.STALE) if now_s < self._retries_first_until_s else None
 
     def _committee_for(self, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         roster, committee = self._directory.rosters[ask.epoch], ask.committee
@@ -251,8 +253,10 @@ class Core:
             return self._refusal(Reason.MALFORMED)
         members = self.health.members(committee, now_s, ask.epoch)
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
-        if members and is_up and self._fits(ask, members):
-            return members
+        if members and is_up:
+            objection = self._objection(ask, members)
+            if objection != admission.NO_ROOM:
+                return self._refusal(*objection) if objection else members
         # Removals that leave no committee would strand the client, even if the machines came back.
         is_news = ask.roster_version < roster.version and has_committee(roster)
         versions = roster.version, ask.roster_version
@@ -261,14 +265,11 @@ class Core:
         hint_s = self._random.randint(*_RETRY_HINT_S) if is_up else 0
         return Refusal(Reason.UNAVAILABLE, hint_s, 0, removals)
 
-    def _fits(self, ask: Ask, members: list[Volunteer]) -> bool:
+    def _objection(self, ask: Ask, members: list[Volunteer]) -> admission.Objection | None:
+        # The ledger takes a later ticket only after a charge, so a newcomer gains nothing by one.
         if _goes_first(ask):
-            roster = self._directory.rosters[ask.epoch]
-            spares = [max(1, roster[key].capacity) for key in ask.committee.members]
-            return all(map(Volunteer.has_room, members, Seat, spares))
-        pace_s = self.admission.paces.of_pair(ask.committee.hosts, members)
-        is_slow = self.admission.is_too_slow(pace_s, ask.answer_length, ask.left_s)
-        return not is_slow and all(map(Volunteer.has_room, members, Seat))
+            return admission.objection_to_retry(members, ask, self._rules.exchanges_per_token)
+        return admission.objection_to_newcomer(members, ask, self._whole)
 
     def _refusal(self, reason: Reason, fits: int = 0) -> Refusal:
         return Refusal(reason, self._random.randint(*_RETRY_HINT_S), fits)
@@ -277,24 +278,25 @@ class Core:
         earlier = self._latest.get(attempt.holder)
         self._pending[attempt.holder] = attempt
         self.in_flight[attempt] = None
-        self.admission.count_start(attempt, earlier)
+        if earlier:
+            attempt.follow(earlier)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
-        is_own_doing = earlier is not None and self._was_left_by_choice(earlier)
+        is_own_doing = bool(earlier and self._was_left_by_choice(earlier, attempt.queued_at_s))
         if earlier and attempt.is_part_after(earlier):
             self.queue.add_next_part(attempt, earlier)
         else:
             self.queue.add(attempt, is_restart=attempt.is_retry and not is_own_doing)
 
-    def _was_left_by_choice(self, attempt: Attempt) -> bool:
+    def _was_left_by_choice(self, attempt: Attempt, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
-            return not (attempt.is_stalled or attempt in self.admission.slow)
+            return not self._is_too_slow(attempt, now_s)
         return attempt.is_objected_to or attempt.ending in (Ending.FINISHED, Ending.BAD_ENVELOPE)
 
     # Run
 
     def tick(self, now_s: float, boundary_s: int) -> None:
         """`boundary_s` is the same moment in Unix time, which goes into the records."""
-        self._rules = self.admission.rules = self.queue.rules = self._directory.config.rules
+        self._rules = self.queue.rules = self._directory.config.rules
         self._next_boundary_s = boundary_s + math.ceil(self._rules.batch_s)
         self._effects += self._deferred
         self._deferred = []
@@ -315,12 +317,9 @@ class Core:
     def _weigh_load(self, now_s: float) -> None:
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
-        for attempt in self.admission.update(list(self.in_flight), pairs, now_s):
-            self._fail(attempt, Ending.SET_ASIDE, now_s)
-        unreplaced = (each for holder, each in self._latest.items() if holder not in self._pending)
-        self.admission.keep_room_for([it for it in unreplaced if it.awaits_retry(now_s)], now_s)
-        seats = sum(min(a.heartbeat.hosting, b.heartbeat.hosting) for a, b in pairs)
-        is_busy = 2 * len(self.in_flight) >= min(self.admission.limit, seats)
+        seats = sum(admission.seats_of(pair, self._rules) for pair in pairs)
+        self.load = Load(len(self.in_flight), seats)
+        is_busy = 2 * len(self.in_flight) >= seats
         epoch = max(self._directory.rosters, default=0)
         heard = health.count_heard(pairs, now_s)
         self._hears_no_pair, lacks_pairs = not heard, not epoch or 2 * heard < len(listed)
@@ -383,7 +382,7 @@ class Core:
         volunteer that kept dropping its link could let one token hold others' seats for ever.
         """
         if lost := self.health.volunteers.pop(volunteer, None):
-            for attempt in [self.attempts[each] for each in lost.seats if each in self.attempts]:
+            for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)
 
     def _take_output(self, attempt: Attempt, seat: Seat, delivery: Delivery, now_s: float) -> None:
@@ -448,7 +447,6 @@ class Core:
             # It may have an accomplice in the committee, so its work moves as if it had crashed.
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
         elif attempt.is_stalled and self._has_lost_member(attempt):
-            # Its silence would pass for the network's pace, and bar retries until its deadline.
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
         elif now_s >= attempt.deadline_s:
             self._fail(attempt, Ending.LATE, now_s)
@@ -457,11 +455,7 @@ class Core:
             # stalled, the machines are short of time, and to start again would only add to that.
             was_stalled = attempt.is_stalled
             attempt.wait(self._rules.batch_s)
-            # When most pairs are silent, the likelier cause is our own link. When all prompts take
-            # so long, it is the load.
-            is_at_fault = attempt.output.count or self.admission.has_stopped(attempt)
-            is_news = attempt.is_stalled and not was_stalled
-            if is_news and is_at_fault and not self.admission.paces.is_silent:
+            if attempt.is_stalled and not was_stalled and _is_pairs_fault(attempt, now_s):
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 
     # Endings
@@ -469,7 +463,6 @@ class Core:
     def _refuse(self, attempt: Attempt, refusal: NotNow | Refusal, now_s: float) -> None:
         del self._pending[attempt.holder]
         self._end(attempt, Ending.REFUSED, now_s)
-        self.admission.forget(attempt)
         self.runs.note(attempt.holder, attempt.manifest, refusal)
 
     def _fail(self, attempt: Attempt, ending: Ending, now_s: float) -> None:
@@ -483,7 +476,6 @@ class Core:
             self._ended.append(attempt)
         del self.in_flight[attempt]
         self.totals.endings[ending] += 1
-        self.admission.paces.note_end(attempt)
         return [Send(member, Cancel(attempt.manifest)) for member in attempt.end(ending, now_s)]
 
     def _forget(self, now_s: float) -> None:
@@ -497,13 +489,18 @@ class Core:
         while self._ended and now_s - self._ended[0].ended_at_s > KEPT_AFTER_END_S:
             attempt = self._ended.popleft()
             del self.attempts[attempt.manifest]
-            self.admission.forget(attempt)
             if self._latest.get(attempt.holder) is attempt:
                 del self._latest[attempt.holder]
 
 
 def _goes_first(step: Ask | Submit) -> bool:
     return (step.number if isinstance(step, Ask) else step.ticket.number) in BEFORE_NEWCOMERS
+
+
+def _is_pairs_fault(stalled: Attempt, now_s: float) -> bool:
+    """Not if it owns to being overloaded. Nor if we hear nothing, which may be our own link."""
+    is_heard = all(member.takes_work(now_s) for member in stalled.members)
+    return is_heard and health.prompt_s(stalled.members) < stalled.idle_s
 
 
 def _manifest_of(submit: Submit) -> bytes:

@@ -14,7 +14,7 @@ from blindpair.protocol.envelopes import Seat
 
 _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
-_MOST_SPARE_SEATS = 24  # that a volunteer keeps for retries, beyond those that it advertises
+_PROMPT_TOKENS = 120  # A prompt is the work of so many output tokens.
 
 # A circuit opens at so many points in a row, and for twice as long at each further failure.
 _POINTS_TO_OPEN = 3
@@ -39,17 +39,33 @@ class Volunteer:
     earlier_nonce: bytes = b""  # a volunteer honours its last two
     renewed_at_s: float = -math.inf
     said_full: bool = False  # since its last heartbeat
-    # By manifest: the seats that our attempts hold here, each with its answer's length.
-    seats: dict[bytes, tuple[Seat, int]] = field(default_factory=dict)
+    # The lengths of our attempts that have a seat here, by manifest.
+    hosting: dict[bytes, int] = field(default_factory=dict)
+    dealing: dict[bytes, int] = field(default_factory=dict)
 
-    def has_room(self, seat: Seat, spare: int = 0) -> bool:
-        """With `spare`, its capacity on the roster, a retry may use the seats kept for that."""
-        offered = self.heartbeat.hosting if seat.is_host else self.heartbeat.dealing
-        taken = [length for each, length in self.seats.values() if each.is_host == seat.is_host]
-        if spare:
-            return len(taken) < offered + min(max(offered, spare), _MOST_SPARE_SEATS)
-        most_tokens = self.heartbeat.tokens if seat.is_host else None
-        return len(taken) < offered and (most_tokens is None or sum(taken) < most_tokens)
+    def seated(self, seat: Seat) -> dict[bytes, int]:
+        return self.hosting if seat.is_host else self.dealing
+
+    def has_room(self, seat: Seat) -> bool:
+        if not seat.is_host:
+            return len(self.dealing) < self.heartbeat.dealing
+        most_tokens = self.heartbeat.tokens
+        has_tokens = most_tokens is None or sum(self.hosting.values()) < most_tokens
+        return has_tokens and len(self.hosting) < self.heartbeat.hosting
+
+    def has_spare_room(self, seat: Seat) -> bool:
+        if seat.is_host:
+            return len(self.hosting) < self.heartbeat.hosting + self.heartbeat.spare[0]
+        return len(self.dealing) < self.heartbeat.dealing + self.heartbeat.spare[1]
+
+    def token_s(self, hosted: float) -> float:
+        """What it promises for a token, while it hosts so many of our attempts."""
+        fixed_us, each_us = self.heartbeat.token_us
+        return (fixed_us + hosted * each_us) / 1e6
+
+    def prompt_s(self, hosted: int) -> float:
+        """Likewise for a prompt, which takes few round trips but much computing."""
+        return _PROMPT_TOKENS * hosted * self.heartbeat.token_us[1] / 1e6
 
     def takes_work(self, now_s: float) -> bool:
         is_heard = now_s - self.heard_at_s < _SILENT_AFTER_S
@@ -57,6 +73,15 @@ class Volunteer:
 
     def honours(self, nonce: bytes) -> bool:
         return nonce in (self.heartbeat.nonce, self.earlier_nonce)
+
+
+def token_s(members: Sequence[Volunteer]) -> float:
+    """With one more attempt, by the slower host's word. So it takes both hosts to boast."""
+    return max(host.token_s(len(host.hosting) + 1) for host in members[:2])
+
+
+def prompt_s(members: Sequence[Volunteer]) -> float:
+    return max(host.prompt_s(len(host.hosting) + 1) for host in members[:2])
 
 
 Hosts = tuple[bytes, bytes]

@@ -1,6 +1,4 @@
-"""What an attempt's two hosts have signed: the output on which they agree, and how fast it came."""
-
-from collections import deque
+"""What an attempt's two hosts have signed: the output on which they agree."""
 
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import PeerFault
@@ -9,10 +7,6 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, hidden_tokens
-
-_SPAN_S = 3.5  # a pace is measured over at least this long
-_SPANS_JOINED = 4
-_GLIMPSE_MARGIN = 1.5  # on a pace that was seen for less than a span, and may be a spurt
 
 _decode_tokens: Decoder[Tokens] = Decoder(Tokens)
 
@@ -98,47 +92,3 @@ class Output:
         a, b = map(hidden_tokens, self.sealed(start, stop))
         span = slice(start * FINGERPRINT_BYTES, stop * FINGERPRINT_BYTES)
         return a != b or self._fingerprints[Side.A][span] != self._fingerprints[Side.B][span]
-
-
-class Pace:
-    """Seconds a token of late. The mean since the start would show a slowdown too late to mend."""
-
-    def __init__(self, queued_at_s: float) -> None:
-        self.prompt_tokens: float | None = None  # the wait for output, in tokens of the first span
-        self._queued_at_s = queued_at_s
-        self.latest_s: float | None = None
-        self.sustained_s: float | None = None  # the better of two spans: one pause says nothing
-        # The count and the time at the ends of the latest spans that agree, and at the last output.
-        self._marks: deque[tuple[int, float]] = deque(maxlen=_SPANS_JOINED + 1)
-        self._last = (0, queued_at_s)
-
-    def seen_s(self, since_s: float | None) -> float | None:
-        """Even of an answer that ends within one span. One that came whole is timed `since_s`."""
-        if self.latest_s or not self._marks:
-            return self.latest_s
-        if self._last[1] > self._marks[0][1]:
-            return _GLIMPSE_MARGIN * _pace_between(self._marks[0], self._last)
-        return _pace_between((0, since_s), self._last) if since_s else None
-
-    def note(self, count: int, at_s: float) -> None:
-        self._last = (count, at_s)
-        if not self._marks:
-            self._marks.append(self._last)
-        before, started_at_s = start = self._marks[-1]
-        if at_s - started_at_s < _SPAN_S:
-            return
-        # A span holds whole tokens, so it may be out by one. Between homes that is 7%, which is
-        # more than their answers have to spare. So spans that differ by no more are taken together.
-        if self.latest_s and abs(count - before - (at_s - started_at_s) / self.latest_s) > 1:
-            self._marks.clear()
-            self._marks.append(start)
-        self._marks.append(self._last)
-        pace_s = _pace_between(self._marks[0], self._last)
-        if self.prompt_tokens is None:
-            self.prompt_tokens = (started_at_s - self._queued_at_s) / pace_s
-        self.sustained_s = self.latest_s and min(self.latest_s, pace_s)
-        self.latest_s = pace_s
-
-
-def _pace_between(first: tuple[int, float], last: tuple[int, float]) -> float:
-    return (last[1] - first[1]) / (last[0] - first[0])

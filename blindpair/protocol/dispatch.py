@@ -42,10 +42,7 @@ _TREE_HEIGHT = (MAX_BUNDLED - 1).bit_length()
 
 
 class AdvertisedCapacity(Message, tag="seats"):
-    """How many requests this gateway may have here at once, those now running included.
-
-    A retry may overdraw it: the volunteer keeps spare seats, and says `FULL` beyond them.
-    """
+    """How many requests this gateway may have here at once, those now running included."""
 
     nonce: Nonce
     hosting: Count
@@ -56,6 +53,10 @@ class AdvertisedCapacity(Message, tag="seats"):
     """Then it takes no retry either, which an advert of nothing does not say."""
     tokens: Count | None = None
     """If given, it hosts a newcomer only while this gateway's answers here have fewer in all."""
+    spare: tuple[Count, Count] = (0, 0)
+    """Further seats to host, and to deal, for retries alone. Beyond them it says `FULL`."""
+    token_us: tuple[Count, Count] = (0, 0)
+    """A hosted token takes at most the first, plus the second for each of this gateway's."""
 
 
 class Draft(NamedTuple):

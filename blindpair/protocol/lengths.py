@@ -3,6 +3,7 @@ it.
 """
 
 import math
+from functools import cache
 
 from blindpair.model.tokenizer import CONTEXT_TOKENS
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
@@ -21,6 +22,7 @@ def round_down(tokens: int) -> int:
     return max((length for length in ANSWER_LENGTHS if length <= tokens), default=0)
 
 
+@cache
 def always_whole(exchanges_per_token: int) -> int:
     """An answer of up to this length is never split: `tiny`'s usual one, or one as quick."""
     return round_down(USUAL_MAX_TOKENS * EXCHANGES_PER_TOKEN // exchanges_per_token)

@@ -204,7 +204,7 @@ class Reason(enum.IntEnum):
 
     # No committee would do better. A question that is still free is refused; any other asks again.
     BUSY = 10
-    TOO_LONG = 11
+    TOO_LONG = 11  # for this committee: ask it for a part, or if that cannot be, step down
     OLD_EPOCH = 12
     MALFORMED = 13
     TOKEN_FORGED = 14

@@ -8,6 +8,8 @@ from fractions import Fraction
 from functools import partial
 from itertools import chain
 
+from msgspec.structs import replace
+
 from blindpair.base.errors import BadInput
 from blindpair.model import catalogue
 from blindpair.model.model import Model
@@ -17,6 +19,7 @@ from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, Adverti
 from blindpair.protocol.envelopes import NONCE_BYTES, Seat, Terms
 from blindpair.volunteer.channels import TICK_S, Channel, Context, Peer, Request
 from blindpair.volunteer.memory import Memory
+from blindpair.volunteer.pace import Promise
 
 USUAL_ANSWER_TOKENS = 300
 USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
@@ -40,6 +43,7 @@ class Capacity:
     hosting: int
     dealing: int
     tokens: int = 0  # in all the answers that it hosts at once; 0 for no limit but the seats
+    each_s: float = 0.0  # that a hosted request adds to a token's time, on an undisturbed machine
 
     @property
     def usual_answers(self) -> int:
@@ -124,8 +128,15 @@ class Advertiser:
     """
 
     def __init__(
-        self, context: Context, capacity: Capacity, nonces: Nonces, requests: Iterable[Request]
+        self,
+        context: Context,
+        capacity: Capacity,
+        nonces: Nonces,
+        requests: Iterable[Request],
+        promise: Callable[[Channel, float], Promise],
     ) -> None:
+        self._promise = promise
+        self.partner: Channel | None = None  # the one beside whom newcomers draw us
         self._clock, self._watch = context.clock, context.watch
         self._directory, self._nonces, self._requests = context.directory, nonces, requests
         self._most = capacity
@@ -172,8 +183,10 @@ class Advertiser:
     def renew(self, gateway: Channel) -> list[AdvertisedCapacity]:
         """The advert to send now, if it has changed or is due."""
         advert = self._advertise(gateway)
-        if not self.is_due(gateway) and advert == self._sent[gateway][0]:
-            return []
+        if not self.is_due(gateway):
+            last, _ = self._sent[gateway]
+            if replace(advert, token_us=last.token_us) == last:  # The pace always drifts.
+                return []
         self._sent[gateway] = advert, self._clock.real_s()
         return [advert]
 
@@ -211,19 +224,42 @@ class Advertiser:
             else:
                 dealt_load += self._weight(request)
 
-        def offer(
-            capacity: int, used: Counter[Channel], load: float, fitting: float = math.inf
-        ) -> int:
+        def offer(capacity: int, used: Counter[Channel], load: float) -> int:
             if self.preparations:
                 capacity = capacity - int(capacity * PREPARING_SHARE)
             # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
-            return max(0, used[gateway] + math.ceil(min(capacity - round(load), fitting) / sharers))
+            return max(0, used[gateway] + math.ceil((capacity - round(load)) / sharers))
 
         fitting = partial(self._fitting, self._directory.config.rules.model_digest, USUAL_JOB)
+
+        def offers(
+            capacity: int, used: Counter[Channel], load: float, is_host: bool
+        ) -> tuple[int, int]:
+            """For anyone, and for retries besides. Together, no more than `has_room_for` takes."""
+            room = min(seats_for(capacity) - load, fitting(is_host=is_host))
+            most = max(0, used[gateway] + math.ceil(room / sharers))
+            usual = min(most, offer(capacity, used, load))
+            return usual, most - usual
+
+        hosting, spare_hosting = offers(self.capacity.hosting, hosted, hosted_load, is_host=True)
+        dealing, spare_dealing = offers(self.capacity.dealing, dealt, dealt_load, is_host=False)
         return AdvertisedCapacity(
             self._nonces.current,
-            offer(self.capacity.hosting, hosted, hosted_load, fitting(is_host=True)),
-            offer(self.capacity.dealing, dealt, dealt_load, fitting(is_host=False)),
+            hosting,
+            dealing,
             self._watch.round_trip_ms(),
             tokens=offer(most, tokens, tokens.total()) if (most := self.capacity.tokens) else None,
+            spare=(spare_hosting, spare_dealing),
+            token_us=self._token_us(hosted.total() - hosted[gateway]),
         )
+
+    def _token_us(self, hosted_elsewhere: int) -> tuple[int, int]:
+        if not self.partner:
+            return 0, 0
+        fixed_s, each_s = self._promise(self.partner, self.capacity.each_s)
+        return _coarse_us(fixed_s + hosted_elsewhere * each_s), _coarse_us(each_s)
+
+
+def _coarse_us(time_s: float) -> int:
+    """No finer than a gateway could time the output by itself."""
+    return 100 * math.ceil(time_s * 10_000)

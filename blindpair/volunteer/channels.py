@@ -3,7 +3,7 @@
 import enum
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple, Protocol
@@ -20,6 +20,7 @@ from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
 from blindpair.protocol.evidence import Charge, Witness
 from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.volunteer.pace import Pace
 
 TICK_S = 0.25
 _LONGEST_TICK_S = 2 * TICK_S
@@ -144,6 +145,9 @@ class Watch:
         links = (self._liveness[partner] for partner in self.channels(*PARTNERS))
         return max((min(link.round_trips_ms, default=0) for link in links), default=0)
 
+    def round_trips_ms(self, partner: Channel) -> Sequence[int]:
+        return self._liveness[partner].round_trips_ms if partner in self else ()
+
     def tick(self) -> list[Channel]:
         """Ping the committee members, and return those that have been silent too long."""
         now_s, real_s, silent = self._clock.now_s(), self._clock.real_s(), []
@@ -172,6 +176,7 @@ call."""
 class Engine:
     make_host: Callable[[Side, Signer, bytes, int], Host] = Host
     make_dealer: Callable[[Model, Job, bytes, bytes, Signer], Dealer] = Dealer
+    make_pace: Callable[[float], Pace] = Pace
 
 
 @dataclass(frozen=True, repr=False)

@@ -25,6 +25,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
+from blindpair.protocol.roster import Roster
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
 from blindpair.volunteer.channels import (
     PARTNERS,
@@ -102,7 +103,9 @@ class Volunteer:
         self._complaints = Complaints(context, equipment.enrolment, equipment.unix_time)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context)
-        self._advertiser = Advertiser(context, capacity, self._nonces, self._requests.values())
+        self._advertiser = Advertiser(
+            context, capacity, self._nonces, self._requests.values(), self._hosting.promise
+        )
         if equipment.lent:
             held = equipment.models, self._requests.values(), self._disputes.recorded
             self._advertiser.memory = Memory(equipment.lent, *held)
@@ -125,6 +128,7 @@ class Volunteer:
 
     def read_directory(self) -> None:
         self._standing = set(_standing_channels(self._directory, self._own.signer.public))
+        self._advertiser.partner = _latest_partner(self._directory, self._own.signer.public)
         places = places_in_line(self._directory.newest) if self._directory.rosters else {}
         self._advertiser.standing_by = {gateway for gateway, place in places.items() if place}
         self._disputes.read_directory()
@@ -181,7 +185,9 @@ class Volunteer:
         """Our next frame, if the engine has one for this at once. If not, `receive` must get it."""
         try:
             engine = self._hosting.engines.get(partner)
-            return None if engine is None else engine.answer(data)
+            if frame := None if engine is None else engine.answer(data):
+                self._hosting.paces[partner].answered += 1
+            return frame
         except Exception as error:
             self._cut_for(error, partner)
             return None
@@ -363,5 +369,16 @@ def _standing_channels(directory: Directory, key: bytes) -> Iterator[Channel]:
     """Every gateway, and our partner of every epoch whose requests may still come."""
     for roster in directory.rosters.values():
         yield from (Channel(Peer.GATEWAY, gateway.key) for gateway in roster.listed(Role.GATEWAY))
-        if partner := roster.partner(key):
-            yield Channel(Peer.HOST_B if (key, partner) in roster.pairs else Peer.HOST_A, partner)
+        if partner := _partner(roster, key):
+            yield partner
+
+
+def _partner(roster: Roster, key: bytes) -> Channel | None:
+    if partner := roster.partner(key):
+        return Channel(Peer.HOST_B if (key, partner) in roster.pairs else Peer.HOST_A, partner)
+    return None
+
+
+def _latest_partner(directory: Directory, key: bytes) -> Channel | None:
+    newest_first = (directory.rosters[epoch] for epoch in sorted(directory.rosters, reverse=True))
+    return next(filter(None, (_partner(roster, key) for roster in newest_first)), None)

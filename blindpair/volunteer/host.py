@@ -1,5 +1,7 @@
 """The host's half of a volunteer: an engine for each partner, fed by each request's dealer."""
 
+from statistics import median
+
 from blindpair.base.errors import DealerFault
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.host import (
@@ -28,6 +30,7 @@ from blindpair.protocol.dispatch import Draft, Outcome, Tokens
 from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
 from blindpair.volunteer.disputes import Complaints, Disputes
+from blindpair.volunteer.pace import OVERHEAD_S, Pace, Promise
 
 # These are for a member that answers pings and does no work; a frozen one is caught far sooner.
 # The dealer's is the shorter, so that the host it starves speaks before that host's partner does.
@@ -129,7 +132,19 @@ class Hosting:
         self._context, self._seats = context, seats
         self._disputes, self._complaints = disputes, complaints
         self.engines: dict[Channel, Host] = {}  # by partner
+        self.paces: dict[Channel, Pace] = {}  # likewise
         self._hosted: dict[bytes, Hosted] = {}
+
+    def promise(self, partner: Channel, each_s: float) -> Promise:
+        """`each_s` is what one request's token costs this machine when nothing disturbs it."""
+        per_token = self._context.directory.config.rules.exchanges_per_token
+        # Under load, all but the least is queueing, which the exchanges show.
+        usual = min if self._hosted else median
+        round_trip_ms = usual(self._context.watch.round_trips_ms(partner) or [0])
+        undisturbed = Promise(per_token * round_trip_ms / 2000 + OVERHEAD_S, each_s)
+        now_s = self._context.clock.real_s()
+        pace = self.paces.get(partner) or self._context.engine.make_pace(now_s)
+        return pace.promise(undisturbed, per_token, len(self._hosted), now_s)
 
     def start(self, request: Request, secrets: HostSecrets) -> None:
         engine = self._engine(request.partner)
@@ -155,11 +170,13 @@ class Hosting:
             is_used = any(other.partner == hosted.partner for other in self._hosted.values())
             if not (is_used or hosted.partner in self._context.watch):
                 del self.engines[hosted.partner]  # there is nobody to tell of the drops
+                del self.paces[hosted.partner]
 
     def send_frame(self, partner: Channel) -> None:
         """Send this exchange's frame, if there is one and it has not gone yet."""
         if partner in self._context.watch and (frame := self.engines[partner].send()):
             self._context.outbox.send(partner, frame if frame.startswith(BARE) else Frame(frame))
+            self.paces[partner].note_sent(len(self._hosted), self._context.clock.real_s())
 
     def receive_frame(self, partner: Channel, frame: bytes) -> None:
         """Raises `PartnerFault`, after which that engine is of no more use."""
@@ -167,6 +184,7 @@ class Hosting:
         engine.wake()
         self.send_frame(partner)
         events = engine.receive(frame)
+        self.paces[partner].note_exchanged(len(self._hosted), self._context.clock.real_s())
         self.send_frame(partner)  # before all else, since the partner is waiting for it
         engine.idle()
         for manifest in engine.begun:
@@ -206,6 +224,7 @@ class Hosting:
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
         engine = self.engines.pop(channel, None)
+        self.paces.pop(channel, None)
         is_deliberate = outcome is Outcome.MISBEHAVED
         for hosted in list(self._hosted.values()):
             if channel == hosted.partner:
@@ -256,4 +275,5 @@ class Hosting:
             side = Side.A if partner.peer is Peer.HOST_B else Side.B
             make_host, signer = self._context.engine.make_host, self._context.signer
             self.engines[partner] = make_host(side, signer, partner.key, self._seats)
+            self.paces[partner] = self._context.engine.make_pace(self._context.clock.real_s())
         return self.engines[partner]

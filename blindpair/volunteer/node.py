@@ -9,6 +9,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 
 from blindpair.base.errors import BadInput, ModelFault
@@ -24,6 +25,7 @@ from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.memory import Lent, require_room
+from blindpair.volunteer.pace import time_a_token
 from blindpair.volunteer.preparing import Pacer
 from blindpair.volunteer.switchboard import Switchboard
 from blindpair.volunteer.threads import MOST_CORES, Threads
@@ -139,7 +141,8 @@ class Node:
                 warm_up(model)
                 if lent := self._settings.lent():
                     require_room(lent, model, USUAL_JOB)
-                return self._settings.capacity(model)
+                cores = 1.0 if self._settings.seats else min(self._settings.cores, 1.0)
+                return replace(self._settings.capacity(model), each_s=time_a_token(model) / cores)
 
         try:
             with self.core.preparing() as has_earlier_work:

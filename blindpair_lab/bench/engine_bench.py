@@ -8,7 +8,7 @@ from itertools import chain
 
 import numpy as np
 
-from blindpair.gateway.pace import START_S
+from blindpair.gateway.admission import START_S
 from blindpair.model import reference, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.job import Job, Side

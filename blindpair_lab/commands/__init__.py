@@ -22,6 +22,7 @@ def register(app: typer.Typer) -> None:
     bench.app.command("growth")(sizing.bench_growth)
     bench.app.command("homes")(sizing.bench_homes)
     bench.app.command("idle")(sizing.bench_idle)
+    bench.app.command("overload")(sizing.bench_overload)
     bench.app.command("soak")(sizing.bench_soak)
     app.add_typer(bench.app, name="bench")
     app.add_typer(fleet.app, name="fleet")

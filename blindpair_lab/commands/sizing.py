@@ -41,6 +41,25 @@ def bench_homes(out: Out, seconds: Seconds = 180, seed: WorkloadSeed = None) -> 
     _print(asyncio.run(homes.measure(out, seconds, announce_seed(seed))))
 
 
+def bench_overload(
+    out: Out,
+    rate: Annotated[float, typer.Option(help="Questions a second, from all groups.")],
+    flood: Annotated[float, typer.Option(min=0, help="Further ones, from a single group.")] = 0,
+    scenario: Annotated[
+        list[str] | None, typer.Option(help="Such as starve-half, starve-three-quarters, gateway.")
+    ] = None,
+    seconds: Seconds = 120,
+    seed: WorkloadSeed = None,
+) -> None:
+    """Offer real committees too much, or strike them, and count who is refused and who fails."""
+    import asyncio
+
+    from blindpair_lab.bench.overload import measure
+
+    scenarios = tuple(scenario or ())
+    _print([asyncio.run(measure(out, rate, flood, scenarios, seconds, announce_seed(seed)))])
+
+
 def bench_days(out: Out, seconds: Seconds = 120, seed: WorkloadSeed = None) -> None:
     """Ask 0.3 times a second, under the whole cover floor. Needs about 16 cores."""
     import asyncio

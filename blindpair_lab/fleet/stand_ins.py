@@ -25,7 +25,6 @@ from blindpair.protocol import directory
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.volunteer import node as volunteer
-from blindpair.volunteer.channels import Watch
 from blindpair_lab import clock
 from blindpair_lab.local.program import Program
 from blindpair_lab.simulation.sketch import Likeness, continuation, replay, sketch_engine
@@ -36,7 +35,6 @@ from blindpair_lab.workloads.workload import Ask
 # transcript.
 _TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.28
 _CATCH_UP_S = 0.28
-_ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
 _ROUND_HASHES = bytes(EXCHANGES_PER_TOKEN * 2 * ROUND_HASH_BYTES)
 _TOKENS_PER_CHUNK = 9
 _PATHS = ("dir", "config", "credential")  # of the settings, which start at the node's folder
@@ -65,7 +63,6 @@ class Troupe:
 
         with (
             patch.object(directory, "Roster", shared),
-            patch.object(Watch, "round_trip_ms", lambda *_: _ROUND_TRIP_MS),
             patch.object(volunteer.Node, "_trim_heap", lambda _: asyncio.sleep(0)),
         ):
             run_until_signalled("volunteer", self._run())

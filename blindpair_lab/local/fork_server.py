@@ -17,6 +17,7 @@ from typing import NoReturn
 
 from blindpair.model import catalogue
 from blindpair.mpc.replay import warm_up
+from blindpair.volunteer.pace import time_a_token
 from blindpair_lab.local import helper
 from blindpair_lab.local.processes import Process, adopt_orphans, die_with
 
@@ -42,7 +43,8 @@ def main() -> None:
 
 def _fork(birth: Birth) -> Process:
     if birth.model:
-        warm_up(catalogue.load(birth.model))
+        warm_up(model := catalogue.load(birth.model))
+        time_a_token(model)
     gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})
     try:

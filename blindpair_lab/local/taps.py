@@ -94,7 +94,7 @@ def noting_deals(engine: Engine, note: Callable[[bytes], None]) -> Engine:
         note(manifest)
         return engine.make_dealer(model, job, master, manifest, own)
 
-    return Engine(engine.make_host, make_dealer)
+    return Engine(engine.make_host, make_dealer, engine.make_pace)
 
 
 def after(owner: object, method: str, observe: Callable[..., None]) -> None:

@@ -31,7 +31,7 @@ def _at_gateway(core: Core) -> dict[str, int]:
     return {
         "attempts in flight": len(core.in_flight),
         "tickets to write": len(core._pending),
-        "seats booked": sum(len(each.seats) for each in volunteers),
+        "seats booked": sum(len(each.hosting | each.dealing) for each in volunteers),
     }
 
 

@@ -24,7 +24,8 @@ from blindpair.mpc.host import Dropped, Event, Finished, Host, Released
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript
-from blindpair.volunteer.channels import Engine
+from blindpair.volunteer.channels import TICK_S, Engine
+from blindpair.volunteer.pace import Pace, Promise
 
 EXCHANGE_S = 0.25
 _TOKENS_PER_CHUNK = 24
@@ -70,7 +71,21 @@ def sketch_engine(
     is_forged: Callable[[bytes], bool] = lambda _manifest: False,
 ) -> Engine:
     """If both hosts find that an attempt `is_forged`, they agree on one wrong token."""
-    return Engine(partial(_Host, tokens_per_exchange, likeness or Likeness(), is_forged), _Dealer)
+    likeness = likeness or Likeness()
+    late_s = max(0.0, TICK_S / 2 - likeness.catch_up_s)  # It waits for either host's next tick.
+    pace = partial(_Pace, (likeness.exchange_s + late_s) / tokens_per_exchange)
+    return Engine(partial(_Host, tokens_per_exchange, likeness, is_forged), _Dealer, pace)
+
+
+class _Pace(Pace):
+    """One exchange here stands for many, so the real meter would misread them."""
+
+    def __init__(self, token_s: float, now_s: float) -> None:
+        super().__init__(now_s)
+        self._token_s = token_s
+
+    def promise(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Promise:
+        return Promise(self._token_s)
 
 
 class _Frame(Message):

@@ -27,6 +27,7 @@ from blindpair_lab.simulation.result import Result
 from blindpair_lab.simulation.runs import Order
 from blindpair_lab.simulation.scenario import Scenario
 from blindpair_lab.simulation.schedule import draw_schedule
+from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.simulation.world import MODEL, token_key
 
 _PROCESSOR_LIMIT_S = 120  # for one seed, in case it loops without ever waiting
@@ -57,6 +58,7 @@ def _warm_up() -> None:
     for side, step in itertools.product(Side, itertools.chain(*engine.chunks(job))):
         engine.host_script(side, step.form)
     warm_up(model)  # as each volunteer would, in every fork
+    substitute("blindpair.volunteer.node", time_a_token=lambda _: 0.0)  # Computing takes no time.
     gc.freeze()
 
 

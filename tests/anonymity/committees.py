@@ -20,7 +20,7 @@ from blindpair_lab.linking.view import Packet, Stint
 from tests.support.stand_ins import Volunteer
 
 TIMINGS_FILE = Path(__file__).with_name("host_timings.json")
-_ROUND_TRIP_MS = 20  # as in the recorded run
+_ROUND_TRIP_MS, _TOKEN_S = 20, 0.18  # as in the recorded run
 _SLOWER = 1.4  # enough to miss the aim, and not the deadline
 _PAUSE_S = 2.0  # too short for anyone to give the committee up
 
@@ -74,7 +74,7 @@ class Committees:
         self._volunteers, self._cores = volunteers, cores
         self._random, self._jitter_s, self._at = random, jitter_s, at
         for volunteer in volunteers.values():
-            volunteer.round_trip_ms = _ROUND_TRIP_MS
+            volunteer.round_trip_ms, volunteer.pace_s = _ROUND_TRIP_MS, _TOKEN_S
         self._adverts = {key: volunteer.advertise() for key, volunteer in volunteers.items()}
         self._running: dict[bytes, _Running] = {}  # these three by the token's holder
         self._latest: dict[bytes, Stint] = {}

@@ -22,14 +22,14 @@ from blindpair.client.session import Session
 from blindpair.client.shortlist import Shortlist
 from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer
-from blindpair.gateway.admission import Admission
-from blindpair.gateway.attempt import Attempt
+from blindpair.gateway.admission import Objection
 from blindpair.gateway.core import Core
+from blindpair.gateway.health import Volunteer
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.protocol import polls
 from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
-from blindpair.protocol.polls import Refusal, Reply, SignedPoll, Submit
+from blindpair.protocol.polls import Reason, Refusal, Reply, SignedPoll, Submit
 from blindpair.protocol.privacy_pass import Credit
 from blindpair_lab.linking.curious import FIRST_MARK_AFTER_S, rest_of_mark_s
 from blindpair_lab.linking.view import Packet, View, Visit
@@ -92,14 +92,13 @@ class _InOrder(Random):
         return 1 - 1 / (2 + next(self._draws))
 
 
-class _Lenient(Admission):
-    """The recorded pace is the same at any load, so there is nothing for a limit to protect."""
+class _Lenient(Core):
+    """The recorded pace is the same at any load, and so is the length of a part."""
 
-    def longest_answer(self, left_s: float, load: int = 0) -> float:
-        return _LONGEST_PART
-
-    def bearable_load(self, running: list[Attempt], now_s: float) -> float:
-        return math.inf
+    def _objection(self, ask: polls.Ask, members: list[Volunteer]) -> Objection | None:
+        if not ask.number and ask.answer_length > _LONGEST_PART:
+            return Objection(Reason.TOO_LONG, _LONGEST_PART)
+        return super()._objection(ask, members) if ask.number else None
 
 
 class _Unrounded(Query):
@@ -139,9 +138,10 @@ class Town:
             cover_floor=scenario.cover_floor,
         )
         self._rules, world.now_s = world.rules, _OPENS_AT_S - 2 * world.rules.batch_s
-        self._cores = {key: world.new_core() for key in world.cores}
+        self._cores: dict[bytes, Core] = {
+            key: _Lenient(world.directory, world.random) for key in world.cores
+        }
         for core in self._cores.values():
-            core.admission = _Lenient(self._rules)
             if not scenario.shuffled:
                 core.queue._random = core._random = _InOrder()
         self._committees = Committees(

@@ -104,9 +104,9 @@ def test_a_gateway_is_busy_while_half_its_seats_are_still_free() -> None:
     for volunteer in rehearsal.volunteers.values():
         volunteer.pace_s = 0.05  # so that none ends meanwhile
         volunteer.round_trip_ms = round_trip_ms_for(volunteer.pace_s)
-    rehearsal.measure()
+    rehearsal.run(2)
     for taken in range(1, seats // 2 + 1):
-        person = rehearsal.ask(800)  # about the longest that is admitted at this pace
+        person = rehearsal.ask(750)  # about the longest that is admitted at this pace
         rehearsal.run_until(lambda: person.text)  # noqa: B023 (it is called at once)
         assert rehearsal.core.status.is_busy == (taken == seats // 2)
 

@@ -20,9 +20,10 @@ from unittest import mock
 
 import numpy as np
 import typer
+from msgspec import structs
 
 from blindpair.client.shortlist import Choice, Shortlist
-from blindpair.gateway import submissions
+from blindpair.gateway import admission, submissions
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Delivery
@@ -33,6 +34,7 @@ from blindpair.protocol.assignment import MAX_COMMITTEES, Committee
 from blindpair.protocol.dispatch import AdvertisedCapacity, Cancel, Ended, FromGateway, Outcome, Run
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Question, Seat, Terms
 from blindpair.protocol.polls import Ask, Fetch, Offer, Poll, Reason, Refusal, Reply, Submit
+from blindpair.volunteer.pace import OVERHEAD_S
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
 
@@ -179,9 +181,7 @@ class Model:
         self._world.at(self._now_s + 1, partial(self._poll, asker))
         job = asker.job
         asker.polls += 1
-        is_well = (
-            job and job.is_running and self.core.attempts[job.name] not in self.core.admission.slow
-        )
+        is_well = job and job.is_running and not self._is_behind(job)
         if is_well and not asker.submit and asker.polls % 4:
             return
         choice = asker.shortlist.choose(asker.place, set(), self._now_s)
@@ -194,6 +194,9 @@ class Model:
         ask = Ask(choice.roster.epoch, 0, choice.committee, asker.missing, left_s, number)
         reply = self.core.poll(asker.holder, Poll(fetch, asker.submit or ask), self._now_s)
         self._hear(asker, choice, reply, left_s)
+
+    def _is_behind(self, job: _Job) -> bool:
+        return admission.is_behind(self.core.attempts[job.name], self._world.rules, self._now_s)
 
     def _hear(self, asker: _Asker, choice: Choice, reply: Reply, left_s: int) -> None:
         if reply.stream and asker.submit:
@@ -263,16 +266,17 @@ class Model:
             wait_s = min(wait_s, max(0, length - job.done) * pace_s + 0.02)
             self._world.at(self._now_s + wait_s, partial(self._deliver, job, side))
 
-    def _pace_s(self, committee: Committee) -> float:
+    def _pair_s(self, hosts: tuple[bytes, bytes]) -> float:
         scenario = self._scenario
-        better, worse = sorted(map(self._stolen, committee.hosts))
+        better, worse = sorted(map(self._stolen, hosts))
         others = scenario.rate * 50 / _PAIRS * (1 - 1 / _GATEWAYS)
-        factors = (scenario.wire, self._loads[committee.hosts] + others, worse, better, worse**2)
+        factors = (scenario.wire, self._loads[hosts] + others, worse, better, worse**2)
         pace_s = sum(a * b for a, b in zip(scenario.fit, factors, strict=True))
-        own = (
-            committee.hosts[0][0] + committee.hosts[1][0] - 255
-        ) / 104  # fixed, with a deviation of 1
-        pace_s *= 1 + scenario.noise * (own + self._random.gauss(0, 2))
+        own = (hosts[0][0] + hosts[1][0] - 255) / 104  # fixed, with a deviation of 1
+        return pace_s * (1 + scenario.noise * (own + self._random.gauss(0, 2)))
+
+    def _pace_s(self, committee: Committee) -> float:
+        scenario, pace_s = self._scenario, self._pair_s(committee.hosts)
         pace_s /= 1 if self._colluders.isdisjoint(committee.hosts) else scenario.haste
         is_held_up = not self._colluders.isdisjoint(committee.members) and not self._is_read(
             committee
@@ -286,9 +290,17 @@ class Model:
     # The gateway's shell
 
     def _advertise(self) -> None:
-        advert = AdvertisedCapacity(bytes(8), _SEATS, _SEATS, round(20 * self._scenario.wire))
+        """Honest hosts own to their pair's pace. Colluders promise the impossible."""
+        round_trip_ms = round(20 * self._scenario.wire)
+        wire_s = self._world.rules.exchanges_per_token * round_trip_ms / 2000 + OVERHEAD_S
+        advert = AdvertisedCapacity(bytes(8), _SEATS, _SEATS, round_trip_ms, spare=(24, 24))
+        pairs = {host: pair for pair in self._world.directory.newest.pairs for host in pair}
         for key in self._machines:
-            self.core.hear(key, advert, self._now_s)
+            is_timed = key in pairs and key not in self._colluders
+            token_s = wire_s + 1.5 * max(0, self._pair_s(pairs[key]) - wire_s) if is_timed else 0
+            self.core.hear(
+                key, structs.replace(advert, token_us=(int(1e6 * token_s), 0)), self._now_s
+            )
 
     def _tick(self) -> None:
         self.core.tick(self._now_s, int(self._now_s))

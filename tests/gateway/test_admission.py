@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from itertools import chain
 from random import Random
 from unittest import mock
 
@@ -34,9 +35,10 @@ from blindpair.protocol.polls import (
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Removal
 from blindpair.protocol.tickets import NotNow, Ticket
+from blindpair.volunteer.pace import Promise
 from blindpair_lab.simulation.runs import simulate
 from tests.support import rehearsal
-from tests.support.known_bugs import known_bug
+from tests.support.metered import Metered
 from tests.support.mishaps import close_to_newcomers, send, submission
 from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
 from tests.support.stand_ins import round_trip_ms_for
@@ -90,7 +92,7 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
 def test_300_tokens_are_admitted_between_homes_50_ms_apart(seed: int) -> None:
     """Two seeds in three lost an ask while one token more or less in a span passed for queueing."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(seed)):
-        world = Rehearsal(seats=20)
+        world = Metered(seats=20)
     world.set_pace(0.24, round_trip_ms=50)
     for _ in range(40):
         world.ask()
@@ -120,40 +122,17 @@ def test_the_longest_answer_that_is_admitted_has_room_for_a_retry(lost_after_s: 
     assert len(person.attempts) == 2
 
 
-def test_a_new_gateway_takes_a_long_answer_only_in_parts_until_it_has_measured_one() -> None:
-    world = Rehearsal()
-    refused = world.ask(500, in_parts=False)
-    world.finish()
-    assert isinstance(refused.request.error, TooLong)
-    assert (refused.request.error.fits, refused.request.error.parts) == (300, 2)
-    world.ask(300)
-    world.run(600)
-    long = world.ask(500, in_parts=False)
-    world.finish()
-    assert long.is_answered
-
-
-def test_one_measurement_does_not_admit_any_number_of_long_answers() -> None:
-    world = Rehearsal(volunteers=4, seats=40)
-    world.set_pace(0.05)
-    world.measure()
+def test_a_pair_that_has_time_for_one_long_answer_does_not_take_any_number() -> None:
+    world = Rehearsal(volunteers=4, seats=4)
+    for volunteer in world.volunteers.values():
+        volunteer.promise = Promise(0.015, 0.035)
+    world.run(1)
     crowd = [world.ask(500, in_parts=False) for _ in range(30)]
     world.finish()
     assert 2 <= sum(not person.is_refused for person in crowd) <= 6
 
 
-def test_the_pace_of_one_model_admits_no_long_answer_of_the_next() -> None:
-    world = Rehearsal()
-    world.measure()
-    paces = world.core.admission.paces
-    assert paces.seen
-    paces.follow(replace(world.rules, model_digest=bytes(32)))
-    paces.update([], [], 0, world.now_s)
-    assert world.core.admission.longest_answer(88) == 300
-
-
-@known_bug("N-pace-1", "did not finish within")
-def test_a_usual_answer_is_not_admitted_where_every_pair_is_far_slower_than_it_says() -> None:
+def test_a_usual_answer_is_not_admitted_where_every_pair_is_far_slower_than_its_line() -> None:
     world = Rehearsal()
     world.set_pace(0.4)
     person = world.ask(300)
@@ -161,7 +140,6 @@ def test_a_usual_answer_is_not_admitted_where_every_pair_is_far_slower_than_it_s
     assert person.is_answered or person.is_refused, person.request.error
 
 
-@known_bug("N-pace-1", "did not finish within")
 def test_nor_is_a_long_one_where_the_only_pair_that_was_measured_is_the_fastest() -> None:
     world = Rehearsal()
     world.set_pace(0.25)
@@ -204,7 +182,6 @@ def test_one_slow_dealer_and_five_tokens_close_a_quiet_gateway_to_nobody() -> No
     assert person.is_answered, person.request.error
 
 
-@known_bug("N-pace-6", "only an answer of up to|the network is busy")
 @pytest.mark.parametrize(("volunteers", "dealers"), [(8, 1), (48, 2)])
 def test_nor_does_one_among_four_pairs_nor_two_together(volunteers: int, dealers: int) -> None:
     world = Rehearsal(volunteers=volunteers, seats=20)
@@ -223,50 +200,78 @@ def test_nor_does_one_among_four_pairs_nor_two_together(volunteers: int, dealers
     assert person.is_answered, person.request.error
 
 
-def test_one_answer_without_that_dealer_shows_that_all_are_slow() -> None:
-    world = Rehearsal(volunteers=48, seats=20)
-    world.set_pace(0.5)
-    drawn = [world.draw_committee() for _ in range(500)]
-    dealer = drawn[0].dealers[0]
-    by_pair = {each.hosts: each for each in drawn if dealer in each.dealers}
-    named = list(by_pair.values())[:5]
-    for committee in named:
-        world.ask(100, committee=committee)
-    taken = {dealer, *(key for each in named for key in each.members)}
-    world.ask(100, committee=next(each for each in drawn if taken.isdisjoint(each.members)))
-    world.run(20)
-    person = world.ask()
-    world.run(5)
-    assert isinstance(person.request.error, TooLong)
-
-
-@pytest.mark.parametrize(
-    ("waiting", "are_present", "has_room"), [(9, True, True), (10, True, False), (10, False, True)]
-)
-def test_an_accepted_request_that_waits_for_its_retry_keeps_its_room(
-    waiting: int, are_present: bool, has_room: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    world = Rehearsal(volunteers=4, seats=40)
-    world.set_pace(0.05)
-    people = [world.ask() for _ in range(waiting)]
+def test_newcomers_cannot_take_the_room_of_answers_that_wait_for_their_retry() -> None:
+    """They take every seat that they may, and slow the hosts until no newcomer would fit."""
+    world = Rehearsal(volunteers=4, seats=5)
+    world.set_pace(0.1)
+    accepted = [world.ask() for _ in range(10)]
     world.run(8)
-    monkeypatch.setattr(world.core.admission, "bearable_load", lambda *_: 10)
-    monkeypatch.setattr(world.core.admission, "objection_to_retry", lambda *_: (Reason.BUSY, 0))
-    for person in people:
-        person.is_present = are_present
+    accepted = [person for person in accepted if person.is_accepted]
+    for person in accepted:
+        person.is_present = False
     for key in world.volunteers:
         world.core.lose(key, world.now_s)
+    newcomers = [world.ask() for _ in range(30)]
     world.run(7)
-    newcomer = world.ask(16)
-    world.run(6)
-    assert newcomer.is_answered == has_room
+    assert sum(person.is_accepted for person in newcomers) == len(accepted) == 10
+    world.set_pace(0.1, promised_s=0.5)
+    for person in accepted:
+        person.is_present = True
+    world.run(8)
+    assert world.ledger.writes == 30
+    world.finish()
+    assert all(person.is_answered for person in accepted)
+
+
+def test_a_question_steps_past_a_pair_that_is_too_slow_for_it() -> None:
+    world = Rehearsal(volunteers=24, seats=40)
+    slow = {host for host, _ in world.roster.pairs[:2]}
+    for key in slow:
+        world.volunteers[key].promise = Promise(0.4)
+    world.run(1)
+    people = [world.ask() for _ in range(40)]
+    world.finish()
+    assert any(Reason.TOO_LONG in map(reason, person.replies) for person in people)
+    assert all(person.is_answered for person in people)
+    assert all(slow.isdisjoint(person.attempts[0].committee.hosts) for person in people)
+    assert world.ledger.writes == len(people)
+
+
+@pytest.mark.parametrize("tokens", [300, 600])
+def test_hosts_that_boast_get_no_question_that_would_have_gone_to_others(tokens: int) -> None:
+    """All answers miss the aim, and the boasters alone would take a long one whole."""
+    world = Rehearsal(volunteers=24, seats=40)
+    world.set_pace(0.22)
+    for key in chain(*world.roster.pairs[:4]):
+        world.volunteers[key].promise = Promise(0.001)
+    world.run(1)
+    people = [world.ask(tokens) for _ in range(16)]
+    world.finish()
+    firsts = {person: person.request._shortlist.named[0].committee for person in people}
+    honest = [person for person in people if firsts[person].hosts in world.roster.pairs[4:]]
+    assert honest
+    for person in honest:
+        assert person.is_answered
+        assert {each.committee for each in person.attempts} == {firsts[person]}
+
+
+def test_one_host_cannot_boast_for_its_pair() -> None:
+    world = Rehearsal()
+    world.set_pace(0.4)
+    committee = world.draw_committee()
+    world.volunteers[committee.hosts[0]].promise = Promise(0.001)
+    world.run(1)
+    person = world.ask(committee=committee)
+    world.finish()
+    assert person.is_refused
+    assert not world.ledger.records
 
 
 def test_pace_is_learnt_from_answers_and_forgotten_again() -> None:
-    world = Rehearsal(volunteers=4)
+    world = Metered(volunteers=4)
     world.set_pace(0.5)
-    for _ in range(8):
-        world.ask(20)
+    for committee in {it.hosts: it for it in (world.draw_committee() for _ in range(50))}.values():
+        world.ask(150, committee=committee)
     world.finish()
     refused = world.ask(300)
     world.run(40)
@@ -288,7 +293,7 @@ def test_one_slow_pair_closes_the_gateway_to_nobody() -> None:
 
 def test_no_more_is_admitted_than_the_measured_pace_can_bear() -> None:
     """Alone on a pair, an answer takes 15 s. Seven would take too long, though there are seats."""
-    world = Rehearsal(volunteers=4, seats=40)
+    world = Metered(volunteers=4, seats=40)
     world.set_pace(0.05)
     first: list[Person] = []
     while {person.attempts[0].committee.hosts for person in first} != set(world.roster.pairs):
@@ -302,7 +307,7 @@ def test_no_more_is_admitted_than_the_measured_pace_can_bear() -> None:
 
 
 def test_when_every_pair_is_slow_no_work_is_moved_and_no_more_is_taken() -> None:
-    world = Rehearsal(volunteers=8, seats=20)
+    world = Metered(volunteers=8, seats=20)
     world.set_pace(0.4)
     first = [world.ask() for _ in range(40)]
     world.run(45)  # longer than a pace is remembered
@@ -565,7 +570,7 @@ def test_memory_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     assert not any(
         (world.core.attempts, world.core._latest, world.core._pending, world.core._with_evidence)
     )
-    assert not any(each.seats for each in world.core.health.volunteers.values())
+    assert not any(each.hosting | each.dealing for each in world.core.health.volunteers.values())
 
 
 def test_a_newcomer_waits_out_a_spell_in_which_every_heartbeat_is_late() -> None:
@@ -598,7 +603,7 @@ def test_a_slow_network_still_takes_short_answers_if_it_reads_prompts_quickly() 
 @pytest.mark.parametrize(("pause_s", "tokens"), [(4, 300), (8, 50), (25, 16)])
 def test_an_idle_network_takes_questions_again_after_one_pause(pause_s: float, tokens: int) -> None:
     """A pause near the end of some answers must not pass for the pace."""
-    world = Rehearsal(volunteers=8)
+    world = Metered(volunteers=8)
     world.set_pace(0.1, round_trip_ms_for(0.1))
     people = [world.ask(16) for _ in range(8)]
     world.run_until(lambda: any(each.output.count for each in world.core.in_flight))

@@ -248,7 +248,6 @@ def test_a_client_that_comes_back_to_a_whole_answer_has_it_by_its_deadline(back_
 def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths: int) -> None:
     world = Rehearsal(volunteers=24)
     world.set_pace(0.03)
-    world.measure()
     save, slow = world._save, list[tuple[float, Core, Save]]()
     world._save = lambda core, batch: slow.append((world.now_s + 1, core, batch))  # type: ignore[assignment, method-assign]
     person = world.ask(1000)

@@ -117,7 +117,9 @@ def test_a_token_has_one_submission_in_the_queue_at_a_time() -> None:
     world, credit = Rehearsal(), mint(issuer_key())
     decisions = [send(world, submission(world, credit, number)).decision for number in range(4)]
     assert [it and type(it) for it in decisions] == [None, Refusal, Refusal, Refusal]
-    assert sum(len(each.seats) for each in world.core.health.volunteers.values()) == 4
+    assert (
+        sum(len(each.hosting | each.dealing) for each in world.core.health.volunteers.values()) == 4
+    )
 
 
 def test_a_volunteer_that_drops_its_link_lets_no_token_hold_seats_for_free() -> None:
@@ -176,7 +178,9 @@ def test_a_token_that_the_ledger_has_just_refused_holds_no_seats() -> None:
     [credit] = spent_tokens(world, 1)
     for _ in range(2):
         submit(world, credit)
-        held.append(sum(len(each.seats) for each in world.core.health.volunteers.values()))
+        held.append(
+            sum(len(each.hosting | each.dealing) for each in world.core.health.volunteers.values())
+        )
         world.run(3)
         assert not world.core.in_flight
     assert not held[1], f"a spent token holds {held[1]} seats again"

@@ -3,8 +3,7 @@
 import pytest
 
 from blindpair.gateway.attempt import Ending
-from blindpair.protocol.polls import Reason
-from tests.support.mishaps import record_of, send, submission
+from tests.support.mishaps import close_to, record_of, reopen, send, submission
 from tests.support.rehearsal import Person, Rehearsal, midway
 
 
@@ -21,16 +20,16 @@ def is_paid_once(world: Rehearsal, tokens: int = 300) -> bool:
 @pytest.mark.parametrize("busy_s", [6, 10, 25])
 @pytest.mark.parametrize("pace_s", [0.02, 0.05, 0.15])
 def test_a_gateway_that_was_left_drains_nothing_while_the_next_is_busy(
-    monkeypatch: pytest.MonkeyPatch, pace_s: float, busy_s: float
+    pace_s: float, busy_s: float
 ) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(pace_s)
     person = midway(world)
     world.unreachable.add(left := world.core_of(person))
     [other] = (core for core in world.cores.values() if core is not left)
-    with monkeypatch.context() as busy:
-        busy.setattr(other.admission, "objection_to_retry", lambda *_: (Reason.BUSY, 0))
-        world.run(busy_s)
+    close_to(other, lambda _: True)
+    world.run(busy_s)
+    reopen(other)
     world.finish()
     assert person.is_answered
     assert is_paid_once(world)

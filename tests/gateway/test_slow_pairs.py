@@ -5,10 +5,9 @@ from typing import Any
 
 import pytest
 
-from blindpair.gateway import admission
-from blindpair.gateway.attempt import Ending
-from blindpair.gateway.output import Pace
+from blindpair.gateway.attempt import Ending, Progress
 from blindpair.protocol.polls import Offer, Reply
+from blindpair.volunteer.pace import Promise
 from tests.support.rehearsal import Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -80,7 +79,7 @@ def test_moves_leave_attempts_for_faults(faults: int, is_moved: bool) -> None:
     person = world.people[0]
     for _ in range(faults):
         attempt = world.core.attempts[person.attempts[-1].manifest]
-        world.core._fail(attempt, Ending.SET_ASIDE, world.now_s)
+        world.core._fail(attempt, Ending.MEMBER_QUIT, world.now_s)
         world.run_until(lambda: world.core._latest[person.holder] is not attempt)  # noqa: B023
     world.slow_down(person, 0.3)
     world.run_until(lambda: world.now_s - person.asked_at_s > 33)
@@ -105,6 +104,7 @@ def test_an_answer_is_not_moved_when_only_slow_pairs_would_take_it() -> None:
     for key, volunteer in world.volunteers.items():
         volunteer.is_leaving = key in at_work
         volunteer.round_trip_ms = 0 if key in at_work else round_trip_ms_for(0.225)
+        volunteer.promise = None if key in at_work else Promise(0.225)
     world.slow_down(world.people[0], _SLOW_S)
     world.finish()
     assert all(person.is_answered for person in world.people)
@@ -127,27 +127,12 @@ def test_newcomers_step_past_a_pair_that_is_known_to_be_slow() -> None:
     for person in world.people:
         if person.attempts[0].committee.hosts == slow:
             world.slow_down(person, 0.3)
+    world.volunteers[slow[1]].promise = Promise(0.3)  # Its partner has timed it.
     world.run(15)
     later = [world.ask() for _ in range(24)]
     world.finish()
     assert all(person.is_answered for person in later)
     assert all(each.committee.hosts != slow for person in later for each in person.attempts)
-
-
-@pytest.mark.parametrize(("saved_up", "allowed"), [(64, 8), (5, 5)])
-def test_moves_are_a_small_share_of_the_attempts(
-    monkeypatch: pytest.MonkeyPatch, saved_up: int, allowed: int
-) -> None:
-    monkeypatch.setattr(admission, "_MOST_BUDGET", saved_up)
-    world = busy_world(people=40)
-    world.run(2)
-    pairs = world.roster.pairs[:5]
-    slowed = [person for person in world.people if person.attempts[-1].committee.hosts in pairs]
-    for person in slowed:
-        world.slow_down(person, _SLOW_S)
-    world.finish()
-    assert all(person.is_answered for person in world.people)
-    assert 0 < moves(world) <= allowed < len(slowed)
 
 
 def test_a_client_that_cannot_follow_a_move_keeps_its_committee() -> None:
@@ -163,35 +148,26 @@ def test_a_client_that_cannot_follow_a_move_keeps_its_committee() -> None:
     assert not moves(world)
 
 
-def test_a_doomed_answer_is_not_moved_from_one_unmeasured_pair_to_the_next() -> None:
+def test_where_all_hosts_lie_a_doomed_answer_tries_each_of_its_committees_once() -> None:
     world = Rehearsal()
-    world.set_pace(0.4)
+    world.set_pace(0.4, promised_s=0.015)
     person = world.ask()
     world.finish()
-    assert len(person.attempts) == 2
+    assert len(person.attempts) == len({each.committee for each in person.attempts}) == 3
 
 
 def test_one_pause_is_no_slow_pace() -> None:
-    pace, paces_s = Pace(0), []
+    pace, paces_s = Progress(), []
     for second in range(30):
         pace.note(7 * second, second + 3 * (second > 13))
-        paces_s.append(pace.sustained_s)
-    assert set(paces_s) == {None, 1 / 7}
-
-
-def test_one_token_more_or_less_in_a_span_is_no_change_of_pace() -> None:
-    """Output comes every 0.25 s, so a span of 3.5 s holds 14 tokens or 15."""
-    pace, paces_s = Pace(0), []
-    for step in range(4, 240):
-        pace.note(int(step * 0.25 / 0.24), step * 0.25)
-        paces_s.append(pace.latest_s or 0)
-    assert paces_s[60:] == pytest.approx([0.24] * len(paces_s[60:]), rel=0.02)
+        paces_s.append(pace.token_s)
+    assert set(paces_s) == {0, 1 / 7}
 
 
 def test_an_answer_that_would_be_in_time_is_not_moved_to_pairs_that_are_too_slow() -> None:
     """Its first pair needs 60 s. The others are slower, though their round trips are short."""
     world = Rehearsal(volunteers=8)
-    world.set_pace(0.3, round_trip_ms_for(0.1))
+    world.set_pace(0.3, round_trip_ms_for(0.1), promised_s=0.1)
     person = world.ask()
     world.run_until(lambda: person.attempts)
     for member in world.committee_of(person):

@@ -1,5 +1,6 @@
 """When many retries at once would overload the volunteers, and each overload cause more retries."""
 
+import copy
 from random import Random
 from unittest import mock
 
@@ -14,13 +15,14 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Poll, Refusal
 from blindpair_lab.trial.service import ADAPTED_AFTER_S
 from tests.support import rehearsal
+from tests.support.metered import Metered, SharedProcessor
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
 
 _START_S = 0.06  # of the processor. So 400 starts stall it for 24 s, and 64 for 4 s
 
 
-class OneProcessor(Rehearsal):
+class OneProcessor(Metered):
     """All volunteers share it. While it starts attempts, they neither work nor say anything."""
 
     start_s = owed_s = 0.0
@@ -121,29 +123,14 @@ def test_when_most_pairs_are_too_slow_their_work_is_not_all_moved_to_the_rest() 
     assert sum(len(record.entries) - 1 for record in world.ledger.records.values()) < len(people)
 
 
-class SharedProcessor(Rehearsal):
-    """All attempts share `tokens_per_s` equally. A prompt costs as much as 120 output tokens."""
-
-    tokens_per_s = 1400.0
-
-    def _deliver(self, core: Core, message: FromGateway) -> None:
-        super()._deliver(core, message)
-        if isinstance(message, Run):
-            self.work[core][message.part.manifest.id()].unread = 120
-
-    def _step(self) -> None:
-        at_work = sum(len(work) for work in self.work.values())
-        for volunteer in self.volunteers.values():
-            volunteer.pace_s = max(0.01, at_work / self.tokens_per_s)
-        super()._step()
-
-
-def starve(left: float, rate: int = 4) -> list[Person]:
+def starve(left: float, rate: int = 4, for_s: int = 999) -> list[Person]:
     """At `rate` a second for 150 s, of which 3.3 can be served. After 40 s only `left` of that."""
     world = SharedProcessor(volunteers=8, seats=30)
     for second in range(150):
         if second == 40:
             world.tokens_per_s *= left
+        elif second == 40 + for_s:
+            world.tokens_per_s /= left
         for _ in range(rate):
             world.ask()
         world.run(1)
@@ -152,27 +139,35 @@ def starve(left: float, rate: int = 4) -> list[Person]:
     return [person for person in world.people if not person.is_refused]
 
 
-@pytest.mark.parametrize(("left", "most_failed"), [(0.25, 0), (0.1, 55)])
-def test_when_processor_time_is_taken_those_who_can_still_finish_do(
-    left: float, most_failed: int
-) -> None:
-    """With a tenth left, 75 fail if no attempt is set aside."""
-    accepted = starve(left)
-    failed = [person for person in accepted if not person.is_answered]
-    assert len(failed) <= most_failed
-    assert all(person.asked_at_s < 56 for person in failed)
+def test_when_three_quarters_of_the_processor_are_taken_all_who_were_accepted_finish() -> None:
+    assert all(person.is_answered for person in starve(0.25))
+
+
+def test_when_nine_tenths_are_taken_nobody_fails_who_asked_over_5_s_later() -> None:
+    accepted = starve(0.1)
+    later = [person for person in accepted if person.asked_at_s >= 46]
+    assert later
+    assert all(person.is_answered for person in later)
+
+
+def test_nor_anybody_at_all_if_they_are_given_back_after_30_s() -> None:
+    """A gateway used to stop the answers that were furthest behind, and refuse their retries."""
+    accepted = starve(0.1, for_s=30)
+    assert all(person.is_answered for person in accepted)
 
 
 def test_when_most_pairs_fall_silent_their_work_does_not_all_start_again_on_the_rest() -> None:
     """On starved machines that took the output of a whole network to nothing for 20 s."""
-    world = Rehearsal(volunteers=8, seats=100)
+    world = Metered(volunteers=8, seats=100)
     people = crowd(world, count=80, tokens=300, pace_s=0.1)
     world.run(5)
     held_up = [p for p in people if p.attempts[0].committee.hosts != world.roster.pairs[0]]
+    for work in world.work[world.core].values():
+        work.committee[2:] = map(copy.copy, work.committee[2:])  # They deal as fast as ever.
     for person in held_up:
-        world.slow_down(person, 1000)
+        world.committee_of(person)[0].pace_s = 1000
     world.run(7)
-    newcomer = world.ask()
+    newcomer = world.ask(committee=held_up[0].attempts[0].committee)
     world.run(12)
     assert newcomer.is_refused
     assert (
@@ -266,14 +261,11 @@ def test_answers_outlive_a_gateway_that_is_cut_off_and_then_loses_the_ledger(sil
     world.without_ledger.clear()
     world.finish()
     assert sum(not person.is_answered for person in people) == 0
-    assert Ending.SET_ASIDE not in world.core.totals.endings
 
 
-def test_an_attempt_that_is_set_aside_is_not_let_in_again_just_to_be_set_aside() -> None:
-    """Each round would use one of the token's tickets."""
+def test_a_network_that_is_slower_than_it_says_does_not_use_up_the_tickets() -> None:
     world = Rehearsal(volunteers=6, seats=4)
-    world.measure()
-    world.set_pace(0.25)
+    world.set_pace(0.25, promised_s=0.02)
     people = [world.ask(tokens) for tokens in (350, 350, 400, 500)]
     world.finish()
     assert all(person.is_accepted for person in people)

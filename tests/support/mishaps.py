@@ -18,10 +18,10 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import Ended, Outcome, Tokens
 from blindpair.protocol.draw import draw
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
-from blindpair.protocol.polls import Offer, Poll, Reason, Reply, Submit
+from blindpair.protocol.polls import Ask, Offer, Poll, Reason, Refusal, Reply, Submit
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tickets import Record, Ticket
+from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Record, Ticket
 from blindpair_lab.cheating.cheaters import flipped
 from blindpair_lab.simulation.sketch import continuation
 from tests.support.amending import amended, roster_under
@@ -44,11 +44,19 @@ def restart(world: Rehearsal) -> None:
 
 
 def close_to_newcomers(core: Core) -> None:
-    core.admission.objection = lambda *_: (Reason.BUSY, 0)  # type: ignore[method-assign]
+    close_to(core, lambda ask: ask.number not in BEFORE_NEWCOMERS)
+
+
+def close_to(core: Core, is_refused: Callable[[Ask], bool]) -> None:
+    def refusal(ask: Ask, now_s: float) -> Refusal | None:
+        usual = Core._refusal_for_any_committee(core, ask, now_s)
+        return usual or (core._refusal(Reason.BUSY) if is_refused(ask) else None)
+
+    core._refusal_for_any_committee = refusal  # type: ignore[method-assign]
 
 
 def reopen(core: Core) -> None:
-    del core.admission.objection
+    del core._refusal_for_any_committee
 
 
 def wrong_tags(_: Rehearsal, host: Volunteer) -> None:

@@ -41,6 +41,7 @@ from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Publication, Removal, Roster
+from blindpair.volunteer.pace import Promise
 from blindpair_lab.simulation.sketch import continuation
 from tests.support.federation import Federation, operator_of
 from tests.support.stand_ins import Ledger, Volunteer, Work
@@ -207,16 +208,12 @@ class Rehearsal:
     def draw_committee(self) -> Committee:
         return draw_committee(self.roster, self.random.randbytes(32))
 
-    def set_pace(self, pace_s: float, round_trip_ms: int = 0) -> None:
+    def set_pace(self, pace_s: float, round_trip_ms: int = 0, promised_s: float = 0) -> None:
+        """With `promised_s`, they all lie."""
         for volunteer in self.volunteers.values():
+            volunteer.promise = Promise(promised_s) if promised_s else None
             volunteer.pace_s, volunteer.round_trip_ms = pace_s, round_trip_ms
         self.run(3 if round_trip_ms else 0)  # for the gateways to hear of it
-
-    def measure(self) -> None:
-        """Show the open gateway one answer's pace, which long ones need, and erase its traces."""
-        self.ask()
-        self.close()
-        self.ledger, self.people, self.sent = Ledger(), [], []
 
     def slow_down(self, person: Person, pace_s: float) -> None:
         """Its present attempt alone, which slowing a host that also deals would not do."""

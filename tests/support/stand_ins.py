@@ -27,6 +27,8 @@ from blindpair.protocol.envelopes import (
     seal_tokens,
 )
 from blindpair.protocol.tickets import Record, Use
+from blindpair.volunteer.capacity import seats_for
+from blindpair.volunteer.pace import Promise
 from blindpair_lab.cheating.cheaters import flipped
 from blindpair_lab.simulation.sketch import continuation
 
@@ -45,6 +47,7 @@ class Volunteer:
     signer: Signer = field(default_factory=Signer.generate)
     sealing_secret: bytes = field(default_factory=lambda: os.urandom(32))
     pace_s: float = 0.02
+    promise: Promise | None = None  # if it is not the truth about `pace_s`
     first_token_s: float = 0.0
     round_trip_ms: int = 0
     nonce: bytes = bytes(8)
@@ -56,6 +59,9 @@ class Volunteer:
     alter: Callable[[Tokens], Tokens] = lambda tokens: tokens
     excuse: Outcome | None = None  # given for every question
 
+    def __post_init__(self) -> None:
+        self.spare = max(1, seats_for(self.seats) - self.seats)
+
     @property
     def key(self) -> bytes:
         return self.signer.public
@@ -65,8 +71,15 @@ class Volunteer:
         return crypto_scalarmult_base(self.sealing_secret)
 
     def advertise(self) -> AdvertisedCapacity:
+        fixed_s, each_s = self.promise or Promise(self.pace_s)
         return AdvertisedCapacity(
-            self.nonce, self.seats, self.seats, self.round_trip_ms, self.is_leaving
+            self.nonce,
+            self.seats,
+            self.seats,
+            self.round_trip_ms,
+            self.is_leaving,
+            spare=(self.spare, self.spare),
+            token_us=(round(1e6 * fixed_s), round(1e6 * each_s)),
         )
 
 

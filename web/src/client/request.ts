@@ -416,7 +416,7 @@ export class Request {
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
     if (refusal.reason === Reason.UNAVAILABLE || isOutdated) this.#stepDown(choice, refusal, nowS);
-    else if (refusal.reason === Reason.TOO_LONG) this.#shortenPart(refusal);
+    else if (refusal.reason === Reason.TOO_LONG) this.#shortenPart(choice, refusal, nowS);
     else if (refusal.reason !== Reason.STALE) this.#findNoRoom(errorFor(refusal));
   }
 
@@ -435,7 +435,7 @@ export class Request {
   }
 
   /** Each part takes a ticket, so there are no more than a token has open in one deadline. */
-  #shortenPart(refusal: Refusal): void {
+  #shortenPart(choice: Choice, refusal: Refusal, nowS: number): void {
     const [have, longest] = [this.output.length, roundDown(refusal.fits)];
     const isLong = this.#length > alwaysWhole(this.#rules.exchangesPerToken);
     const maySplit = isLong && !this.#acceptedStop && longest && longest < this.#partStop - have;
@@ -444,7 +444,9 @@ export class Request {
     if (parts && this.#inParts) {
       this.#longest = longest;
       this.#events.push({ tag: "inParts", count: parts, length: this.#partStop - have });
-    } else this.#findNoRoom(errorFor(refusal, parts));
+    } else if (parts) this.#findNoRoom(errorFor(refusal, parts));
+    // It is too long for this committee, but the next may be faster.
+    else this.#stepDown(choice, refusal, nowS);
   }
 
   /** A question that may have been charged goes on asking, until its time is up. */

@@ -1,0 +1,89 @@
+"""How long an output token takes with this host, which it promises in its adverts. No I/O.
+
+A gateway sees only how fast a whole committee is, and cannot tell whose doing that is. A host can.
+It times its exchanges with its partner, and those never wait for a dealer. So a slow dealer, or a
+client that names one, cannot make an honest pair look slow to anyone else.
+"""
+
+import math
+import time
+from functools import cache
+from typing import NamedTuple
+
+from blindpair.model.model import Model
+from blindpair.mpc.job import Job, masked_input_bytes
+from blindpair.mpc.replay import rerun
+
+OVERHEAD_S = 0.015
+"""So much of a token's time, besides its round trips, is the same for any number of requests."""
+
+# Round trips hold steady, but computing differs from minute to minute.
+_MARGIN = 1.5
+_MEMORY_S = 1.5  # after which an exchange counts for a third
+_IDLE_TOKENS_PER_S = 3.0  # Time without an exchange counts as so many undisturbed tokens.
+# A slowdown is believed at once, and a recovery only by degrees: a machine that was starved may
+# seem well just because it has little to do.
+_LONG_MEMORY_S = 15.0
+_WORST_REMEMBERED_S = 0.3  # or one long pause would close a pair for minutes
+
+
+class Promise(NamedTuple):
+    """With `n` requests hosted, a token takes at most `fixed_s + n * each_s`."""
+
+    fixed_s: float
+    each_s: float = 0.0
+
+
+class Pace:
+    """The exchanges with one partner. A slow partner says nothing about the next."""
+
+    def __init__(self, now_s: float) -> None:
+        self._counted_at_s = now_s
+        self._is_waiting = False
+        self.answered = 0  # Exchanges on the short path are only counted, since a call costs much.
+        self._exchanges = self._took_s = self._request_s = 0.0  # These sums fade with time.
+        self._usual_s, self._promised_at_s = 0.0, now_s
+
+    def note_sent(self, hosted: int, now_s: float) -> None:
+        self._count_until(now_s, hosted)
+        self._is_waiting = True
+
+    def note_exchanged(self, hosted: int, now_s: float) -> None:
+        """We have computed all that the partner's frame allowed."""
+        self._count_until(now_s, hosted)
+        self._is_waiting = False
+        self._exchanges += 1
+
+    def promise(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Promise:
+        """`per_token` is how many exchanges a token takes."""
+        self._count_until(now_s, hosted)
+        tokens = self._exchanges / per_token
+        load = max(1.0, self._request_s / self._took_s) if self._took_s else 1.0
+        seen_s = max(0.0, self._took_s - tokens * undisturbed.fixed_s) / load
+        unseen = _IDLE_TOKENS_PER_S * (_MEMORY_S - self._took_s) + 1 / per_token
+        each_s = (seen_s + unseen * undisturbed.each_s) / (tokens + unseen)
+        kept = math.exp((self._promised_at_s - now_s) / _LONG_MEMORY_S)
+        self._usual_s = kept * self._usual_s + (1 - kept) * min(each_s, _WORST_REMEMBERED_S)
+        self._promised_at_s = now_s
+        return Promise(undisturbed.fixed_s, _MARGIN * max(each_s, self._usual_s))
+
+    def _count_until(self, now_s: float, hosted: int) -> None:
+        kept = math.exp((self._counted_at_s - now_s) / _MEMORY_S)
+        waited_s = (1 - kept) * _MEMORY_S if self._is_waiting else 0.0
+        self._counted_at_s = now_s
+        self._exchanges, self.answered = self._exchanges * kept + self.answered, 0
+        self._took_s = self._took_s * kept + waited_s
+        self._request_s = self._request_s * kept + waited_s * hosted
+
+
+@cache
+def time_a_token(model: Model) -> float:
+    """Processor seconds to host one request's token, and to deal another's: half a committee's."""
+    job, blank = Job(1, 9), bytes(32)
+
+    def once() -> float:
+        started_at_s = time.thread_time()
+        list(rerun(model, job, blank, blank, bytes(masked_input_bytes(job)), blank))
+        return time.thread_time() - started_at_s
+
+    return min(once(), once()) / job.answer_length / 2  # The first may have scripts to record.

@@ -1,0 +1,79 @@
+"""What a host promises for a token: its pair's true pace, whatever any dealer does."""
+
+import pytest
+
+from blindpair.protocol.envelopes import Seat
+from blindpair.volunteer.channels import TICK_S
+from blindpair.volunteer.pace import Pace, Promise, time_a_token
+from tests.support.asking import MODEL
+from tests.support.rig import Machine, Rig
+
+UNDISTURBED = Promise(0.1, 0.002)
+
+
+def promised_s(rig: Rig, host: Machine) -> float:
+    """For a lone answer."""
+    return sum(rig.adverts[rig.gateways[0], host.key].token_us) / 1e6
+
+
+def crawl(rig: Rig, machine: Machine, time_s: float) -> None:
+    """It reads and sends only once in a tick."""
+    work, until_s = machine.work, rig.now_s + time_s
+    machine.work = lambda: None  # type: ignore[method-assign]
+    while rig.now_s < until_s:
+        work()
+        rig.wait(TICK_S)
+    del machine.work
+
+
+def test_a_slow_host_shows_in_its_partners_promise_until_that_fades() -> None:
+    rig = Rig()
+    honest, slow = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
+    rig.ask(length=16)
+    crawl(rig, slow, 5)
+    assert promised_s(rig, honest) > 1
+    rig.wait(90)
+    assert promised_s(rig, honest) < 0.03
+
+
+@pytest.mark.parametrize("seat", [Seat.DEALER_A, Seat.DEALER_B])
+def test_a_dealer_that_holds_an_answer_up_makes_neither_host_look_slow(seat: Seat) -> None:
+    rig = Rig()
+    hosts = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
+    rig.ask(length=300)
+    rig.wait(1)
+    rig.member(seat).deals = False
+    for _ in range(5):
+        rig.wait(1)
+        assert all(host.core.hosting() and promised_s(rig, host) < 0.07 for host in hosts)
+
+
+def test_an_idle_host_promises_what_its_line_usually_takes_and_not_its_best() -> None:
+    rig = Rig()
+    honest, far = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
+    rig.wait(2)
+    for _ in range(8):
+        far.is_frozen = True
+        rig.wait(3 * TICK_S)
+        far.is_frozen = False
+        rig.wait(TICK_S)
+    assert rig.adverts[rig.gateways[0], honest.key].round_trip_ms == 0
+    assert promised_s(rig, honest) > 0.4
+
+
+@pytest.mark.parametrize("hosted", [1, 10])
+def test_time_beyond_the_round_trips_is_shared_among_the_requests_with_a_margin(
+    hosted: int,
+) -> None:
+    pace = Pace(0)
+    for number in range(500):
+        pace.note_sent(hosted, 0.02 * number)
+        pace.note_exchanged(hosted, 0.02 * (number + 1))
+    fixed_s, each_s = pace.promise(UNDISTURBED, 10, hosted, 10)
+    assert fixed_s + hosted * each_s == pytest.approx(0.25, rel=0.02)
+
+
+def test_a_host_that_has_had_no_work_goes_by_a_token_that_it_timed() -> None:
+    each_s = time_a_token(MODEL)
+    assert each_s > 0
+    assert Pace(0).promise(Promise(0.1, each_s), 10, 0, 60) == pytest.approx((0.1, 1.5 * each_s))
