@@ -23,6 +23,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## The redesigns of 0.5.0
 
 - Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), [admitting parts](admitting-parts.md), [checking tickets](checking-tickets.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
+- The servers: [admission by the committee](admission-by-the-committee.md), which overturns [one limit](one-limit.md).
 - The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a full ledger](a-full-ledger.md), [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md), and [trying to break them](breaking-five-replicas.md).
 - The clients: [one agent for each folder](one-agent-for-each-folder.md), [a wait and an hour online](a-wait-and-an-hour-online.md), [where the replay runs](where-the-replay-runs.md), and [an independent review](a-review-of-the-python-client.md).
 - The federation: [upgrading without founding again](upgrading-without-founding-again.md), and [ten groups or a pilot](ten-groups-or-a-pilot.md).
@@ -141,7 +142,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 82 | 2 | 2 | 10 |
-| New | 107 | 74 | 4 | 3 | 26 |
+| New | 107 | 76 | 4 | 3 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -338,7 +339,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.** *Not reached.*
 - [N-check-20](bug-n-check-20-a-liar-that-only-crashed.md): the lab's lying registry crashed, in place of lying. Fixed.
 - [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.
-- [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. **Partly fixed.** *Tried and failed:* a starved start. *Not reached:* a long answer on few measurements.
+- [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. Fixed.
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. **Partly fixed.** *Not reached.*
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
@@ -346,7 +347,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.** *Unfixable:* among five volunteers. *Tried and failed:* among more.
 - [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. **Open.** *Not reached.*
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
-- [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. **Partly fixed.** *Not reached.*
+- [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. Fixed.
 - [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. Fixed.
 - [N-check-7](bug-n-check-7-waiting-past-88-seconds.md): since O4's fix, a client can wait 133 s, where 88 were promised. **Open.** *Unfixable.*
 - [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. Fixed.

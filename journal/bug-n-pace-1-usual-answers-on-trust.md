@@ -1,4 +1,4 @@
-# N-pace-1: a usual answer is admitted on the volunteers' word (partly fixed)
+# N-pace-1: a usual answer is admitted on the volunteers' word
 
 **Found by** the maintainers, while fixing H7.
 
@@ -23,3 +23,5 @@ The same run accepts 43. Of those, 38 fail, all asked in the first 20 s. With 50
 **Tests.** `test_a_network_that_is_starved_from_its_start_stops_taking_questions`, in `tests/gateway/test_surge.py`. What is open has two expected failures in `tests/gateway/test_admission.py`.
 
 **Cost.** After such a stall, newcomers beyond that number are refused as busy.
+
+**Fixed in 0.5.0** by [admission by the committee](admission-by-the-committee.md). A host now promises the pace that it has timed, and while idle that of its usual ping and of a token that it computed alone. Both tests pass, with stand-ins that promise their true pace; `tests/volunteer/test_pace.py` shows that real hosts do. If both hosts lie, the question that drew them is moved, and fails only if all three of its pairs lie. A machine that is starved while idle is noticed about 4 s after its first work, where that took 20.

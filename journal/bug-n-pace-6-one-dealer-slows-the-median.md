@@ -23,3 +23,5 @@ So a single answer without that machine is enough to show that the whole network
 - By reading, long answers still go by all that was measured, so one dealer can have them refused; and one that stalls beside most of the pairs still counts as silence.
 
 **An independent review** read the rule, and found no further remainder.
+
+**Fixed in 0.5.0** by [admission by the committee](admission-by-the-committee.md). No committee is judged by another's pace any more, and a host's timing leaves out its waits for dealers. Both tests pass unchanged.
