@@ -3,6 +3,7 @@ it.
 """
 
 import math
+from functools import cache
 
 from blindpair.model.tokenizer import LONGEST_ANSWER
 
@@ -22,6 +23,7 @@ def round_down(tokens: int) -> int:
     return max((length for length in ANSWER_LENGTHS if length <= tokens), default=0)
 
 
+@cache
 def always_whole(exchanges_per_token: int) -> int:
     """An answer of up to this length is never split: the usual one, or less on a deep model."""
     return round_down(min(USUAL_MAX_TOKENS, _WHOLE_EXCHANGES // exchanges_per_token))
