@@ -399,9 +399,9 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        # A lull after a refusal does not count, or all who wait at the door would rush in.
-        is_behind = self._queue.is_behind or time.monotonic() < self._wary_until_s
-        shut_s = _DOOR_EVERY_S if is_behind else 0
+        is_behind = self._queue.is_behind
+        # In a lull after a refusal the door keeps its rhythm, or all who wait would rush in.
+        shut_s = _DOOR_EVERY_S if is_behind or time.monotonic() < self._wary_until_s else 0
         callers: list[tuple[socket.socket, int]] = []
         keys = set[int]()
         try:

@@ -57,7 +57,7 @@ class World:
         self.roster = Roster(self.config, self.federation.sign(self.listing))
 
     def _volunteer(self, number: int, operators: int) -> Machine:
-        secret = digest("vector volunteer", bytes([number]))
+        secret = digest("vector volunteer", number.to_bytes(1 + (number > 255)))
         entry = {"address": "x:1", "sealing_key": crypto_scalarmult_base(secret)}
         machine = self.federation.add(
             Role.VOLUNTEER, operator_of(number % operators), None, **entry
