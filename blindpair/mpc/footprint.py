@@ -4,7 +4,6 @@ Like the schedule, it follows from the job's public lengths alone, so it is know
 is taken. `tests/mpc/test_footprint.py` holds the count to what is really allocated.
 """
 
-from collections.abc import Sequence
 from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
@@ -37,10 +36,10 @@ def footprint(engine: Engine, job: Job) -> Footprint:
     chunks = engine.chunks(job)
     steps = list(chain(*chunks))
     sizes = sorted(sum(step.size for step in chunk) for chunk in chunks)
-    of_host, of_dealer = _host_script(engine, steps, 0), engine.dealer_script(steps[0].form)
+    of_host, of_dealer = _host_script(engine, job, steps[0]), engine.dealer_script(steps[0].form)
     inputs = (job.input_length + job.answer_length) * _bytes(of_host, Region.INPUT)
     of_both = inputs + pcg.STATE_BYTES + sum(sizes[-CHUNKS_AHEAD:]) + pcg.BASE_BYTES
-    running, record = _running_and_record(engine, steps)
+    running, record = _running_and_record(engine, job)
     dealing = max(
         step.rows * _bytes(engine.dealer_script(step.form), *_OF_A_STEP, *_OF_A_TURN)
         for step in steps
@@ -53,11 +52,11 @@ def footprint(engine: Engine, job: Job) -> Footprint:
     )
 
 
-def _running_and_record(engine: Engine, steps: Sequence[Step]) -> tuple[int, int]:
+def _running_and_record(engine: Engine, job: Job) -> tuple[int, int]:
     """A host prepares each step while the one before it runs, and its record grows all along."""
     most = record = before = 0
-    for number, step in enumerate(steps):
-        script = _host_script(engine, steps, number)
+    for step in chain(*engine.chunks(job)):
+        script = _host_script(engine, job, step)
         prepared = step.rows * _bytes(script, *_OF_A_STEP)
         turn = len(step.rows_of(0)) * _bytes(script, *_OF_A_TURN) + _bytes(script, Region.SCRATCH)
         running = prepared + turn + step.rows * _bytes(script, *_EXCHANGED)
@@ -66,12 +65,12 @@ def _running_and_record(engine: Engine, steps: Sequence[Step]) -> tuple[int, int
     return most, record
 
 
-def _host_script(engine: Engine, steps: Sequence[Step], number: int) -> Script:
-    """Both sides' are of one size. The last token's stands for every token's, since it is the
-    largest, and to record them all now would hold the first one up.
+def _host_script(engine: Engine, job: Job, step: Step) -> Script:
+    """Both sides' are of one size. After the prompt, the last token's stands for every token's,
+    since it is the largest, and to record them all now would hold the first one up.
     """
-    form = steps[number].form
-    return engine.host_script(Side.A, steps[-1].form if engine.samples(form) else form)
+    sized_by = step if step.start < job.input_length else engine.chunks(job)[-1][-1]
+    return engine.host_script(Side.A, sized_by.form)
 
 
 def _bytes(script: Script, *regions: Region) -> int:
