@@ -35,3 +35,4 @@ A partner's link that never comes up is now a stall too, for [N-check-19](bug-n-
   A convict's seat has bought no rest, so it may now stand for one dealer in one failed check. Gateways also stopped waiting for the batch boundary before they end attempts.
 - In 300 simulated schedules, one failed: a partner that withheld its opening, and went on answering pings, kept a seat in the honest host's engine. A host now hangs up on a partner that it has caught.
 - A false share in a lot that is cancelled before its check can never be detected. The lab's cheaters now date such a lie from its signature.
+- Another 100 schedules, each with three more cheaters among 12 volunteers, broke no promise. Nor did the outside check's act `complaints` with four cheaters added: of 222 asks none failed, two cheaters were evicted, and two rested with one honest machine each.

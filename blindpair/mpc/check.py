@@ -112,7 +112,6 @@ class LastCheck:
 
     def __init__(self) -> None:
         self.step = -1
-        self.passed_step = -1  # the last whose check passed here
         self.is_awaited = False  # The partner has committed, and so gets our opening.
         self._own: tuple[Sequence[Statement], int, bytes, Opening] | None = None
         self._partners: tuple[Sequence[Statement], int, bytes] | None = None
@@ -124,11 +123,6 @@ class LastCheck:
 
     def note_partners(self, batch: Sequence[Statement], index: int, signature: bytes) -> None:
         self._partners, self.is_awaited = (batch, index, signature), True
-
-    def close(self, step: int, *, has_passed: bool) -> None:
-        self.is_awaited = False
-        if has_passed:
-            self.passed_step = step
 
     def own(self) -> Result | None:
         return self._own and Result(SignedStatement.of(*self._own[:3]), self._own[3])

@@ -196,11 +196,6 @@ class Host:
     def __len__(self) -> int:
         return len(self._attempts)
 
-    @property
-    def awaits_openings(self) -> bool:
-        """The partner has had ours, and so knows whether the checks will fail."""
-        return bool(self._sent and self._checking) and self._round is Round.OPENINGS
-
     def admit(self, model: Model, assignment: Assignment) -> Record:
         """The shell must keep within `seats`, and must never admit one manifest twice."""
         if assignment.manifest in self._attempts:
@@ -414,12 +409,10 @@ class Host:
     def _conclude(self, index: int, their_opening: check.Opening) -> list[Event]:
         outcome = self._checking[index]
         manifest = outcome.attempt.manifest
-        is_opened = their_opening.opens(self._signed[self._side.other][0][index])
-        has_passed = is_opened and hmac.compare_digest(their_opening.digest, outcome.opening.digest)
-        self._records[manifest].last_check.close(outcome.statement.step, has_passed=has_passed)
-        if not is_opened:
+        self._records[manifest].last_check.is_awaited = False
+        if not their_opening.opens(self._signed[self._side.other][0][index]):
             return [self._fail(Aborted(manifest))]
-        if not has_passed:
+        if not hmac.compare_digest(their_opening.digest, outcome.opening.digest):
             return [self._fail(self._dispute(index, their_opening))]
         released = _release(outcome)
         if not outcome.is_last:

@@ -23,7 +23,6 @@ from blindpair.protocol.committee_messages import (
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
-from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
@@ -79,7 +78,6 @@ class Equipment:
 
     signer: Signer
     sealing_secret: bytes
-    enrolment: Enrolment
     models: Mapping[bytes, Model]  # by digest: an amendment can bring another
     capacity: Capacity
     engine: Engine

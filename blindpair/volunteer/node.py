@@ -81,7 +81,6 @@ class Node:
         equipment = Equipment(
             member.signer,
             member.sealing_secret,
-            member.enrolment,
             self._models,
             capacity,
             engine or Engine(),

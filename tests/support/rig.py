@@ -51,7 +51,6 @@ class Machine:
         equipment = Equipment(
             rig.federation.signers[key],
             rig.sealing_secrets[key],
-            rig.federation.enrolment(rig.roster[key]),
             {MODEL.digest: MODEL},
             Capacity(SEATS, SEATS),
             engine,
