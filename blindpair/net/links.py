@@ -31,7 +31,7 @@ T = TypeVar("T")
 MAX_FRAME_BYTES = 4 * 2**20
 HANDSHAKE_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 60.0
-MAX_LINKS = 8192
+MAX_LINKS = 16384
 BACKLOG = 4096
 # A handshake takes milliseconds. Unpaced, many callers at once starve the links that we have, which
 # then time out and call again too.
@@ -437,10 +437,14 @@ class RateLimit:
 
     async def pay(self, frames: float) -> None:
         """For work that is worth so many frames."""
+        if pause_s := self.charge(frames):
+            await asyncio.sleep(pause_s)
+
+    def charge(self, frames: float) -> float:
+        """As `pay`, for a `Taker`. Returns the pause that is due."""
         now_s, cost_s = asyncio.get_running_loop().time(), frames / FRAMES_PER_S
         self._paid_until_s = max(self._paid_until_s, now_s - self._BURST_S) + cost_s
-        if self._paid_until_s > now_s:
-            await asyncio.sleep(self._paid_until_s - now_s)
+        return max(0.0, self._paid_until_s - now_s)
 
 
 Handler = Callable[[Link], Awaitable[None]]

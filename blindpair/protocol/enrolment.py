@@ -28,7 +28,7 @@ from blindpair.protocol.roster import Machine
 
 # Of each role but volunteers. A group signs its own invitations, so their limits do not bind it.
 MAX_SERVICES_PER_GROUP = 4
-MAX_VOLUNTEERS_PER_GROUP = 1024  # an eighth of a registry's links
+MAX_VOLUNTEERS_PER_GROUP = 1024  # a sixteenth of a registry's links
 
 
 class Terms(Message):

@@ -34,6 +34,10 @@ QUIET_S = 8.0  # twice the longest that a machine waits before it dials again
 # While a federation starts up, every newcomer is worth a new epoch.
 STARTUP_S = 60.0
 _OUSTED_REMEMBERED = 16
+_ARRIVALS_PER_S = 50  # half of what the door lets in, so thousands take longer than `STARTUP_S`
+# As many as one core can hear. Beyond that there is room only for the first few of each group, so
+# that no dozen groups can keep the others out.
+MAX_HEARD, _ALWAYS_HEARD = 11_000, 32
 
 
 @dataclass(slots=True)
@@ -86,7 +90,8 @@ class Attendance:
         self.clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
         self._ticked_s = now_s
         is_quiet = self.clock_s - self._last_arrival_s > QUIET_S
-        self.has_heard_all |= is_quiet or self.clock_s > STARTUP_S
+        patience_s = max(STARTUP_S, len(self.presences) / _ARRIVALS_PER_S)
+        self.has_heard_all |= is_quiet or self.clock_s > patience_s
         judging = (self._groups[it.name] for it in self.config.groups if Role.JUDGE in it.roles)
         enrolments = (presence.enrolment for group in judging for presence in group.values())
         self._needed = self._last_judges(self._judges_to_keep(enrolments))
@@ -128,6 +133,8 @@ class Attendance:
         machine = enrolment.machine
         if machine.key != peer:
             raise PeerFault("the enrolment is another machine's")
+        if len(self.presences) >= MAX_HEARD and self._can_wait(machine):  # before any signature
+            raise PeerFault("the registry hears as many volunteers as it can")
         check_enrolment(self.directory.latest, enrolment)
         self._require_invited(machine)
         known = self.machine(peer)
@@ -191,6 +198,11 @@ class Attendance:
         for judge in sorted(judges, key=lambda presence: -presence.heard_s):
             latest.setdefault(judge.enrolment.machine.operator, judge.enrolment.machine.key)
         return set(list(latest.values())[:count])
+
+    def _can_wait(self, machine: Machine) -> bool:
+        is_known = machine.key in self.presences or self.directory.machine(machine.key)
+        is_first = len(self._groups.get(machine.group, ())) < _ALWAYS_HEARD
+        return machine.role is Role.VOLUNTEER and not (is_known or is_first)
 
     def _add(self, presence: Presence) -> Presence:
         machine = presence.enrolment.machine

@@ -6,7 +6,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator
-from functools import partial
+from functools import lru_cache, partial
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
@@ -32,7 +32,7 @@ from blindpair.protocol.notices import (
     Revocation,
     Verdict,
 )
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.roster import Machine, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.news import News
@@ -245,7 +245,7 @@ class Server:
 
     def _fetched(self, epoch: int) -> bytes:
         roster = self._directory.rosters.get(epoch)
-        return encode(heartbeat.Fetched(roster.signed if roster else None))
+        return _encoded_reply(roster, roster.version if roster else 0)
 
     def _is_registry(self, key: bytes) -> bool:
         registries = (*self._directory.config.registries, *self._directory.latest.registries)
@@ -291,7 +291,7 @@ class Server:
         fetched: set[int] = set()
         rate_limit = RateLimit()
         while True:
-            request = await _receive(link, rate_limit)
+            request = await self._beyond_heartbeats(link, presence, rate_limit)
             self._attendance.require_current(presence)
             match request:
                 case heartbeat.Heartbeat(draining, config_version, fullness, newest):
@@ -307,6 +307,37 @@ class Server:
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
                 case _:
                     raise PeerFault("that request may be made only once")
+
+    async def _beyond_heartbeats(
+        self, link: Link, presence: Presence, rate_limit: RateLimit
+    ) -> heartbeat.Request:
+        """The next request that is no plain heartbeat. Those are nearly all that a registry reads,
+        so they are taken straight from the socket's reader, with no task woken and no timer set."""
+        clock, attendance, others = asyncio.get_running_loop(), self._attendance, list[bytes]()
+        heard_s = clock.time()
+
+        def take(frame: bytes) -> float:
+            nonlocal heard_s
+            beat, heard_s = heartbeat.decode_request(frame), clock.time()
+            if not isinstance(beat, heartbeat.Heartbeat) or beat.newest:
+                others.append(frame)
+                return math.inf
+            attendance.require_current(presence)
+            attendance.hear(presence, beat.draining, beat.config_version, beat.fullness)
+            return rate_limit.charge(1)
+
+        pause_s = 0.0
+        while not others:
+            await asyncio.sleep(pause_s)
+            before_s = heard_s
+            try:
+                async with asyncio.timeout_at(heard_s + heartbeat.LINK_SILENCE_S):
+                    pause_s = await link.hand_over(take, heartbeat.MAX_REQUEST_BYTES)
+            except TimeoutError:
+                if heard_s == before_s:
+                    raise Unavailable("the machine fell silent") from None
+        await rate_limit.pay_for(others[0])
+        return heartbeat.decode_request(others[0])
 
     async def _rule_on(self, notice: Notice, reporter: bytes) -> heartbeat.Ruling:
         try:
@@ -364,6 +395,12 @@ class Server:
         except Unavailable:
             return False
         return True
+
+
+@lru_cache(maxsize=2)
+def _encoded_reply(roster: Roster | None, _version: int) -> bytes:
+    """Thousands ask at once, and their links share these bytes. A roster changes in place."""
+    return encode(heartbeat.Fetched(roster.signed if roster else None))
 
 
 def _to_answer(key: bytes, quarrel: Notice) -> list[Notice]:

@@ -1,10 +1,11 @@
-"""Three real registries on a real ledger, with thousands of stand-in volunteers."""
+"""Four real registries on a real ledger, with thousands of stand-in volunteers."""
 
 import asyncio
 import contextlib
 import gzip
 import multiprocessing
 import os
+import random
 import resource
 import signal
 import subprocess
@@ -31,7 +32,7 @@ from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Ru
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
-from blindpair_lab.bench.standins import stand_in
+from blindpair_lab.bench.standins import caller, stand_in
 from blindpair_lab.local.plan import LENDING_GROUPS, volunteer_operator
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
@@ -40,15 +41,20 @@ CROWDS = 5  # processes of stand-ins; killing one loses a fifth of them at once
 STEADY_S = 20
 PEAK_S = 5
 PATIENCE_S = 300
+MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
+_CALLERS_PER_PROCESS = 8000
 
 Report = dict[str, float]
 
 
-async def measure(folder: Path, machines: int, operators: int) -> Report:
+async def measure(folder: Path, machines: int, operators: int, overload: int = 0) -> Report:
     with contextlib.ExitStack() as stack:
         bench = _Bench(folder, stack)
         async with belong(bench.watcher):
             await bench.gather(machines, operators)
+            if overload:
+                await bench.overload(overload)
+                return bench.rounded()
             await bench.hold_steady()
             async with background(bench.watch_peak("epoch_peak_core_share")):
                 await bench.pass_epoch()
@@ -57,7 +63,7 @@ async def measure(folder: Path, machines: int, operators: int) -> Report:
                 await bench.lose_crowd()
                 await asyncio.sleep(STEADY_S)  # for the early epoch that the loss brings
             bench.weigh_volunteer()
-    return {name: round(value, 2) for name, value in bench.report.items()}
+    return bench.rounded()
 
 
 class _Bench:
@@ -82,10 +88,21 @@ class _Bench:
         await self._time(lambda: self._directory.rosters)
         for number in range(CROWDS):
             self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
-        self.report["all_listed_s"] = await self._time(lambda: self._serving() == machines)
+        self.report["all_listed_s"] = await self._time(lambda: self._serving() >= 0.99 * machines)
         download = encode(self._directory.newest.signed)
         self.report["roster_kb"] = len(download) / 1e3
         self.report["roster_gzip_kb"] = len(gzip.compress(download)) / 1e3
+
+    def rounded(self) -> Report:
+        return {name: round(value, 2) for name, value in self.report.items()}
+
+    async def overload(self, callers: int) -> None:
+        invited = [self._invite(f"{group}/more", callers) for group in LENDING_GROUPS]
+        for first in range(0, callers, _CALLERS_PER_PROCESS):
+            count = min(_CALLERS_PER_PROCESS, callers - first)
+            self._start(throng, self._config, random.choices(invited, k=count))
+        await asyncio.sleep(2 * STEADY_S)
+        await self.pass_epoch()
 
     async def hold_steady(self) -> None:
         await self._next_epoch()
@@ -98,6 +115,9 @@ class _Bench:
         """From one listing to the next: the downloads, the heartbeats and a draw."""
         await self._next_epoch()
         self.report["whole_epoch_core_share"] = await self._busiest_share(self._next_epoch())
+        *_, last, _ = self._directory.rosters.values()
+        due_s = last.listing.starts_at_s + self._config.rules.epoch_s
+        self.report["epoch_late_s"] = time.time() - due_s
         self.report["listed_after_epoch"] = self._serving()
 
     async def watch_peak(self, name: str) -> None:
@@ -149,7 +169,7 @@ class _Bench:
         return invite(self._groups[operator.partition("/")[0]], operator, machine_limit)
 
     def _write_config(self) -> Config:
-        keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(3)]
+        keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(4)]
         config = Config(
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
@@ -210,8 +230,21 @@ class _Bench:
 async def crowd(config: Config, credentials: list[Credential]) -> None:
     async with asyncio.TaskGroup() as tasks:
         for credential in credentials:
-            tasks.create_task(stand_in(config, credential))
-            await asyncio.sleep(0.01)
+            tasks.create_task(_come_and_go(config, credential))
+            await asyncio.sleep(0.04)  # The crowds call a little faster than a door admits.
+
+
+async def _come_and_go(config: Config, credential: Credential) -> None:
+    while True:
+        async with background(stand_in(config, credential)):
+            await asyncio.sleep(random.expovariate(1 / MEAN_STAY_S))
+
+
+async def throng(config: Config, credentials: list[Credential]) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        for credential in credentials:
+            tasks.create_task(caller(config, credential))
+            await asyncio.sleep(0)
 
 
 @contextlib.contextmanager

@@ -23,6 +23,14 @@ async def stand_in(config: Config, credential: Credential) -> None:
         await _Skimmer(config, links, enrol(credential, signer, machine)).run()
 
 
+async def caller(config: Config, credential: Credential) -> None:
+    """One that listens nowhere, and calls only the first registry, as a volunteer would."""
+    signer, operator = Signer.generate(), credential.invitation.terms.operator
+    machine = Machine(signer.public, Signer.generate().public, operator, Role.VOLUNTEER)
+    follower = _Skimmer(config, Links(signer), enrol(credential, signer, machine))
+    await follower._follow_forever(config.registries[0])
+
+
 class _Skimmer(Follower):
     _epoch = 0
 

@@ -66,14 +66,17 @@ def bench_ledger(
 
 
 def bench_registry(
-    machines: Annotated[int, typer.Option(min=10, max=8000)] = 2500,
+    machines: Annotated[int, typer.Option(min=10, max=10_000)] = 2500,
     operators: Annotated[int, typer.Option(min=4)] = 900,
+    overload: Annotated[
+        int, typer.Option(min=0, help="In place of the faults, so many more call one registry.")
+    ] = 0,
 ) -> None:
-    """Load three registries with stand-in volunteers, for about five minutes. Prints JSON."""
+    """Load four registries with stand-in volunteers, for 5 to 10 minutes. Prints JSON."""
     from blindpair_lab.bench.registry_bench import measure
 
     with tempfile.TemporaryDirectory() as folder:
-        typer.echo(json.dumps(asyncio.run(measure(Path(folder), machines, operators))))
+        typer.echo(json.dumps(asyncio.run(measure(Path(folder), machines, operators, overload))))
 
 
 def bench_front(
@@ -123,7 +126,8 @@ def bench_federation(
     out: Annotated[Path, typer.Option(help="A new folder, for the reports and the nodes' logs.")],
     real: Annotated[bool, typer.Option(help="With real volunteers, not stand-ins.")] = False,
     volunteers: Annotated[
-        int | None, typer.Option(min=4, max=8000, help="2,500 stand-ins, or what suits the cores.")
+        int | None,
+        typer.Option(min=4, max=10_000, help="2,500 stand-ins, or what suits the cores."),
     ] = None,
     rate: Annotated[
         float | None, typer.Option(help="Questions a second: 100, or 4 with --real.")
