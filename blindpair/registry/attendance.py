@@ -90,7 +90,8 @@ class Attendance:
         self.clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
         self._ticked_s = now_s
         is_quiet = self.clock_s - self._last_arrival_s > QUIET_S
-        patience_s = max(STARTUP_S, len(self.presences) / _ARRIVALS_PER_S)
+        listed = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
+        patience_s = max(STARTUP_S, listed / _ARRIVALS_PER_S)
         self.has_heard_all |= is_quiet or self.clock_s > patience_s
         judging = (self._groups[it.name] for it in self.config.groups if Role.JUDGE in it.roles)
         enrolments = (presence.enrolment for group in judging for presence in group.values())

@@ -37,7 +37,7 @@ from blindpair_lab.local.plan import LENDING_GROUPS, volunteer_operator
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
 
-CROWDS = 5  # processes of stand-ins; killing one loses a fifth of them at once
+CROWDS = 15  # processes of stand-ins. One of 2,000 has no time left for their heartbeats.
 STEADY_S = 20
 PEAK_S = 5
 PATIENCE_S = 300
@@ -135,8 +135,9 @@ class _Bench:
     async def lose_crowd(self) -> None:
         await self._next_epoch()
         await asyncio.sleep(STEADY_S)
-        roster, survivors = self._directory.newest, self._serving() * (CROWDS - 1) // CROWDS
-        self._crowds[0].kill()
+        roster, survivors = self._directory.newest, self._serving() * 4 // 5
+        for each in self._crowds[: CROWDS // 5]:
+            each.kill()
         self.report["fifth_removed_s"] = await self._time(lambda: self._serving() <= survivors)
         self.report["struck_as_gone"] = list(roster.removals.values()).count(Removal.GONE)
 
@@ -231,7 +232,7 @@ async def crowd(config: Config, credentials: list[Credential]) -> None:
     async with asyncio.TaskGroup() as tasks:
         for credential in credentials:
             tasks.create_task(_come_and_go(config, credential))
-            await asyncio.sleep(0.04)  # The crowds call a little faster than a door admits.
+            await asyncio.sleep(CROWDS / 125)  # in all, a little faster than a door admits them
 
 
 async def _come_and_go(config: Config, credential: Credential) -> None:

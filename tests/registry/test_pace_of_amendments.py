@@ -110,7 +110,7 @@ def test_a_registry_adopts_an_amendment_within_five_minutes(
 
     with (
         mock.patch.object(registry, "Seat", seat),
-        mock.patch.object(registry, "CatchingUp", return_value=mock.AsyncMock()),
+        mock.patch.object(registry, "Peers", return_value=mock.AsyncMock()),
         mock.patch.multiple(
             registry.Node,
             _first_seat=mock.AsyncMock(return_value=(federation.config, None)),
@@ -150,7 +150,7 @@ def test_so_it_does_one_that_comes_while_it_waits_for_another(tmp_path: Path) ->
 
     with (
         mock.patch.object(registry, "Seat", seat),
-        mock.patch.object(registry, "CatchingUp", return_value=mock.AsyncMock()),
+        mock.patch.object(registry, "Peers", return_value=mock.AsyncMock()),
         mock.patch.multiple(
             registry.Node,
             _first_seat=mock.AsyncMock(return_value=(federation.config, None)),

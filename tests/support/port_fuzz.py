@@ -37,6 +37,7 @@ from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.dated import dated
 from blindpair.ledger.membership import Proof
 from blindpair.ledger.replica import recovery, witness
 from blindpair.ledger.reports import HourlyReport
@@ -66,7 +67,7 @@ from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import decode_credential
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Question, Seat
-from blindpair.protocol.notices import Verdict
+from blindpair.protocol.notices import Lasting, Verdict
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MIRROR_PATH,
@@ -75,7 +76,6 @@ from blindpair.protocol.roster import (
     SignedRoster,
 )
 from blindpair.registry import agenda, votes
-from blindpair.registry.archive import LastingNotice
 from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
 from blindpair_lab.local.processes import die_with
@@ -111,7 +111,7 @@ _IN_ACCOUNTS = (
     *("gateway", "issuer", "office", tickets.Record, HourlyReport, rotation.Ballot),
     *(records.Group, records.Transfer, records.Totals, Proof, witness.Question),
 )
-_IN_REGISTRIES = ("registry", votes.Vote, agenda.Statement, agenda.Agenda, LastingNotice, Upheld)
+_IN_REGISTRIES = ("registry", votes.Vote, agenda.Statement, agenda.Agenda, Lasting, Upheld)
 
 Attack = Callable[[], Awaitable[None]]
 Meddle = Callable[[], Iterable[Any]]  # gives calls to make while an attempt is under way
@@ -648,9 +648,11 @@ class Fuzzer:
             [*signed, forger.make(Certificate | None), signed[-1:]], agenda.Statement
         )
         yield f"{layout.STATEMENTS}{operator}:{table}", statement
-        for prefix, kind in ((layout.NOTICES, LastingNotice), (layout.UPHELD, Upheld)):
+        for prefix, kind in ((layout.NOTICES, Lasting), (layout.UPHELD, Upheld)):
             items = [forger.frame(kind) for _ in range(3)]
             yield f"{prefix}{own}/0", encode(items), *items
+        slot = f"{layout.ORDER}{operator}:{self._rng.randrange(layout.ORDER_SLOTS)}"
+        yield slot, dated(time.time(), self._rng.randbytes(self._rng.randrange(200)))
         yield f"{layout.CHAINS}{own}", forger.frame(Chain)
         yield f"{layout.HANDOVERS}{own}", forger.frame(SignedRoster)
         if self._rng.random() < 0.3:
