@@ -87,6 +87,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [aiohttp's client is in, and pyhpke is not](pyhpke-and-aiohttp.md).
+- [An overloaded server sheds connections, not requests](no-collapse.md).
+- [Smaller polls, with the input sent ahead in fragments](fragments.md).
 - [The roster in four phases](the-roster-in-four-phases.md): receipts, renewals, and versions that need no order.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure. Later, [a registry's clock and its peak](a-registrys-clock-and-peak.md).
 - **Overturned** by [one limit](one-limit.md): [slow pairs](slow-pairs.md), [aiming at 60 s](the-slowest-answers.md) and [a last resort](a-last-resort.md).
