@@ -95,7 +95,8 @@ class Completion:
         truncation = _field(
             fields, "truncation", _Truncation, _Truncation("auto" if trims else "disabled")
         )
-        room = tokenizer.CONTEXT_TOKENS - (USUAL_MAX_TOKENS if wanted is None else wanted)
+        longest = rules.longest_prompt
+        room = tokenizer.prompt_room(USUAL_MAX_TOKENS if wanted is None else wanted, longest)
         if is_chat:
             self.prompt, dropped = _chat_prompt(
                 fields, room if truncation is _Truncation.AUTO else None
@@ -104,9 +105,9 @@ class Completion:
             self.prompt, dropped = _plain_prompt(fields), 0
         # Or a chat's answers would grow shorter and shorter, with no word of why.
         least = USUAL_MAX_TOKENS if is_chat and _has_history(fields, dropped) else 1
-        _require_room(self.prompt, least if wanted is None else wanted, is_chat)
-        self.max_tokens = _usual_max_tokens(self.prompt) if wanted is None else wanted
-        tokenizer.encode(self.prompt, self.max_tokens)
+        _require_room(self.prompt, least if wanted is None else wanted, longest, is_chat)
+        self.max_tokens = _usual_max_tokens(self.prompt, longest) if wanted is None else wanted
+        tokenizer.encode(self.prompt, self.max_tokens, longest)
         self.seed = _field(fields, "seed", int, 0) if "seed" in fields else None
         self.temperature = _field(fields, "temperature", float, 1) if rules.has_temperature else 1
         self.is_streamed = _field(fields, "stream", bool, False)
@@ -258,20 +259,23 @@ def _line(turn: _Turn) -> str:
     return f"{turn.role}: {turn.text}\n"
 
 
-def _require_room(prompt: str, max_tokens: int, is_chat: bool) -> None:
+def _require_room(prompt: str, max_tokens: int, longest: int | None, is_chat: bool) -> None:
     size = len(prompt.encode())
-    if size + max_tokens > tokenizer.CONTEXT_TOKENS:
+    if (excess := size - tokenizer.prompt_room(max_tokens, longest)) > 0:
         remedy = (
             '; send less, or "truncation": "auto" to drop the oldest messages' if is_chat else ""
         )
+        answer = "" if longest else f" and {max_tokens} for the answer"
         raise TooMuchText(
-            f"this model's maximum context length is {tokenizer.CONTEXT_TOKENS} tokens, and the "
-            f"request needs {size} for its text and {max_tokens} for the answer{remedy}"
+            f"this model's maximum context length is {longest or tokenizer.CONTEXT_TOKENS} tokens, "
+            f"and the request needs {size} for its text{answer}: cut at least {excess}{remedy}"
         )
 
 
-def _usual_max_tokens(prompt: str) -> int:
+def _usual_max_tokens(prompt: str, longest: int | None) -> int:
     """Once padded, it follows from the prompt's padded length, and so tells no more than that."""
+    if longest:
+        return USUAL_MAX_TOKENS
     padded_room = tokenizer.CONTEXT_TOKENS - len(tokenizer.encode(prompt, 1))
     shortest = min(ANSWER_LENGTHS[0], tokenizer.CONTEXT_TOKENS - len(prompt.encode()))
     return round_down(min(USUAL_MAX_TOKENS, padded_room)) or shortest

@@ -45,7 +45,7 @@ class Wish(Message):
         """Raises `BadInput` if no model could answer it, or if JSON could not carry it."""
         try:
             if isinstance(self.prompt, str):
-                tokenizer.encode(self.prompt, self.max_tokens)
+                tokenizer.encode(self.prompt, self.max_tokens, tokenizer.MOST_PROMPT_BYTES)
             check_temperature(self.temperature, is_on_offer=True)
             msgspec.json.decode(msgspec.json.encode(self), type=Wish)
         except (TypeError, msgspec.ValidationError) as error:

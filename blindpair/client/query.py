@@ -25,7 +25,7 @@ class Query:
     is_canary: bool = False
 
     def __post_init__(self) -> None:
-        tokenizer.encode(self.prompt, self.max_tokens)
+        tokenizer.encode(self.prompt, self.max_tokens, self.model.longest_prompt)
         reference.check_temperature(self.temperature, self.model.has_temperature)
 
     def may_follow(self, earlier: "Query") -> bool:

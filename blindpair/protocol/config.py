@@ -150,10 +150,13 @@ class ModelCard(NamedTuple):
     digest: bytes
     alphabet: Alphabet
     has_temperature: bool
+    longest_prompt: int | None = None
 
 
 def model_card(rules: Rules) -> ModelCard:
-    return ModelCard(rules.model_digest, rules.alphabet, rules.has_temperature)
+    return ModelCard(
+        rules.model_digest, rules.alphabet, rules.has_temperature, rules.longest_prompt
+    )
 
 
 def with_model(rules: Rules, model: Model) -> Rules:

@@ -84,7 +84,9 @@ class Talk:
         assert len(set(secrets)) == len(secrets)
 
 
-@pytest.mark.parametrize(("prompt_bytes", "polls"), [(1, 2), (600, 2), (724, 2)])
+@pytest.mark.parametrize(
+    ("prompt_bytes", "polls"), [(1, 2), (600, 2), (1024, 2), (2048, 3), (4096, 4), (6144, 5)]
+)
 @pytest.mark.parametrize("pace", [0, 14])
 def test_a_retry_takes_two_polls_however_long_the_prompt(
     world: World, prompt_bytes: int, polls: int, pace: int
@@ -92,7 +94,7 @@ def test_a_retry_takes_two_polls_however_long_the_prompt(
     talk = Talk(world, prompt_bytes, 300)
     talk.gateway.pace = pace
     assert talk.polls_until_accepted() == polls
-    for _ in range(polls - 2):
+    for _ in range(polls - 1):
         talk.poll()
     talk.gateway.lost |= set(talk.gateway.accepted)
     assert talk.polls_until_accepted() == 2

@@ -226,3 +226,14 @@ async def test_a_visit_that_gives_up_on_a_second_opinion_wastes_one_credit_at_mo
     await tab.click("#clear")
     wasted = len(stage.draws) - stage.honest.charges
     assert wasted <= 1, f"{wasted} credits were drawn for nothing"
+
+
+async def test_the_page_sends_the_longest_prompt(stage: Stage, tab: Page) -> None:
+    await enter(tab, stage.launcher())
+    await prepare_to_ask(tab, "x" * 6145)
+    assert await tab.get_attribute("#question", "aria-invalid") == "true"
+    await prepare_to_ask(tab, "x" * 6144)
+    await press(tab, "#ask")
+    assert await tab.get_attribute("#status", "data-mood") == "done"
+    (submit,) = stage.honest.accepted.values()
+    assert submit.question.manifest.terms.job.input_length == 6144

@@ -62,7 +62,8 @@ def ask(
     can_choose = parts is None and all(it.isatty() for it in (sys.stdin, sys.stdout, sys.stderr))
     if not is_typed:
         prompt = read_prompt(prompt)
-        tokenizer.encode(prompt, max_tokens)  # Bad input needs no network.
+        # What no model could answer needs no network.
+        tokenizer.encode(prompt, max_tokens, tokenizer.MOST_PROMPT_BYTES)
     screen = _Screen()
     with connect(folder, on_note=screen.note) as network:
         stream = partial(

@@ -87,9 +87,10 @@ export class Client {
   /** Replays the answer, which can take seconds. Nothing is sent. Throws `BadInput`. */
   async prepare(wish: Wish): Promise<Prepared> {
     const { prompt, seed, maxTokens, temperature = 1 } = wish;
-    tokenize(prompt, maxTokens); // bad input needs no network
+    tokenize(prompt, maxTokens, this.#mirror.config.rules.longestPrompt); // before any wait
     await this.#replayer.ready();
     const { rules } = this.#mirror.config;
+    tokenize(prompt, maxTokens, rules.longestPrompt); // The model may have changed meanwhile.
     if (temperature !== 1 && !rules.hasTemperature) {
       throw new BadInput("this model samples only at a temperature of 1");
     }

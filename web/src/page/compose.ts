@@ -2,7 +2,7 @@
 
 import { type Bytes, randomBytes, toHex, utf8 } from "../base/bytes.ts";
 import { sleep } from "../client/clock.ts";
-import { CONTEXT_TOKENS } from "../model/tokenizer.ts";
+import { promptRoom } from "../model/tokenizer.ts";
 import { converse } from "./conversation.ts";
 import { compose, erased, show } from "./elements.ts";
 import { tellOfUnseen } from "./unseen.ts";
@@ -27,10 +27,10 @@ export function invite(visit: Visit): void {
   });
   compose.form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const problem = problemWithForm();
-    complain(problem);
+    const problem = problemWithForm(visit);
+    complain(visit, problem);
     if (problem) pointAt(problem);
-    else void converse(visit, orderInForm(), (answer) => onward(visit, answer));
+    else void converse(visit, orderInForm(visit), (answer) => onward(visit, answer));
   });
   compose.startAfresh.addEventListener("click", () => {
     earlier = "";
@@ -56,32 +56,36 @@ function onward(visit: Visit, answer: string | null): void {
 }
 
 function review(visit: Visit): void {
-  const left = lettersLeftInForm();
-  const isShortened = promptInForm() !== earlier + turn(compose.question.value);
+  const left = lettersLeftInForm(visit);
+  const isShortened = promptInForm(visit) !== earlier + turn(compose.question.value);
   say(compose.left, left < 0 ? null : "lettersLeft", left);
   say(compose.followsText, isShortened ? "followsPart" : "follows");
   compose.follows.hidden = !earlier;
-  complain(left < 0 ? "longQuestion" : null);
+  complain(visit, left < 0 ? "longQuestion" : null);
   compose.plainChoice.hidden = !visit.rules.hasTemperature;
-  tellOfUnseen(compose, visit.rules, left < 0 || !compose.question.value ? "" : promptInForm());
+  tellOfUnseen(
+    compose,
+    visit.rules,
+    left < 0 || !compose.question.value ? "" : promptInForm(visit),
+  );
 }
 
-function roomBytes(): number {
-  return CONTEXT_TOKENS - Number(compose.length.value);
+function roomBytes(visit: Visit): number {
+  return promptRoom(Number(compose.length.value), visit.rules.longestPrompt);
 }
 
-function lettersLeftInForm(): number {
-  return lettersLeft(compose.question.value, roomBytes() - (earlier ? turn("").length : 0));
+function lettersLeftInForm(visit: Visit): number {
+  return lettersLeft(compose.question.value, roomBytes(visit) - (earlier ? turn("").length : 0));
 }
 
-function promptInForm(): string {
+function promptInForm(visit: Visit): string {
   if (!earlier) return compose.question.value;
   const latest = turn(compose.question.value);
-  return lastPart(earlier, roomBytes() - utf8(latest).length) + latest;
+  return lastPart(earlier, roomBytes(visit) - utf8(latest).length) + latest;
 }
 
-function orderInForm(): Order {
-  const prompt = promptInForm();
+function orderInForm(visit: Visit): Order {
+  const prompt = promptInForm(visit);
   const drawnSeed = drawnSeeds.get(prompt) ?? randomBytes(8);
   drawnSeeds.set(prompt, drawnSeed);
   return {
@@ -96,15 +100,15 @@ function orderInForm(): Order {
   };
 }
 
-function problemWithForm(): Phrase | null {
+function problemWithForm(visit: Visit): Phrase | null {
   if (!compose.question.value.trim()) return "noQuestion";
-  if (lettersLeftInForm() < 0) return "longQuestion";
+  if (lettersLeftInForm(visit) < 0) return "longQuestion";
   return /^\d*$/.test(compose.seed.value) ? null : "badSeed";
 }
 
-function complain(problem: Phrase | null): void {
+function complain(visit: Visit, problem: Phrase | null): void {
   // In tens, so that a screen reader does not speak at every key.
-  say(compose.problem, problem, Math.ceil(-lettersLeftInForm() / 10) * 10);
+  say(compose.problem, problem, Math.ceil(-lettersLeftInForm(visit) / 10) * 10);
   compose.question.setAttribute("aria-invalid", String(problem !== null && problem !== "badSeed"));
 }
 
