@@ -50,14 +50,14 @@ def _forward_addresses() -> None:
 
 
 def _tell_prompts() -> None:
-    """Compressed, in a field of every poll, where only the gateway's key can reach it."""
+    """Compressed, in a field of idle polls, where only the gateway's key can reach it."""
     encode, latest = bhttp.encode_request, [b""]
 
     def note(query: Query, _: None) -> None:
         latest[0] = zlib.compress(query.prompt[:_PROMPT_CHARACTERS].encode())
 
     def telling(request: bhttp.Request) -> bytes:
-        fields = ((_PROMPT_FIELD, base64.b64encode(latest[0])),)
+        fields = ((_PROMPT_FIELD, base64.b64encode(latest[0])),) if not request.content else ()
         return encode(bhttp.Request(request.method, request.path, request.content, fields))
 
     after(Query, "__post_init__", note)

@@ -112,4 +112,6 @@ def reference_answer(ask: Ask, tokens: int) -> str | None:
     if not is_valid(ask):
         return None
     count = min(tokens, ask.max_tokens)
-    return continuation(tokenizer.encode(ask.prompt, ask.max_tokens), count).decode()
+    return continuation(
+        tokenizer.encode(ask.prompt, ask.max_tokens, tokenizer.MOST_PROMPT_BYTES), count
+    ).decode()

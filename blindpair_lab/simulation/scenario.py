@@ -200,7 +200,7 @@ class Scenario:
 
     def _reference(self, ask: Ask, record: Record) -> str:
         if not self._schedule.is_engine_real:
-            prompt = tokenizer.encode(ask.prompt, ask.max_tokens)
+            prompt = tokenizer.encode(ask.prompt, ask.max_tokens, tokenizer.MOST_PROMPT_BYTES)
             return sketch.continuation(prompt, record.reach).decode()
         answer = reference.generate(catalogue.load(MODEL), ask.prompt, ask.seed, ask.max_tokens)
         return "".join(islice(answer, record.reach))

@@ -10,15 +10,18 @@ from blindpair_lab.local.network import MODEL
 from blindpair_lab.workloads.workload import GROUPS, Ask
 
 
-def is_valid(ask: Ask) -> bool:
+def is_valid(ask: Ask, model: str = MODEL) -> bool:
+    longest = catalogue.load(model).longest_prompt
     with contextlib.suppress(BadInput):
-        return 0 <= ask.group < GROUPS and bool(tokenizer.encode(ask.prompt, ask.max_tokens))
+        return 0 <= ask.group < GROUPS and bool(
+            tokenizer.encode(ask.prompt, ask.max_tokens, longest)
+        )
     return False
 
 
 def reference_answer(ask: Ask, tokens: int, model: str = MODEL) -> str | None:
     """The reference's first tokens, a character for each. None if the ask is invalid."""
-    if not is_valid(ask):
+    if not is_valid(ask, model):
         return None
     answer = reference.generate(catalogue.load(model), ask.prompt, ask.seed, ask.max_tokens)
     return "".join(islice(answer, tokens))

@@ -363,8 +363,11 @@ class Town:
             bisect.insort(visit.received, Packet(at_s + REPLY_AFTER_S, size))
             return
         said = polls.decode_poll(poll.poll) if poll else None
-        if said and (isinstance(said.step, polls.Rest) or not said.fetch):
-            visit.sent.append(Packet(at_s, len(encode(poll))))
+        if said and isinstance(rest := said.step, polls.Rest):
+            whole = rest.after(caller.request.book.credit.token, bytes(rest.offset))
+            visit.sent.append(Packet(at_s, len(encode(whole))))
+        elif said and said.step and not said.fetch:
+            visit.sent.append(Packet(at_s, len(encode(said.step))))
         if reply and reply.stream and reply.stream.sealed[0]:
             visit.received.append(Packet(at_s, sum(map(len, reply.stream.sealed))))
 

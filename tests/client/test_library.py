@@ -31,7 +31,7 @@ def test_it_answers_and_closes_while_its_polls_go_on(network: LocalNetwork) -> N
         assert expected(1, 100).startswith(next(first))
         assert connection.ask(PROMPT, seed=2, max_tokens=16) == expected(2, 16)
         with pytest.raises(blindpair.BadInput):
-            connection.ask("x" * 1000)
+            connection.ask("x" * 6145)
         next(connection.stream(PROMPT, max_tokens=100))
         with pytest.raises(blindpair.BadInput, match="later question"):
             next(first)

@@ -412,7 +412,7 @@ def test_a_second_opinion_shows_only_what_both_committees_have_said(world: World
     assert person.text == ANSWER[:70]
 
 
-@pytest.mark.parametrize(("prompt", "max_tokens"), [("", 5), ("x" * 1000, 25), ("x", 0)])
+@pytest.mark.parametrize(("prompt", "max_tokens"), [("", 5), ("x" * 6145, 25), ("x", 0)])
 def test_a_bad_query_is_rejected_before_anything_is_sent(prompt: str, max_tokens: int) -> None:
     with pytest.raises(BadInput):
         Query(catalogue.load("tiny"), prompt, 1, max_tokens)

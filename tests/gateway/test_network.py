@@ -220,7 +220,7 @@ async def test_a_reader_that_stops_holds_up_nothing(network: LocalNetwork) -> No
         assert first.text + (await anext(pieces)).text == expected(3, 100)
 
 
-@pytest.mark.parametrize("prompt", ["", "x" * 1024])
+@pytest.mark.parametrize("prompt", ["", "x" * 6145])
 def test_the_command_rejects_a_bad_prompt(network: LocalNetwork, prompt: str) -> None:
     result = blindpair("ask", "--dir", network.root, prompt)
     assert (result.returncode, result.stdout) == (2, "")

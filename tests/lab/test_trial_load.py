@@ -10,7 +10,7 @@ from tests.support.waiting import wait_until
 
 AWKWARD = [
     (ask(0, prompt=""), "invalid"),
-    (ask(0, prompt="x" * 1000), "invalid"),
+    (ask(0, prompt="x" * 6145), "invalid"),
     (ask(0, max_tokens=0), "invalid"),
     (ask(0, group=60), "invalid"),
     (ask(0, hang_up_after=3), "hung_up"),

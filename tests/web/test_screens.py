@@ -135,15 +135,16 @@ async def test_a_long_question_and_its_follow_up_fit_the_screen(phone: Phone) ->
     await phone.sees("helpline", "asked", "status", "answer", "clear")
 
     await phone.press("follow-up")
-    await phone.type(ARABIC * 20)
+    filler = " ." * 2710  # It leaves 724 bytes.
+    await phone.type(filler + ARABIC * 20)
     assert "about 180 letters" in await phone.evaluate("$('question-problem').textContent")
-    await phone.type(ARABIC)
+    await phone.type(ARABIC + filler)
     await phone.picture("5-follow-up")
     await phone.sees("follows", "ask")
     assert "Only the end" in await phone.evaluate("$('follows').textContent")
-    await phone.ask(ARABIC)
-    chat = f"user: {LONG_QUESTION}\nassistant: {answer}\nuser: {ARABIC}\nassistant: "
-    assert await phone.answer() == expected(chat.encode()[-(1024 - 300) :].decode())
+    await phone.ask(ARABIC + filler)
+    chat = f"user: {LONG_QUESTION}\nassistant: {answer}\nuser: {ARABIC}{filler}\nassistant: "
+    assert await phone.answer() == expected(chat.encode()[-6144:].decode())
     await phone.picture("6-right-to-left")
     assert await phone.evaluate("getComputedStyle($('asked')).direction") == "rtl"
     assert await phone.evaluate("document.title") == "\u200e"
