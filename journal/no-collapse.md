@@ -16,10 +16,11 @@
 | Relay, second door | 77 | 10,248 | 7,407 | |
 | Relay | 87 | 10,127 | **7,606** | **7,799** |
 | Mirror, before | 270 | 3,567 | | 3,464 |
-| Mirror, second door | 133 | 7,041 | 7,041 | **5,422** |
+| Mirror, second door | 133 | 7,041 | 7,041 | 5,422 |
+| Mirror | 122 | 7,918 | 7,918 | **5,479** |
 
 The relay and the mirror miss the aim. The relay used only three quarters of a core then. It may shed too much at once, or have lacked a core; we did not find out.
-Five seconds after an overload, each served a light load in full. Beside 15,000 callers at one address, a relay served 2,000 others in full. A group's flood at the issuer is tested, but was not timed.
+Five seconds after an overload, each served a light load in full. Beside 15,000 callers at one address, a relay served 2,000 others in full. Beside one group's 10,000 tokens a second, an issuer served 531 of the others' 560 in the same seconds, and refused none.
 
 **Each change.**
 
