@@ -450,9 +450,9 @@ class Core:
             has_had_a_turn = now_s - attempt.queued_at_s > self._rules.acceptance_s
             if has_had_a_turn and now_s >= attempt.deadline_s:
                 self._refuse(attempt, self._refusal(Reason.STALE), now_s)
-        elif self._rests.end(attempt.seats, now_s):
-            self._fail(attempt, Ending.MEMBER_LOST, now_s)
-        elif attempt.is_stalled and self._has_lost_member(attempt):
+        elif self._rests.end(attempt.seats, now_s) or (
+            attempt.is_stalled and self._has_lost_member(attempt)
+        ):
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
         elif now_s >= attempt.deadline_s:
             self._fail(attempt, Ending.LATE, now_s)

@@ -28,8 +28,6 @@ NOT_FUZZED = {
         "protocol.privacy_pass.Draw",
         "protocol.tickets.Use",
         "registry.agreement.Memory",
-        "registry.suspension.OpenConflict",
-        "registry.suspension.Record",
     ),
     "is a file that people carry": ("ledger.credentials.Admission", "ops"),
     "is read only under the signatures of a majority": (

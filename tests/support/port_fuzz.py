@@ -200,7 +200,7 @@ class Fuzzer:
 
     async def restart_a_registry(self) -> None:
         """It then follows the others afresh, and believes that its disk may be old."""
-        self._to_tell[heartbeat.Update] = self._forger.covering(heartbeat.Update, in_one=True)
+        self._to_tell[heartbeat.Update] = self._forger.covering(heartbeat.Update)
         async with self._impostor(self._of("registry")[-1], self._as_registry):
             self._restart(self._of("registry")[0])
             await self._beside_an_answer(partial(asyncio.sleep, 0.5), heartbeat.Update)
