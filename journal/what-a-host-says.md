@@ -36,3 +36,4 @@ A partner's link that never comes up is now a stall too, for [N-check-19](bug-n-
 - In 300 simulated schedules, one failed: a partner that withheld its opening, and went on answering pings, kept a seat in the honest host's engine. A host now hangs up on a partner that it has caught.
 - A false share in a lot that is cancelled before its check can never be detected. The lab's cheaters now date such a lie from its signature.
 - Another 100 schedules, each with three more cheaters among 12 volunteers, broke no promise. Nor did the outside check's act `complaints` with four cheaters added: of 222 asks none failed, two cheaters were evicted, and two rested with one honest machine each.
+- **In the last of eight real trials, a liar got work 49 s after its lie, and this is not mended.** Its partner had lied 0.9 s earlier, and that verdict freed it. The old rule would have held it. Only the convict could complain of it, and a convict's word would rest an honest partner just as well. Judging the second attempt would mend it, at the price of opening a view for a host that has nothing left to lose. The first trial, with the same workload, took 7.7 s.

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
+from blindpair.gateway.rests import Rests
 from blindpair.judge import node as judge
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import ReplyKey, seal_tokens
@@ -83,7 +84,11 @@ def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
 
 
 def a_host_signs_three_lies_before_its_verdict(schedule: Schedule) -> Schedule:
-    """Beside one partner, which has had no part in them."""
+    """Beside one partner, which has had no part in them.
+
+    Its gateway is slow to end the pair's attempts, or the first lie would prevent the others.
+    """
+    substitute(Rests, _may_return=lambda rests, key, *_: key not in rests._beyond_hope)
     random, liars = Random(f"tricks {schedule.seed}"), list[Cheater]()
     lies = random.choices([Trick.OPENING, Trick.CHECK, Trick.OUTPUT], k=3)
 
