@@ -66,4 +66,16 @@ The floor by this processor's peaks is about 280, 155 and 125 ms a host, so **we
 | Copies and allocation | 6% | |
 | BLAKE3 and signatures | 4% | |
 
-Runs differ by 5%, and we found no further change that would gain that much at batch 4 or 16. Fewer exchanges and fuller pairs do.
+Runs differ by 5%, and we found no further change that would gain that much at batch 4 or 16. Fuller pairs do.
+
+## All the engine's changes together
+
+The same runs, on a busier machine, from before lots to the new `tiny` with seven exchanges, the PCG in one pass, and dealing on other threads. These are medians of three.
+
+| Before, and after | Batch 1 | 4 | 16 |
+|---|---|---|---|
+| A host's core-milliseconds | 1,975 and 1,111 | 806 and 563 | 474 and 373 |
+| A dealer's | 300 and 299 | 221 and 219 | 176 and 170 |
+| Seconds from the envelopes to the last token | 30.4 and 23.3 | 31.4 and 23.9 | 33.5 and 26.5 |
+
+So those three later changes bring the shorter time, but no processor time that these runs can show. We did not find out why.
