@@ -17,6 +17,7 @@ from blindpair.mpc.job import Job
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
 from blindpair.protocol.envelopes import NONCE_BYTES, Seat, Terms
+from blindpair.protocol.lengths import always_whole
 from blindpair.volunteer.channels import TICK_S, Channel, Context, Peer, Request
 from blindpair.volunteer.memory import Memory
 from blindpair.volunteer.pace import Promise
@@ -25,6 +26,7 @@ USUAL_ANSWER_TOKENS = 300
 USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
 
 _MOST_SPARE_SEATS = 24
+_OUTPUT_SHARE = 0.9  # of the deadline. A gateway keeps the rest for the start, and for a retry.
 PREPARING_SHARE = 1 / 3  # of the processor while a model is prepared, and so of the seats
 
 # For a usual request on `tiny`. A full machine slows its requests, so these are the rates at which
@@ -161,8 +163,17 @@ class Advertiser:
         """In percent of what we can host. The registries go by it to put more pairs to work."""
         hosted = [request for request in self._requests if request.seat.is_host]
         tokens = sum(request.terms.job.answer_length for request in hosted)
-        by_seats = sum(map(self._weight, hosted)) / max(1, self.capacity.hosting)
+        by_seats = sum(map(self._weight, hosted)) / max(1, self._seats_in_time())
         return min(100, int(100 * max(by_seats, tokens / (self.capacity.tokens or math.inf))))
+
+    def _seats_in_time(self) -> int:
+        """Gateways fill a slow pair only so far. Were it never to seem full, none would join it."""
+        seats, rules = self.capacity.hosting, self._directory.config.rules
+        if not self.partner:
+            return seats
+        fixed_s, each_s = self._promise(self.partner, self.capacity.each_s)
+        allowed_s = _OUTPUT_SHARE * rules.deadline_s / always_whole(rules.exchanges_per_token)
+        return int(min(seats, max(0.0, allowed_s - fixed_s) / each_s)) if each_s else seats
 
     def withdraw(self) -> None:
         """Advertise nothing more. What the gateways have already promised is still taken."""

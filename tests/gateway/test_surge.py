@@ -375,3 +375,21 @@ def test_with_half_of_the_processor_taken_under_2_percent_of_later_asks_fail() -
     assert len(later) > 100
     failed = sum(not person.is_answered for person in later)
     assert failed < 0.02 * len(later), f"{failed} of {len(later)} later asks failed"
+
+
+def test_the_standby_carries_all_of_a_full_gateways_answers_within_8_s_of_its_death() -> None:
+    world = Rehearsal(volunteers=24, seats=8, gateways=2)
+    world.set_pace(0.2)
+    asked = [world.ask(100) for _ in range(120)]
+    world.run(9)
+    people = [person for person in asked if person.is_accepted]
+    assert 60 < len(people) < len(asked)
+    world.down.add(dead := world.core_of(people[0]))
+    [standby] = set(world.cores.values()) - {dead}
+    assert not standby.in_flight
+    had = {person: len(person.text) for person in people}
+    world.run(8)
+    assert all(len(person.text) > had[person] for person in people)
+    world.finish()
+    assert all(person.is_answered for person in people)
+    assert world.ledger.writes == 2 * len(people)
