@@ -10,6 +10,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## The ten decisions that matter most
 
 1. [The second engine](the-second-engine.md). Rounding by garbled borrow tables cut an answer to a third of the bytes, at twice the processor time.
+   [Seven exchanges](seven-exchanges.md) then took the first layer off each token's path.
 2. [Committees that nobody chooses](nobody-chooses.md). The client draws three, so a gateway cannot steer a question to its accomplices.
 3. [Tickets](tickets.md). A credit token is a book of attempts that open over time, so no fault or liar can use an answer up.
 4. [Gateways hold only attempts](gateways-hold-attempts.md). The client owns its request, and every loss has one remedy.
@@ -87,6 +88,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [aiohttp's client is in, and pyhpke is not](pyhpke-and-aiohttp.md).
+- [An overloaded server sheds connections, not requests](no-collapse.md).
+- [Smaller polls, with the input sent ahead in fragments](fragments.md).
 - [The roster in four phases](the-roster-in-four-phases.md): receipts, renewals, and versions that need no order.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure. Later, [a registry's clock and its peak](a-registrys-clock-and-peak.md).
 - **Overturned** by [one limit](one-limit.md): [slow pairs](slow-pairs.md), [aiming at 60 s](the-slowest-answers.md) and [a last resort](a-last-resort.md).
