@@ -40,3 +40,10 @@ Two runs, on 32 cores that other work kept at a load of 17 to 37. The collapsed 
 **Left as it is.** Memory is about 350 kB a machine. It is probably TLS buffers that keep the size of the largest download, which was not
 confirmed. Every machine downloads the whole listing, which is 250 MB from each registry in every epoch: little on loopback, but 20 s on an uplink of
 100 Mbit/s, during which some volunteers cannot yet serve the new epoch. A flood of callers no longer harms open links, but it does keep newcomers out.
+
+## Later: 10,000 volunteers, not reached
+
+Each join walked every presence twice, each download encoded the listing anew, and each heartbeat woke a task and set a timer. Those are mended, the passes over all machines are spaced by their number, and a registry refuses most newcomers beyond 11,000 before it checks a signature. None was measured alone.
+
+That was not enough. In one run of four registries with 10,000 stand-ins and 30% an hour of churn, the busiest used a whole core nearly throughout. They listed 9,988 after about 200 s, then removed half of them, and signed no further epoch in 150 s.
+A run on a crowded machine listed 5,901 and then lost all, perhaps because the stand-ins were starved. In its profile, TLS handshakes took 65% of a registry's time. Links that time out and call again may keep a registry there, but that was not traced. `bench registry --overload` has not been run to its end.

@@ -35,8 +35,8 @@ QUIET_S = 8.0  # twice the longest that a machine waits before it dials again
 STARTUP_S = 60.0
 _OUSTED_REMEMBERED = 16
 _ARRIVALS_PER_S = 50  # half of what the door lets in, so thousands take longer than `STARTUP_S`
-# As many as one core can hear. Beyond that there is room only for the first few of each group, so
-# that no dozen groups can keep the others out.
+# Beyond so many there is room only for the first few of each group, so that
+# no dozen groups can keep the others out.
 MAX_HEARD, _ALWAYS_HEARD = 11_000, 32
 
 

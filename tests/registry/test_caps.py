@@ -60,6 +60,20 @@ def test_a_registry_hears_and_reads_only_so_many_of_one_groups_volunteers(
         votes.open_vote(federation.config, padded, votes.vote_digest(padded))
 
 
+def test_a_full_registry_takes_only_services_and_a_groups_first_volunteers(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("blindpair.registry.attendance.MAX_HEARD", 40)
+    federation = Federation()
+    attendance = Attendance(Directory(federation.config), 0)
+    *forty, late = (federation.add(Role.VOLUNTEER, f"gate/v{at}") for at in range(41))
+    others = federation.add(Role.GATEWAY, "gate"), federation.add(Role.VOLUNTEER, "lender1/v0")
+    for machine in (*forty, *others, forty[0]):
+        attendance.join(machine.key, federation.enrolment(machine))
+    with pytest.raises(PeerFault, match="as many volunteers as it can"):
+        attendance.join(late.key, federation.enrolment(late))
+
+
 def test_a_groups_volunteers_leave_room_for_its_gateway(monkeypatch: pytest.MonkeyPatch) -> None:
     """They may reach a restarted registry first, or come while the gateway restarts."""
     monkeypatch.setattr("blindpair.registry.attendance.MAX_VOLUNTEERS_PER_GROUP", 5)

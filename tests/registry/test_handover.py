@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from blindpair.base.codec import encode
 from blindpair.ledger import layout
@@ -15,7 +15,14 @@ from blindpair.net.folder import Folder
 from blindpair.protocol.amendments import extend
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Publication
+from blindpair.protocol.roster import (
+    Certificate,
+    Publication,
+    RosterVersion,
+    SignedRoster,
+    listing_digest,
+    sign_version,
+)
 from blindpair.registry.amendments import CHAIN_FILE
 from tests.support.amending import amended
 from tests.support.issuers import issuer_key
@@ -39,8 +46,12 @@ class Stopped:
 
     def old_roster(self, epoch: int, keys: Publication) -> bytes:
         federation = self.registries.federation
-        signed = federation.sign(replace(federation.listing(epoch), publication=keys))
-        return encode(replace(signed, chain=extend(None, federation.config, {})))
+        fields = astuple(replace(federation.listing(epoch), publication=keys))
+        listing, config = encode(fields[:8]), federation.config  # those that protocol 5 had
+        version = RosterVersion(epoch, 0, listing_digest(listing))
+        signatures = (sign_version(config, each, version) for each in federation.registries)
+        certificate = Certificate(version, tuple(enumerate(signatures))[: config.majority])
+        return encode(SignedRoster(listing, certificate, extend(None, config, {})))
 
     async def leave(self, *handovers: bytes) -> None:
         for number, data in enumerate(handovers):

@@ -100,9 +100,6 @@ def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> No
         attendance.join(second.machine.key, second)
     presence.linked = False
     attendance.join(second.machine.key, second)
-    assert not Outlook(attendance).vote(0).enrolments  # The first keeps its place for one listing.
-    del court.federation.machines[-2:]
-    court.directory.add_roster(court.federation.roster(2).signed)
     assert Outlook(attendance).vote(0).enrolments == (second,)
 
 

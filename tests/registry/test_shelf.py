@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+from collections.abc import AsyncIterator
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -13,9 +15,16 @@ from blindpair.ledger.store import Store
 from blindpair.registry.shelf import Copy, Shelf, copied, restored
 from blindpair.registry.votes import Vote, vote_digest
 from tests.support.federation import Federation
+from tests.support.ledger import LocalLedger
 
 FEDERATION = Federation().populate(40)
 VOTE = Vote(tuple(map(FEDERATION.enrolment, FEDERATION.machines)), (), ())
+
+
+@pytest.fixture
+async def store(ledger: LocalLedger) -> AsyncIterator[Store]:
+    async with await ledger.empty_store() as store:
+        yield store
 
 
 async def test_copies_come_back_whole_beside_a_vote_of_several_pages(store: Store) -> None:

@@ -168,8 +168,11 @@ async def test_a_registry_that_never_reads_its_rosters_has_only_one_held_for_it(
     federation, never = registries.federation, 10**6
     registry, liar = federation.config.registries[0], Links(federation.registries[2])
     with contextlib.ExitStack() as stack:
+        links = []
         for _ in range(8):
-            link = stack.enter_context(await liar.dial(registry.address, registry.key))
+            links.append(stack.enter_context(await liar.dial(registry.address, registry.key)))
+            await links[-1].call(heartbeat.Follow(), heartbeat.decode_reply, 20)
+        for link in 2 * links:
             link.post(encode(heartbeat.Fetch(never)))
         await registries.until(lambda: never in made)
         await asyncio.sleep(1)
