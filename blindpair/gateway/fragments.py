@@ -1,8 +1,9 @@
 """Puts a submission together from the polls that carry it, so that the core sees it whole.
 
 Fragments hold only the token and the sealed input. The ticket comes last, in one poll, so no loss
-or repeat of a fragment can cost one. They are kept only for whoever shows a good token, and those
-who have not polled for longest make room, so a flood must refill all the memory within a second.
+or repeat of a fragment can cost one. They are kept only for whoever shows a good token, though it
+may be a spent one. Whoever has been silent for longest makes room. But a flood could simply poll
+faster than askers do, so a newcomer is safe until half of the memory has been written after it.
 """
 
 from collections import OrderedDict
@@ -25,7 +26,7 @@ _RETRY_HINT_S = 10
 @dataclass(repr=False)
 class _Holder:
     token: Token
-    heard_at_s: float
+    came_at_byte: int  # of all that we have ever kept
     inputs: dict[bytes, bytes] = field(default_factory=dict)  # the start of each, by name
 
 
@@ -34,8 +35,9 @@ class Fragments:
 
     def __init__(self, objection_to: Callable[[Token, bytes], Reason | None]) -> None:
         self._objection_to = objection_to
-        self._holders: OrderedDict[bytes, _Holder] = OrderedDict()  # the longest silent first
-        self.kept_bytes = 0
+        self._holders: OrderedDict[bytes, _Holder] = OrderedDict()  # in the order of coming
+        self._heard_at_s: OrderedDict[bytes, float] = OrderedDict()  # the longest silent first
+        self.kept_bytes = self._ever_kept_bytes = 0
 
     def answer(
         self, holder: bytes, poll: Poll, now_s: float, say: Callable[[Poll], Reply]
@@ -49,8 +51,8 @@ class Fragments:
     def take(self, holder: bytes, poll: Poll, now_s: float) -> tuple[Poll, Reply]:
         """What is left for the core, and what we have to say ourselves."""
         if known := self._holders.get(holder):
-            known.heard_at_s = now_s
-            self._holders.move_to_end(holder)
+            self._heard_at_s[holder] = now_s
+            self._heard_at_s.move_to_end(holder)
         ours = self._keep(holder, poll.fragment, now_s) if poll.fragment else Reply()
         fetch, step = poll.fetch, poll.step
         if isinstance(step, Rest):
@@ -64,11 +66,23 @@ class Fragments:
         return Poll(fetch, step, poll.objection), ours
 
     def forget(self, now_s: float) -> None:
-        while oldest := next(iter(self._holders.values()), None):
-            if self.kept_bytes <= MAX_BYTES and now_s - oldest.heard_at_s < KEPT_S:
+        while self._holders:
+            quietest, heard_at_s = next(iter(self._heard_at_s.items()))
+            if now_s - heard_at_s >= KEPT_S:
+                self._drop(quietest)
+            elif self.kept_bytes > MAX_BYTES:
+                since_bytes = self._ever_kept_bytes - self._holders[quietest].came_at_byte
+                self._drop(quietest if 2 * since_bytes > MAX_BYTES else next(iter(self._holders)))
+            else:
                 return
-            self._holders.popitem(last=False)
-            self.kept_bytes -= _HOLDER_BYTES + sum(map(len, oldest.inputs.values()))
+
+    def _count(self, size: int) -> None:
+        self.kept_bytes += size
+        self._ever_kept_bytes += size
+
+    def _drop(self, holder: bytes) -> None:
+        del self._heard_at_s[holder]
+        self.kept_bytes -= _HOLDER_BYTES + sum(map(len, self._holders.pop(holder).inputs.values()))
 
     def _keep(self, holder: bytes, fragment: Fragment, now_s: float) -> Reply:
         if holder not in self._holders:
@@ -76,8 +90,9 @@ class Fragments:
                 return Reply(held=0)
             if reason := self._objection_to(fragment.token, holder):
                 return Reply(None, Refusal(reason, _RETRY_HINT_S), 0)
-            self._holders[holder] = _Holder(fragment.token, now_s)
-            self.kept_bytes += _HOLDER_BYTES
+            self._holders[holder] = _Holder(fragment.token, self._ever_kept_bytes)
+            self._heard_at_s[holder] = now_s
+            self._count(_HOLDER_BYTES)
         inputs = self._holders[holder].inputs
         start = inputs.get(fragment.name, b"")
         if fragment.offset <= len(start):
@@ -85,7 +100,7 @@ class Fragments:
                 len(start) - fragment.offset : MAX_SEALED_INPUT_BYTES - fragment.offset
             ]
             start = inputs[fragment.name] = start + new
-            self.kept_bytes += len(new)
+            self._count(len(new))
         if len(inputs) > _INPUTS_PER_HOLDER:
             self.kept_bytes -= len(inputs.pop(next(iter(inputs))))
         return Reply(held=len(start))

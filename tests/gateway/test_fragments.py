@@ -60,3 +60,19 @@ def test_a_flood_displaces_only_the_silent_and_all_is_soon_forgotten(
     assert send(store, b"asker", len(DATA)) == 2 * len(DATA)
     store.forget(fragments.KEPT_S)
     assert store.kept_bytes == 0
+
+
+def test_a_flood_cannot_keep_newcomers_out_by_polling_faster(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Spent tokens will do for it, and each poll would keep two whole inputs in their place."""
+    monkeypatch.setattr(fragments, "MAX_BYTES", 10 * (1024 + len(DATA)))
+    store, flood = Fragments(lambda *_: None), [bytes([number]) for number in range(10)]
+    for holder in flood:
+        send(store, holder)
+    for offset in range(0, 4 * len(DATA), len(DATA)):
+        assert send(store, b"asker", offset) == offset + len(DATA)
+        for holder in flood:
+            store.take(holder, Poll(Fetch(bytes(32), 0)), 0)
+        flood.append(os.urandom(32))
+        send(store, flood[-1])
