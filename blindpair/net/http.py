@@ -280,7 +280,8 @@ class _Connection(asyncio.Protocol):
         self._path = self._url.partition(b"?")[0].decode("latin-1")
         self._route = route = self._server.route(self._parser.get_method(), self._path)
         kind = self._headers.get(b"content-type", b"").partition(b";")[0].strip().lower()
-        if route.accepts and kind != route.accepts.encode():
+        # The page's polls name no type, since a browser would ask our leave before each that did.
+        if route.accepts and kind and kind != route.accepts.encode():
             reason = f"expected {route.accepts}"
             raise _BadRequest(Reply.error(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, reason))
         self._check_size(int(self._headers.get(b"content-length", 0)))

@@ -8,6 +8,7 @@ from playwright.async_api import Error, Page
 
 from blindpair.net import http
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.ohttp import RELAY_PREFIX
 from blindpair.protocol.polls import Ask, GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair_lab.local import control
@@ -237,3 +238,20 @@ async def test_the_page_sends_the_longest_prompt(stage: Stage, tab: Page) -> Non
     assert await tab.get_attribute("#status", "data-mood") == "done"
     (submit,) = stage.honest.accepted.values()
     assert submit.question.manifest.terms.job.input_length == 6144
+
+
+async def test_no_poll_needs_a_preflight(
+    stage: Stage, tab: Page, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It would double the calls. If the browser kept one, a relay could mark it by its lifetime."""
+    methods: list[bytes] = []
+    route = http._Server.route
+
+    def note_method(server: http._Server, method: bytes, path: str) -> http.Route:
+        methods.extend([method] if path.startswith(RELAY_PREFIX) else [])
+        return route(server, method, path)
+
+    monkeypatch.setattr(http._Server, "route", note_method)
+    await enter(tab, stage.launcher())
+    await eventually(lambda: methods.count(b"POST") >= 3)
+    assert methods.count(b"OPTIONS") == 0

@@ -1,7 +1,7 @@
 /** The shell around a session: it sends the polls, with requests aboard or without. */
 
 import { expected } from "../base/errors.ts";
-import { RELAY_PREFIX, REQUEST_TYPE, sealRequest } from "../protocol/ohttp.ts";
+import { RELAY_PREFIX, sealRequest } from "../protocol/ohttp.ts";
 import {
   canServe,
   type Heard,
@@ -162,8 +162,9 @@ export class Poller {
     const { rules } = this.#mirror.config;
     const exchange = await sealRequest(gateway.ohttpConfig, packPoll(rules, poll));
     const url = relay.url + RELAY_PREFIX + gateway.key;
+    // With a content type, the browser would send a preflight before each poll, or keep one for as
+    // long as the relay chose, which could mark it.
     const response = await this.#courier.call(atS - this.#nowS(), url, {
-      headers: { "Content-Type": REQUEST_TYPE },
       body: exchange.request,
       timeoutS: REPLY_TIMEOUT_POLLS * rules.pollPeriodS,
       maxBytes: rules.pollResponseBytes,

@@ -5,7 +5,6 @@ import type { Bytes } from "../base/bytes.ts";
 import { PeerFault } from "../base/errors.ts";
 import { SUITE } from "./suite.ts";
 
-export const REQUEST_TYPE = "message/ohttp-req";
 export const RELAY_PREFIX = "/gateways/";
 export const REQUEST_OVERHEAD_BYTES = 55;
 
