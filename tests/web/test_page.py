@@ -226,7 +226,7 @@ async def test_a_failure_is_said_and_the_question_is_kept(visit: Visit) -> None:
     assert not await visit.accessibility_findings()
     await visit.page.click("#back")
     assert await visit.page.input_value("#question") == PROMPT
-    await visit.ask("x" * 6420)
+    await visit.ask("x" * 6220)
     await expect(visit.page.get_by_role("alert")).to_contain_text("Shorten it by about 80")
 
 
