@@ -36,7 +36,7 @@ Reading found no way round the replay. A request is made with its replay, and a 
 **N-wallet-2.** A folder from a backup offered a gateway its twelve spent tokens in a row, over 46 s, before it found a good one. It paid once, but that ties twelve old questions to the new one.
 Dropping the whole wallet at the first proof of a copy would show only one. But a gateway can make such a proof, by charging a token that it refused (N-tickets-1), and would then burn a whole wallet each time. Taking tokens from the other end only puts the rest off.
 The two together end it. Tokens are spent oldest first, so after one proof the wallet goes on from its newest, and after a second it drops all between. It marks each token that was given back, and learns nothing from a proof on one of those.
-So it shows two spent tokens, and loses no unspent one. To show only one, it would have to drop tokens of which it knows nothing. The mark tells a searcher of the disk that the last ask was refused, and nothing of its words.
+So it shows two spent tokens, and loses no unspent one, unless the same backup has been used before (N-wallet-3). To show only one, it would have to drop tokens of which it knows nothing. The mark tells a searcher of the disk that the last ask was refused, and nothing of its words.
 
 Two smaller things were only read, and not shown. A ticket's signature is deterministic, so a copy that draws the same committee and length makes the very ticket 0 that the original made, and goes on with the spent token. And a replayer that is frozen, and not killed, holds every question up until `stop`.
 
