@@ -33,7 +33,7 @@ The memory is now 1.5 s, and a recovery is believed over 15 s. With 30 s, a netw
 ## What remains
 
 - Two gateways that fill one machine's last spare seats within the same second can still overdraw it, and so can a mass of retries under an earlier, dearer model. To keep seats for each gateway would strand most of them, and slow a failover.
-- A host takes all delay beyond its best round trip to grow with its load. Real hosts that were stopped for 20 ms in every 40 had none of 100 answers fail, but fell to 0.3 answers a second, where half of the undisturbed 3.1 might be hoped for. The likely cause is that each pair then believed it had time for only one. Jitter between homes may do the same, which was not measured.
+- A host takes all delay beyond its best round trip to grow with its load. Real hosts that were stopped for 20 ms in every 40 had none of 100 answers fail, but fell to 0.3 answers a second, where half of the undisturbed 3.1 might be hoped for. The likely cause is that each pair then believed it had time for only one. Jitter between homes may do the same: in a lightly loaded rehearsal 50 ms apart, not all asks were answered once each token took 50 ms more than its round trips explain.
 - A dealer promises only seats. A slow one costs its questions a move.
 - A host can have a long answer that drew it split into parts, by promising little.
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md) is not admission's to mend: only the gateway knows that it has lost the machine, and its word must not choose a committee.

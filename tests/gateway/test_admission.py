@@ -92,7 +92,7 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
 def test_300_tokens_are_admitted_between_homes_50_ms_apart(seed: int) -> None:
     """Two seeds in three lost an ask while one token more or less in a span passed for queueing."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(seed)):
-        world = Metered(seats=20)
+        world = Metered(seats=20, exchanges_per_token=9)
     world.set_pace(0.24, round_trip_ms=50)
     for _ in range(40):
         world.ask()
