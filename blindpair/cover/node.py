@@ -76,8 +76,10 @@ class Settings(client.Settings, kw_only=True):
     metrics_listen: str = ""
 
     def __post_init__(self) -> None:
-        if any(min(each) <= 0 or sum(each) > tokenizer.CONTEXT_TOKENS for each in self.lengths):
-            raise BadInput("`lengths` holds a question that the model could not answer")
+        most_bytes, most_tokens = tokenizer.MOST_PROMPT_BYTES, tokenizer.LONGEST_ANSWER
+        for size_bytes, tokens in self.lengths:
+            if not (0 < size_bytes <= most_bytes and 0 < tokens <= most_tokens):
+                raise BadInput("`lengths` holds a question that no model could answer")
 
 
 class Hindered(Event):

@@ -10,7 +10,13 @@ from blindpair.client.query import Query
 from blindpair.cover.phrases import sentences_of
 from blindpair.model import reference
 from blindpair.model.model import Model
-from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
+from blindpair.model.tokenizer import (
+    CONTEXT_TOKENS,
+    LONGEST_ANSWER,
+    PROMPT_LENGTHS,
+    padded_length,
+    prompt_room,
+)
 
 Lengths = tuple[int, int]
 """A prompt's bytes, and its answer's tokens."""
@@ -18,10 +24,11 @@ Lengths = tuple[int, int]
 _USUAL_ANSWER_TOKENS = 300
 _SHORT_ANSWER_TOKENS = 100  # the page's other choice
 _ODD_PROMPT_SHARE = 0.3
+_LONG_PROMPT_SHARE = 0.03  # a guess, kept low since each takes the memory of four usual ones
 _COOLED_SHARE = 0.5
 _PAGES_TEMPERATURE = 2 / 3  # its only choice other than 1
 _DRAFTS = 32
-_TEXTS_MIXED = 40  # enough, even if they are short, to fill the longest prompt
+_TEXTS_MIXED = 40  # enough, even if they are short, to fill 1,024 bytes
 _PHRASES = tomllib.loads(Path(__file__).with_name("phrases.toml").read_text())
 _CHOICE = re.compile(r"\{([^{}]*)\}")
 
@@ -53,15 +60,20 @@ class Composer:
         size_bytes = (
             random.uniform(1, CONTEXT_TOKENS - 1) if is_odd else random.triangular(450, 750)
         )
+        if (longest := self._model.longest_prompt) and random.random() < _LONG_PROMPT_SHARE:
+            size_bytes = random.triangular(CONTEXT_TOKENS + 1, longest, CONTEXT_TOKENS + 1)
         near, any_length = random.triangular(220, 380), random.uniform(1, CONTEXT_TOKENS)
         choices = [_USUAL_ANSWER_TOKENS, _SHORT_ANSWER_TOKENS, near, any_length]
         [tokens] = random.choices(choices, weights=[5, 2, 2, 1])
-        return round(size_bytes), min(round(tokens), CONTEXT_TOKENS - round(size_bytes))
+        most_tokens = LONGEST_ANSWER if longest else CONTEXT_TOKENS - round(size_bytes)
+        return round(size_bytes), min(round(tokens), most_tokens)
 
     def _write(self, size_bytes: int, tokens: int) -> str:
         """A prompt that is padded to the same length as one of `size_bytes`."""
-        least_bytes = size_bytes - (size_bytes - 1) % PAD_MULTIPLE
-        most_bytes = min(least_bytes + PAD_MULTIPLE - 1, CONTEXT_TOKENS - tokens)
+        room = prompt_room(tokens, self._model.longest_prompt)
+        size_bytes = min(size_bytes, room)  # The sample may have been taken under another model.
+        least_bytes = 1 + max((each for each in PROMPT_LENGTHS if each < size_bytes), default=0)
+        most_bytes = min(padded_length(size_bytes), room)
         # Whole sentences may not come to that very size, and then any that is padded alike will do.
         drafts = (self._draft(size) for size in (size_bytes, most_bytes) for _ in range(_DRAFTS))
         fitting = (draft for draft in drafts if len(draft.encode()) >= least_bytes)
@@ -70,6 +82,9 @@ class Composer:
     def _draft(self, size_bytes: int) -> str:
         """As many whole sentences as fit, with the last kept."""
         *earlier, last = self._sentences()
+        # No stock of sentences need fill a long prompt, so there they may come again.
+        while size_bytes > CONTEXT_TOKENS and len(" ".join(earlier).encode()) < size_bytes:
+            earlier += self._sentences()
         kept, room = [], size_bytes - len(last.encode())
         for sentence in earlier:
             if (size := len(sentence.encode()) + 1) <= room:
@@ -85,7 +100,7 @@ class Composer:
         return whole + "." * (size_bytes - len(whole.encode()))
 
     def _sentences(self) -> list[str]:
-        """About as many as the longest prompt holds. The last is the question."""
+        """About as many as 1,024 bytes hold. The last is the question."""
         random, common = self._random, _PHRASES["circumstances"]
         if self._texts:
             # The others only lengthen the first. A prompt cut in mid-word would be a sure canary.

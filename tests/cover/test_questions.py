@@ -3,6 +3,8 @@
 from collections import Counter
 from random import Random
 
+import pytest
+
 from blindpair.client.query import Query
 from blindpair.cover.phrases import sentences_of
 from blindpair.cover.questions import Composer
@@ -15,7 +17,8 @@ MODEL = catalogue.load("tiny")
 
 
 def job_of(query: Query) -> Job:
-    return Job(len(tokenizer.encode(query.prompt, query.max_tokens)), query.length)
+    prompt = tokenizer.encode(query.prompt, query.max_tokens, query.model.longest_prompt)
+    return Job(len(prompt), query.length)
 
 
 def test_no_two_are_alike_and_each_ends_in_a_question() -> None:
@@ -70,3 +73,25 @@ def test_short_questions_of_the_federations_own_fill_long_prompts_in_whole_sente
     for query in queries:
         assert query.prompt.endswith("?")
         assert own.issuperset(sentences_of(query.prompt))
+
+
+def test_no_length_of_prompt_is_sure_to_be_a_persons() -> None:
+    """Colluders could forge just those answers, and no canary would ever convict them."""
+    composer = Composer(MODEL, [], [], Random(1))
+    jobs = Counter(job_of(composer.compose()) for _ in range(3000))
+    assert [size for size in tokenizer.PROMPT_LENGTHS if jobs[Job(size, 300)] < 3] == []
+
+
+@pytest.mark.parametrize("texts", [[], PHRASES])
+def test_long_prompts_are_whole_sentences_too(texts: list[str]) -> None:
+    composer = Composer(MODEL, [(1025, 300), (4096, 16), (6144, 1023)], texts, Random(1))
+    queries = [composer.compose() for _ in range(40)]
+    assert set(map(job_of, queries)) == {Job(2048, 300), Job(4096, 16), Job(6144, 1023)}
+    assert all(query.prompt.endswith("?") for query in queries)
+
+
+@pytest.mark.parametrize("lengths", [[], [(6144, 300), (900, 300), (5, 1023)]])
+def test_a_model_without_long_prompts_is_sent_none(lengths: list[tuple[int, int]]) -> None:
+    composer = Composer(catalogue.load("tiny-0.4"), lengths, [], Random(1))
+    queries = [composer.compose() for _ in range(300)]
+    assert max(len(each.prompt.encode()) + each.max_tokens for each in queries) <= 1024
