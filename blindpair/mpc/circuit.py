@@ -153,8 +153,7 @@ class Circuit:
 
     def intake(self, job: Job) -> Form:
         """The form that takes in the client's tokens. A job's other forms have the same memory."""
-        is_usual = job.input_length + job.answer_length <= USUAL_POSITIONS
-        return Form() if is_usual else Form(positions=most_positions(self.model.longest_prompt))
+        return Form(positions=most_positions(self.model.longest_prompt)) if job.is_long else Form()
 
     def rows(self, job: Job) -> Iterator[tuple[Form, int]]:
         """A prompt's position climbs only as far as the last one's attention can see it."""

@@ -45,6 +45,11 @@ class Job(Message):
     input_length: Count
     answer_length: Count
 
+    @property
+    def is_long(self) -> bool:
+        """Such a job has scripts of its own, and takes several times the memory."""
+        return self.input_length + self.answer_length > USUAL_POSITIONS
+
 
 def exchanges_per_token(model: Model) -> int:
     """Two for a first layer that is not lagged, four for each later one, and three to sample."""

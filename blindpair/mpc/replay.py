@@ -8,6 +8,7 @@ Two who collude pass the check. Against them it takes a `rerun`, from all of an 
 
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
+from itertools import chain, product
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -185,6 +186,15 @@ def warm_up(model: Model) -> None:
     """Run a blank job, so that no request has to wait while the engine records its scripts."""
     job, blank = Job(PAD_MULTIPLE, 2), bytes(32)
     list(rerun(model, job, blank, blank, bytes(masked_input_bytes(job)), blank))
+
+
+@cache
+def warm_up_for_long_jobs(model: Model) -> None:
+    """It only records their scripts. To run one would take the memory of three members."""
+    engine = engine_for(model)
+    if model.longest_prompt:
+        for step, side in product(chain(*engine.chunks(Job(model.longest_prompt, 2))), Side):
+            engine.host_script(side, step.form)
 
 
 def _run_together(hosts: list[Attempt]) -> list[Outcome]:

@@ -11,17 +11,23 @@ from dataclasses import dataclass
 from blindpair.base.errors import BadInput
 from blindpair.model.model import Model
 from blindpair.mpc.footprint import PREPARING_BYTES, Footprint, footprint
-from blindpair.mpc.job import Job
+from blindpair.mpc.job import Job, check_job
 from blindpair.mpc.schedule import engine_for
 from blindpair.volunteer.channels import Request
 
 PROGRAM_BYTES = 85 * 10**6  # the interpreter and its libraries, the rosters and the links
+_LEAST_FOR_LONG_JOBS_BYTES = 400 * 10**6
 
 
 @dataclass(frozen=True)
 class Lent:
     memory_bytes: int
     dealing_threads: int
+
+    @property
+    def takes_long_jobs(self) -> bool:
+        """Their scripts stay for good, and would crowd usual requests out of a small machine."""
+        return self.memory_bytes >= _LEAST_FOR_LONG_JOBS_BYTES
 
 
 def require_room(lent: Lent, model: Model, job: Job) -> None:
@@ -47,6 +53,9 @@ class Memory:
         """How many more such requests there is room for, `beside` so many in the other role."""
         if model not in self._models:
             return 0
+        check_job(job, self._models[model].longest_prompt)
+        if job.is_long and not self._lent.takes_long_jobs:
+            return 0  # Even to size it would record its scripts.
         newcomer = footprint(engine_for(self._models[model]), job)
         others = [(_footprint(request), request.seat.is_host) for request in self._requests]
         taken = PROGRAM_BYTES + sum(engine_for(each).size_bytes for each in self._models.values())

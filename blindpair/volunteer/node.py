@@ -16,7 +16,7 @@ from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.pauses import pausing
 from blindpair.model.model import Model
 from blindpair.mpc.kernel.native import keep_freed_memory
-from blindpair.mpc.replay import warm_up
+from blindpair.mpc.replay import warm_up, warm_up_for_long_jobs
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Config, Role, model_to_run
@@ -141,6 +141,8 @@ class Node:
                 warm_up(model)
                 if lent := self._settings.lent():
                     require_room(lent, model, USUAL_JOB)
+                if not lent or lent.takes_long_jobs:
+                    warm_up_for_long_jobs(model)
                 cores = 1.0 if self._settings.seats else min(self._settings.cores, 1.0)
                 return replace(self._settings.capacity(model), each_s=time_a_token(model) / cores)
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from blindpair.model import catalogue
-from blindpair.mpc.replay import warm_up
+from blindpair.mpc.replay import warm_up, warm_up_for_long_jobs
 from blindpair.volunteer.pace import time_a_token
 from blindpair_lab.local import helper
 from blindpair_lab.local.processes import Process, adopt_orphans, die_with
@@ -44,6 +44,7 @@ def main() -> None:
 def _fork(birth: Birth) -> Process:
     if birth.model:
         warm_up(model := catalogue.load(birth.model))
+        warm_up_for_long_jobs(model)
         time_a_token(model)
     gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})

@@ -1,9 +1,14 @@
 """What a volunteer takes and offers follows the memory that its requests and records hold."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput
+from blindpair.model import catalogue
+from blindpair.model.model import parse
 from blindpair.mpc.footprint import PREPARING_BYTES, footprint
 from blindpair.mpc.job import Job
 from blindpair.mpc.schedule import Engine, engine_for
@@ -11,7 +16,9 @@ from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome, Run
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import USUAL_JOB, capacity_for, seats_for
 from blindpair.volunteer.channels import TICK_S
-from blindpair.volunteer.memory import PROGRAM_BYTES, Lent, require_room
+from blindpair.volunteer.memory import PROGRAM_BYTES, Lent, Memory, require_room
+from blindpair.volunteer.node import Node, Settings
+from blindpair_lab.bench.committee import Committee
 from tests.support.asking import MODEL
 from tests.support.rig import SEATS, Rig
 
@@ -87,3 +94,27 @@ def test_the_seats_that_the_roster_is_told_of_fit_with_some_to_spare(memory_mb: 
     seats = capacity_for(4, memory_mb, 1000, 1000).hosting
     idle = _just_enough_for(0).memory_bytes + seats_for(seats) * usual.record
     assert (memory_mb * 10**6 - idle) // (usual.hosted + usual.dealt) >= 1.3 * seats
+
+
+def test_a_small_machine_refuses_a_long_job_without_recording_its_scripts() -> None:
+    """They take 25 MB, which a machine that is full has not got."""
+    model = parse(catalogue.read("tiny"))  # with an engine of its own
+    memory = Memory(Lent(200 * 10**6, 1), {model.digest: model}, [], list)
+    with mock.patch("blindpair.mpc.schedule.Recorder", side_effect=AssertionError("it recorded")):
+        for is_host in (False, True):
+            assert memory.fitting(model.digest, Job(2048, 300), is_host=is_host) == 0
+
+
+def test_any_other_has_recorded_them_before_it_takes_work() -> None:
+    """Or its first long prompt would stop all its answers, and its pings, for a second."""
+    model, node = parse(catalogue.read("tiny")), object.__new__(Node)
+    node._settings, node._models = Settings(dir="", config="", credential=""), {}
+    node.core = mock.MagicMock(open_requests=0)
+    node.member = mock.Mock(config=mock.Mock(version=1))
+    node.member.files.model = mock.AsyncMock(return_value=model)
+    asyncio.run(node._prepare(node.member.config))
+    with mock.patch("blindpair.mpc.schedule.Recorder", side_effect=AssertionError("it recorded")):
+        committee = Committee(model, 3)
+        requests = [committee.ask("x" * size, 1, 3) for size in (600, 1025, 6144)]
+        committee.run()
+    assert [len(request.answer()) for request in requests] == [3] * 3
