@@ -4,7 +4,7 @@ import math
 
 from blindpair.client import events
 from blindpair.client.messages import Note, Wish
-from blindpair.model import sight
+from blindpair.model import sight, tokenizer
 from blindpair.protocol.config import Rules
 
 PILOT = Note(
@@ -15,6 +15,8 @@ PILOT = Note(
 
 
 def before_asking(wish: Wish, rules: Rules) -> list[Note]:
+    """Raises `BadInput` if it is too long, or we would say that it is cut and then refuse it."""
+    tokenizer.encode(wish.prompt, wish.max_tokens, rules.longest_prompt)
     notes = [PILOT] if rules.is_pilot else []
     first_bytes, characters = sight.unseen(rules.alphabet, rules.reach_tokens, wish.prompt)
     if first_bytes:

@@ -158,3 +158,9 @@ def test_the_asker_hears_of_what_the_model_cannot_take_in(
     rules = with_model(Rules("", bytes(32)), catalogue.load(model))
     said = notes.before_asking(Wish(prompt, None), rules)
     assert [warning in note.words and note.is_warning for note in said] == [True] * bool(warning)
+
+
+def test_a_question_that_is_too_long_is_not_first_said_to_be_cut() -> None:
+    rules = with_model(Rules("", bytes(32)), catalogue.load("dictionary"))
+    with pytest.raises(blindpair.BadInput, match="cut at least"):
+        notes.before_asking(Wish("x" * 1500, None), rules)
