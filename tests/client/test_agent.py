@@ -266,7 +266,7 @@ async def test_nonsense_ends_only_its_own_line(front: Front, home: Path, nonsens
 async def test_a_caller_that_does_not_read_holds_up_neither_its_answer_nor_another(
     front: Front, home: Path
 ) -> None:
-    front.honest.pace, fetched = 100, set[int]()
+    front.honest.pace, fetched = 75, set[int]()
 
     def say(poll: Poll) -> Reply:
         fetched.add(poll.fetch.index if poll.fetch else 0)
@@ -276,7 +276,7 @@ async def test_a_caller_that_does_not_read_holds_up_neither_its_answer_nor_anoth
     with await asyncio.to_thread(blindpair.connect, home) as slow:
         pieces = slow.stream("why", seed=2, max_tokens=1000)
         assert await ask(home) == ANSWER
-        await eventually(lambda: 900 in fetched)
+        await eventually(lambda: 975 in fetched)  # the last fetch
         assert await asyncio.to_thread("".join, pieces) == expected("why", 2, 1000)
 
 
