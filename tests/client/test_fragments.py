@@ -4,15 +4,26 @@ import itertools
 import os
 from collections import defaultdict
 from random import Random
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.book import Book
 from blindpair.client.query import Query
-from blindpair.client.request import Request, State
+from blindpair.client.request import Request, Sent, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol.envelopes import Seat, open_as_dealer, open_as_host
-from blindpair.protocol.polls import Poll, Reply, Rest, SignedPoll, Submit, pack_poll
+from blindpair.protocol.polls import (
+    Poll,
+    Reason,
+    Refusal,
+    Reply,
+    Rest,
+    SignedPoll,
+    Submit,
+    pack_poll,
+)
 from tests.support import paper_gateway
 from tests.support.fragments import Assembly
 from tests.support.person import ANSWER
@@ -148,3 +159,33 @@ def test_late_output_ends_a_draft_whose_draws_have_left(world: World) -> None:
     assert draft
     for given, stop in itertools.product(("", "a"), (700, 350)):
         assert draft.may_serve(given, stop) == ((given, stop) == ("", 700))
+
+
+@pytest.mark.parametrize("prompt_bytes", [1, 1500, 6144])
+@pytest.mark.parametrize("seed", range(4))
+def test_no_lie_or_late_reply_has_a_secret_used_twice_or_a_poll_outgrow_its_size(
+    world: World, prompt_bytes: int, seed: int
+) -> None:
+    talk, dice, late = Talk(world, prompt_bytes, 700), Random(seed), list[tuple[Sent, Reply]]()
+    hear = talk.request.hear
+
+    def hear_lies(sent: Sent, reply: Reply, now_s: float) -> None:
+        if dice.random() < 0.2:
+            reply = replace(reply, held=dice.choice([0, dice.randrange(9000), 2**32 - 1]))
+        if dice.random() < 0.1:
+            reply = replace(reply, decision=Refusal(dice.choice(list(Reason)), 1, 350))
+        late.append((sent, reply))
+        while late and dice.random() < 0.8:
+            hear(*late.pop(dice.randrange(len(late))), now_s)
+
+    with mock.patch.object(talk.request, "hear", hear_lies):
+        for _ in range(120):
+            talk.request.check_time(talk.now_s + 1)
+            if talk.request.state is State.PAUSED:
+                talk.request.begin(talk.now_s)
+            talk.gateway.pace = dice.randrange(5)
+            if dice.random() < 0.1:
+                talk.gateway.lost |= set(talk.gateway.accepted)
+            talk.poll()
+    assert len({submit.question for submit in talk.submits}) > 1
+    talk.check_secrets()
