@@ -164,14 +164,17 @@ class Node:
         when the gaps between what is in use bring us near the limit.
         """
         trim, lent = getattr(ctypes.CDLL(None), "malloc_trim", None), self._settings.lent()
+        if not trim:
+            return
         most_requests = 1  # the blank one that warmed the engine up
-        while trim:
-            await asyncio.sleep(TICK_S)
-            most_requests = max(most_requests, requests := self.core.open_requests)
-            is_near_limit = lent and _resident_bytes() > _TRIM_AT_SHARE * lent.memory_bytes
-            if is_near_limit or 2 * requests < most_requests:
-                trim(0)
-                most_requests = requests
+        near_limit_bytes = _TRIM_AT_SHARE * lent.memory_bytes if lent else math.inf
+        with _memory_gauge() as resident_bytes:
+            while True:
+                await asyncio.sleep(TICK_S)
+                most_requests = max(most_requests, requests := self.core.open_requests)
+                if resident_bytes() > near_limit_bytes or 2 * requests < most_requests:
+                    trim(0)
+                    most_requests = requests
 
     async def _drain(self) -> None:
         self.member.follower.draining = True
@@ -183,8 +186,12 @@ class Node:
         await asyncio.sleep(_FAREWELL_S)
 
 
-def _resident_bytes() -> int:
-    return int(Path("/proc/self/statm").read_bytes().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+@contextlib.contextmanager
+def _memory_gauge() -> Iterator[Callable[[], int]]:
+    """Of resident bytes. Its file stays open, since callers can use up all descriptors."""
+    page_bytes = os.sysconf("SC_PAGE_SIZE")
+    with Path("/proc/self/statm").open("rb") as sizes:
+        yield lambda: int(os.pread(sizes.fileno(), page_bytes, 0).split()[1]) * page_bytes
 
 
 @contextlib.contextmanager

@@ -4,12 +4,14 @@ Four volunteers in processes of their own, with the test as an honest gateway.
 """
 
 import asyncio
+import errno
 import os
 import re
 import subprocess
 import sys
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -20,6 +22,7 @@ from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.capacity import seats_for
+from blindpair.volunteer.channels import TICK_S
 from tests.support.committee import LiveCommittee
 from tests.support.waiting import eventually
 
@@ -82,3 +85,16 @@ def test_a_full_volunteer_keeps_to_its_memory(
             process.kill()
             process.wait()
     assert used_mb <= memory_mb
+
+
+async def test_watching_its_memory_needs_no_free_descriptor(tmp_path: Path) -> None:
+    """Callers can use them all up, and that must not stop the volunteer."""
+    none_left = mock.Mock(side_effect=OSError(errno.EMFILE, os.strerror(errno.EMFILE)))
+    async with LiveCommittee(tmp_path).running() as live:
+        judges = [node.member.follower for node in live.judges.values()]
+        await eventually(lambda: all(each.ready_version for each in judges))
+        with mock.patch("os.open", none_left), mock.patch("io.open", none_left):
+            await asyncio.sleep(2 * TICK_S)  # On one event loop, each has had a tick by then.
+        asking = live.ask()
+        await eventually(asking.has_ended)
+    assert asking.is_answered()
