@@ -84,6 +84,16 @@ class Statement(Message):
     opinion: Signed[Opinion] | None = None
     partial: Certificate | None = None  # with this registry's signature alone
     grounds: Annotated[tuple[Signed[Opinion], ...], Meta(max_length=2 * MAX_REGISTRIES)] = ()
+    bare: Certificate | None = None  # as `partial`, on version 0. See `Versions.sign_bare`.
+
+    def only_of(self, registry: int) -> "Statement":
+        """Less what it quotes of others. An old claim of theirs could pass for their latest."""
+
+        def own(signed: Signed[Claim] | None) -> Signed[Claim] | None:
+            return signed if signed and signed.registry == registry else None
+
+        claims = own(self.wish), own(self.call), own(self.receipt), own(self.reveal)
+        return Statement(*claims, own(self.opinion), self.partial, self.grounds, self.bare)
 
 
 class Opening(Message):

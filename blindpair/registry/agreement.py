@@ -18,7 +18,7 @@ key before we act on it. A liar that then rewrites its agenda only moves it behi
 
 import enum
 from collections.abc import Callable, Mapping, Sequence
-from itertools import takewhile
+from itertools import combinations, takewhile
 
 from msgspec.structs import replace
 
@@ -121,7 +121,8 @@ class Agreement:
         `known` is the last signed version that any machine has shown us. If our disk was lost and
         the ledger restored, only that keeps us from signing its epoch a second time.
         """
-        self._statements, self._now_s = statements, now_s
+        self._statements = [each.only_of(at) for at, each in enumerate(statements)]
+        self._now_s = now_s
         self._known = known if known and known.epoch in self.config.epochs else None
         self._recall(statements[self.position])
         self._follow(written)
@@ -179,6 +180,8 @@ class Agreement:
         if versions := self._drawn():
             self.statement = versions.opine(self.statement, changes_from(versions.listing))
             self.statement = versions.sign(self._with_ours(), self._known)
+            if self._has_waited("version", versions, GIVE_UP_S / 2):
+                self.statement = versions.sign_bare(self._with_ours())
 
     def motion(self) -> Agenda | None:
         """What we should write as our agenda: a further step, or a copy of the one that counts."""
@@ -265,6 +268,11 @@ class Agreement:
         receipts = agendas.genuine(
             self.config, self.epoch, (it.receipt for it in self._with_ours())
         )
+        # A liar's receipt may name a call of its own that it has shown only to another.
+        choices = (receipts, *combinations(receipts, max(0, len(receipts) - 1)))
+        return next(filter(None, map(self._open_with, choices)), None)
+
+    def _open_with(self, receipts: tuple[Signed[Receipt], ...]) -> Agenda | None:
         names = agendas.receipted(self.config, receipts)
         calls = (call for _, call in sorted(self._held.items()) if agendas.name_of(call) in names)
         agenda = Agenda(Opening(self.epoch, tuple(calls)), receipts)

@@ -86,25 +86,48 @@ class Versions:
             self._weighed = opinions, last, known
             return statement
         self._signed_number = version.number
-        signature = self._position, sign_version(self._config, self._signer, version)
         grounds = self._fewest(opinions)[-2 * len(statements) :]
-        return replace(statement, partial=Certificate(version, (signature,)), grounds=grounds)
+        return replace(statement, partial=self._partial(version), grounds=grounds)
+
+    def sign_bare(self, statements: Sequence[Statement]) -> Statement:
+        """Our statement, once a version is overdue. If we or another have none, we sign version 0.
+
+        A liar can show one registry more grounds than it can pass on, so that no three versions
+        match. The draw must stand all the same, or the liar would do that until it liked one.
+        Version 0 has no changes, so it contradicts no other.
+        """
+        statement = statements[self._position]
+        version = RosterVersion(self.listing.epoch, 0, self._digest)
+        is_ours = statement.partial and statement.partial.version.listing_digest == self._digest
+        have_signed = [bool(each.bare and each.bare.version == version) for each in statements]
+        is_needed = not self._certificate or any(have_signed)
+        if not (is_ours and is_needed) or have_signed[self._position]:
+            return statement
+        return replace(statement, bare=self._partial(version))
 
     def certified(self, statements: Sequence[Statement]) -> SignedRoster | None:
         signatures: dict[RosterVersion, list[tuple[int, bytes]]] = defaultdict(list)
         newest = self._certificate.version.number if self._certificate else -1
-        for position, statement in enumerate(statements):
-            if not (partial := statement.partial) or partial.version.listing_digest != self._digest:
-                continue
-            if partial.version.number > newest and _is_partial_of(self._config, position, partial):
-                signatures[partial.version] += partial.signatures
-        for version, signed in signatures.items():
+        partials = {
+            (position, each.version): each
+            for position, statement in enumerate(statements)
+            for each in (statement.bare, statement.partial)
+            if each and each.version.listing_digest == self._digest and each.version.number > newest
+        }
+        for (position, version), partial in partials.items():
+            if _is_partial_of(self._config, position, partial):
+                signatures[version] += partial.signatures
+        for version, signed in sorted(signatures.items(), key=lambda each: each[0].number):
             if len(signed) >= self._config.majority:  # More would only take room in a reply.
                 self._certificate = Certificate(version, tuple(signed[: self._config.majority]))
         return SignedRoster(self._encoded, self._certificate) if self._certificate else None
 
     def is_superseded_by(self, version: RosterVersion) -> bool:
         return version.epoch >= self.listing.epoch and version.listing_digest != self._digest
+
+    def _partial(self, version: RosterVersion) -> Certificate:
+        signature = sign_version(self._config, self._signer, version)
+        return Certificate(version, ((self._position, signature),))
 
     def _changes_in(self, version: RosterVersion | None) -> Changes:
         if version and version.listing_digest == self._digest:

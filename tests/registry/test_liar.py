@@ -1,5 +1,6 @@
 """One registry writes whatever it can sign, whenever it likes, against the real agreement."""
 
+import itertools
 import random
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.protocol.changes import Changes
 from blindpair.protocol.config import Role
-from blindpair.protocol.roster import Publication, Removal, Roster
+from blindpair.protocol.roster import Publication, Removal, Roster, sign_version
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import (
     Agenda,
@@ -24,6 +25,7 @@ from blindpair.registry.agreement import GIVE_UP_S, Memory
 from blindpair.registry.votes import Vote, vote_digest
 from tests.registry.test_agreement import Chamber
 from tests.support.federation import operator_of
+from tests.support.known_bugs import known_bug
 
 _SECRET = bytes(32)
 
@@ -188,6 +190,77 @@ def test_an_opinion_that_it_shows_to_one_registry_stops_no_removal(seed: int) ->
     chamber.sit(1, 2, 3, rounds=5)
     assert (chamber.roster().epoch, chamber.roster().changes.removals[13]) == (1, Removal.EVICTED)
     assert set(chamber.roster().changes.removals) <= {1, 2, 3, 13}
+
+
+def test_it_cannot_stop_the_rosters_by_quoting_anothers_old_wish() -> None:
+    """Here the liar is the last of the four, so its statement is read after the true one."""
+    chamber = Chamber(4)
+    chamber.sit()
+    chamber.statements[3], chamber.wants_epoch = chamber.statements[0], [2] * 4
+    chamber.sit(0, 1, 2, rounds=30)
+    assert chamber.roster().epoch == 2
+
+
+def test_nor_by_showing_each_a_receipt_for_a_call_that_only_another_holds() -> None:
+    chamber = Meddled(4, seed=0)
+    digest = vote_digest(chamber.lies[0])
+    calls = [
+        chamber.signed_by_liar(Call(1, 1000 + at, digest, _SECRET, Publication()))
+        for at in range(3)
+    ]
+    for index in (1, 2, 3) * 10:
+        receipt = chamber.signed_by_liar(Receipt(1, digest, (agendas.name_of(calls[index % 3]),)))
+        is_held = chamber.statements[index % 3 + 1].receipt
+        chamber.statements[0] = Statement(None, calls[index - 1], receipt if is_held else None)
+        chamber.sit(index, rounds=1)
+    assert chamber.roster().epoch == 1
+
+
+def with_more_grounds_than_fit(*, signs_for_one: bool = False) -> Chamber:
+    """Two others would remove nine machines, which may be the liar's own. It has seen the draw.
+
+    It shows one registry nine opinions, each on one machine, and takes them back. That registry
+    signs all nine removals, but cannot show the others why.
+    """
+    chamber, strays = Chamber(4), range(9)
+    chamber.removals[1] = chamber.removals[2] = dict.fromkeys(strays, Removal.GONE)
+    turns = itertools.cycle((1, 2, 3))
+    while not all(each.opinion for each in chamber.statements[1:]):
+        chamber.sit(next(turns), rounds=1)
+    honest = chamber.statements[1].opinion
+    assert honest
+    changes = (Changes({at: Removal.GONE}, set()).packed() for at in strays)
+    fresh, *grounds = (chamber.signed_by_liar(replace(honest.claim, changes=it)) for it in changes)
+    chamber.statements[0] = Statement(opinion=fresh, grounds=tuple(grounds))
+    chamber.sit(next(turns), rounds=1)
+    chamber.statements[0] = Statement()
+    chamber.sit(1, 2, 3, rounds=3)
+    if signs_for_one:
+        partial = chamber.statements[other := next(turns)].partial
+        assert partial
+        signature = sign_version(chamber.config, chamber.federation.registries[0], partial.version)
+        chamber.statements[0] = Statement(partial=replace(partial, signatures=((0, signature),)))
+        assert chamber.think(other).certified()
+        chamber.statements[0] = Statement()
+    return chamber
+
+
+@pytest.mark.parametrize("signs_for_one", [False, True])
+def test_a_draw_stands_though_it_keeps_the_others_versions_apart(signs_for_one: bool) -> None:
+    """Each must come to hold the roster, or it would vote for a new draw, and not a renewal."""
+    chamber = with_more_grounds_than_fit(signs_for_one=signs_for_one)
+    chamber.sit(1, 2, 3, rounds=25)
+    assert all(chamber.think(index).certified() for index in (1, 2, 3)), "the draw is spoilt"
+    assert {each.epoch for each in chamber.agreements[1:]} == {1}
+    assert all(len(versions) == 1 for versions in chamber.signed.values())
+
+
+@known_bug("N-registry-5", "the removal waits for the next listing")
+def test_nor_does_it_hold_up_a_removal_by_that() -> None:
+    chamber = with_more_grounds_than_fit()
+    chamber.removals = [{13: Removal.EVICTED}] * 4
+    chamber.sit(1, 2, 3, rounds=25)
+    assert 13 in chamber.roster().changes.removals, "the removal waits for the next listing"
 
 
 @pytest.mark.parametrize("seed", range(10))
