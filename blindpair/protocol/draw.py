@@ -18,6 +18,7 @@ Places = tuple[tuple[tuple[int, int], ...], tuple[int, ...]]  # pairs and dealer
 
 # A host has the work of two dealers, so hosts are spared dealing when the others can carry it.
 DEALERS_PER_HOST = 2
+BROKEN_SHARE = 0.25  # of the pairs. It calls for a renewal that makes new ones.
 
 
 class Past(NamedTuple):
@@ -74,8 +75,9 @@ def renew(
 ) -> Places:
     """An earlier draw's pairs and dealers, as far as they are among the `machines`.
 
-    Hosts that have lost their partners are paired with each other, unless they are `bound`: one
-    that has been away, or has had a second partner. So nobody gets another try by leaving.
+    Hosts that have lost their partners are paired with each other, but only once many pairs are
+    broken: a few such hosts may all be colluders. Nor is one that is `bound`: it has been away, has
+    had a second partner, or was drawn only to deal. So nobody gets another try by hiding.
     """
     present = {machine.key: machine for machine in _volunteers(machines)}
     single = {key: machine for key, machine in present.items() if machine.address}
@@ -83,7 +85,8 @@ def renew(
     for a, b in seats[0]:
         if a in single and b in single and single[a].group != single[b].group:
             pairs.append((single.pop(a), single.pop(b)))
-    free = [machine for key, machine in single.items() if key not in bound]
+    are_many_broken = len(pairs) <= (1 - BROKEN_SHARE) * len(seats[0])
+    free = [machine for key, machine in single.items() if are_many_broken and key not in bound]
     hosts = _Caps(rules).within([*(host for pair in pairs for host in pair), *free])
     unpaired = [host for host in hosts if host.key in single]
     pairs += _draw_pairs(_by_region(rules, reachable, unpaired, randomness), ())

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from blindpair.protocol.assignment import has_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS
+from blindpair.protocol.draw import BROKEN_SHARE
 from blindpair.protocol.roster import Roster
 from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
@@ -57,11 +58,14 @@ class Timetable:
         drawn = self._of_draw[0]
         pairs = tuple(dict.fromkeys(pair for each in self._of_draw for pair in each.pairs))
         paired_again = {key for pair in pairs[len(drawn.pairs) :] for key in pair}
-        seated = (each.key for each in drawn.listing.machines if drawn.is_seated(each.key))
+        seated = [each.key for each in drawn.listing.machines if drawn.is_seated(each.key)]
+        dealers = [key for key in seated if not drawn.partner(key)]
+        odd_one_out = next((key for key in dealers if drawn[key].address), None)
+        barred = paired_again.union(key for key in dealers if key != odd_one_out)
         bound = (
             key
             for key in seated
-            if key in paired_again or not all(each.machine(key) for each in self._of_draw)
+            if key in barred or not all(each.machine(key) for each in self._of_draw)
         )
         listing = drawn.listing
         return Renewal(
@@ -126,7 +130,7 @@ class Timetable:
             return True
         idle = sum(a in newest.removals or b in newest.removals for a, b in newest.pairs)
         back = sum(bool(drawn.partner(each.key)) for each in self._waiting)
-        return max(idle, back) >= max(1, UPHEAVAL_SHARE * len(newest.pairs))
+        return max(idle, back) >= max(1, BROKEN_SHARE * len(newest.pairs))
 
     def _spacing_s(self) -> float:
         """A dispute needs its own roster for two deadlines."""

@@ -65,9 +65,13 @@ class Town:
         self.directory.add_roster(signed)
 
     def sign_listing(self, lie: Callable[[Vote], Vote] = lambda vote: vote) -> None:
-        epoch, vote = max(self.directory.rosters, default=0) + 1, self.outlook.vote(self.now_s)
+        vote = self.outlook.vote(self.now_s)
+        self.sign_votes([lie(vote), vote, vote])
+
+    def sign_votes(self, votes: list[Vote]) -> None:
+        epoch = max(self.directory.rosters, default=0) + 1
         call = Signed(0, Call(epoch, self.now_s, bytes(32), os.urandom(32), Publication()), b"")
-        agenda, votes = Agenda(Opening(epoch, (call,) * 3)), [lie(vote), vote, vote]
+        agenda = Agenda(Opening(epoch, (call,) * 3))
         listing = derive_listing(self.federation.config, agenda, votes)
         self.directory.add_roster(self.federation.sign(listing))
 
@@ -160,6 +164,41 @@ def test_a_lost_hosts_partner_is_paired_again_and_has_it_back_when_it_returns() 
     town.attendance.presences[pairs[0][0]].draining = False
     assert town.run(10) == [0]
     assert town.roster.pairs == pairs
+
+
+def test_colluders_that_hide_their_addresses_from_the_draw_are_not_paired_up() -> None:
+    town = Town(four(40))
+    colluders, vote = {a for a, _ in town.roster.pairs[:8]}, town.outlook.vote(town.now_s + 300)
+    town.sign_votes([replace(vote, reachable=tuple(set(vote.reachable) - colluders))] * 3)
+    drawn, vote = town.roster, town.outlook.vote(town.now_s)
+    lost = {key for pair in drawn.pairs[:5] for key in pair}  # enough for a renewal to make more
+    town.sign_votes([replace(vote, reachable=tuple(set(vote.reachable) - lost))] * 3)
+    assert town.roster.listing.randomness == drawn.listing.randomness
+    assert not any(map(colluders.issuperset, town.roster.pairs))
+
+
+def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out() -> None:
+    """Few others can be dialled, so most of their seated machines only deal."""
+    federation, groups = four(16), ("lender30", "lender31")
+    for number in range(16, 400):
+        federation.add(Role.VOLUNTEER, f"{LENDERS[number % 28]}/home{number}")
+    for number in range(40):
+        federation.add(Role.VOLUNTEER, f"{groups[number % 2]}/v{number}", address="x:1")
+    town = Town(federation)
+    drawn, vote = town.roster, town.outlook.vote(town.now_s)
+    theirs = {each.key for each in drawn.listed(Role.VOLUNTEER) if each.group in groups}
+    lost = {*filter(drawn.partner, theirs), *(key for pair in drawn.pairs[:3] for key in pair)}
+    town.sign_votes([replace(vote, reachable=tuple(set(vote.reachable) - lost))] * 3)
+    assert town.roster.listing.randomness == drawn.listing.randomness
+    assert len([key for key in theirs if town.roster.partner(key)]) <= 1
+
+
+def test_a_few_hosts_that_have_had_their_partners_put_out_are_not_paired_up() -> None:
+    town = Town(four(40))
+    pairs = town.roster.pairs
+    town.remove((partner for _, partner in pairs[:4]), for_good=True)
+    town.sign_listing()
+    assert town.roster.pairs == pairs[4:]
 
 
 @pytest.mark.parametrize("bound", ["invitation", "cap"])
