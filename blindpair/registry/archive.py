@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
@@ -54,6 +55,14 @@ class Evicted(Event):
     machine: Key
 
 
+class _Opened(NamedTuple):
+    """The one attempt whose views a resting host has had opened."""
+
+    quarrel: Entry
+    convicts: set[bytes]  # among its parties, at that time
+    manifest: bytes
+
+
 class Archive:
     def __init__(self, folder: Folder, store: Store, directory: Directory, news: News) -> None:
         self._directory, self._news = directory, news
@@ -63,7 +72,7 @@ class Archive:
             Folder(folder.path / "verdicts").path,
         )
         self._rosters = Folder(folder.path / ROSTERS_FOLDER).path
-        self._opened: dict[bytes, tuple[Entry, bytes]] = {}  # by host: its quarrel, and a manifest
+        self._opened: dict[bytes, _Opened] = {}  # by host
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._has_news = asyncio.Event()
         self._has_unsaved = False
@@ -214,15 +223,21 @@ class Archive:
             return
         if not (quarrel := directory.standing.quarrel_of(reporter)):
             raise Unavailable("only a resting host's conflict is passed on")
-        self._opened = {host: it for host, it in self._opened.items() if self._is_unsettled(it[0])}
-        _, first = self._opened.setdefault(reporter, (quarrel, notice.name))
-        if first == notice.name and directory.add_notice(notice, time.time()):
+        self._opened = {
+            host: it for host, it in self._opened.items() if self._is_unsettled(host, it)
+        }
+        convicts = quarrel.parties.keys() & directory.verdicts.keys()
+        first = self._opened.setdefault(reporter, _Opened(quarrel, convicts, notice.name))
+        if first.manifest == notice.name and directory.add_notice(notice, time.time()):
             self._news.hurry(committee.members)
 
-    def _is_unsettled(self, quarrel: Entry) -> bool:
-        """Even if the ledger has since put another first. That earns a host no second view."""
-        directory = self._directory
-        return quarrel in directory.log and directory.verdicts.keys().isdisjoint(quarrel.parties)
+    def _is_unsettled(self, host: bytes, opened: _Opened) -> bool:
+        """Until the quarrel lapses, or a new verdict frees the host. It earns no second view by
+        naming a convict as its dealer, or if the ledger puts another quarrel first."""
+        directory, quarrel = self._directory, opened.quarrel
+        is_judged = quarrel.parties.keys() & directory.verdicts.keys() != opened.convicts
+        is_freed = is_judged and directory.standing.quarrel_of(host) != quarrel
+        return quarrel in directory.log and not is_freed
 
     def _take_letter(self, roster: Roster, letter: Letter, reporter: bytes) -> None:
         if reporter != letter.sender or is_in_reserve(roster, reporter):

@@ -178,6 +178,21 @@ async def test_a_host_gets_no_second_view_when_the_ledger_puts_another_quarrel_f
     assert list(directory.conflicts) == [first.name]
 
 
+@pytest.mark.parametrize("is_evicted_first", [True, False])
+async def test_a_host_gets_no_more_views_by_naming_a_convict_as_its_dealer(
+    tmp_path: Path, is_evicted_first: bool
+) -> None:
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    notices: list[Notice] = [town.complaint(town.host, town.partner, Ground.FAILED_CHECK)]
+    notices += [first := town.conflict(), town.conflict(), town.conflict()]
+    verdict = verdict_on(town.federation, [town.roster], town.dealers[0].key)
+    notices.insert(0 if is_evicted_first else 2, verdict)
+    for notice in notices:
+        await archive.take(notice, town.host.key)
+    assert list(directory.conflicts) == [first.name]
+
+
 async def test_a_volunteer_is_told_only_what_it_must_act_on(tmp_path: Path) -> None:
     town = Town(tmp_path)
     archive, directory = town.start(Ledger())
