@@ -389,4 +389,5 @@ def _entry(roster: Roster, notice: Logged) -> Entry:
     rules = roster.config.rules
     rested_s = roster.listing.starts_at_s + rules.epoch_s + rules.suspension_s
     operators = tuple(roster[key].operator for key in notice.parties)
-    return Entry(notice, operators, min(int(max(rested_s, _last_dispute_s(roster))), 2**32 - 1))
+    until_s = min(int(max(rested_s, _last_dispute_s(roster))), 2**32 - 1)
+    return Entry(notice, operators, until_s, roster.group_cap)

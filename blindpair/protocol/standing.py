@@ -34,6 +34,7 @@ class Entry(Message, dict=True):
     notice: Logged
     operators: tuple[Name, ...]  # of the notice's parties
     until_s: Count  # It lapses with the first listing of this date, in Unix time.
+    group_cap: Count = 0  # A lower cap in a later listing must not make it void.
 
     def __post_init__(self) -> None:
         if len(self.operators) != len(self.notice.parties):
@@ -123,8 +124,9 @@ class Standing:
             return None
         return rest.entry
 
-    def _has_paid(self, key: bytes, group: str) -> bool:
-        return key in self.resting or key in self._convicts or self.spent[group] >= self._cap
+    def _has_paid(self, key: bytes, group: str, former_cap: int = 0) -> bool:
+        has_no_seat = self.spent[group] >= max(self._cap, former_cap)
+        return key in self.resting or key in self._convicts or has_no_seat
 
     def _prices(self, entry: Entry) -> dict[bytes, int]:
         """Whom a quarrel or a forfeit would rest, and the seats that each would cost its group."""
@@ -139,7 +141,9 @@ class Standing:
             # a host would go free for lying just as one of its dealers was evicted.
             unpaid = [key for key in dealers if key not in self._convicts or key in self._stood_in]
             prices = dict.fromkeys(couple, HOST_PRICE) | dict.fromkeys(unpaid or dealers, 1)
-        is_void = any(self._has_paid(key, group_of(parties[key])) for key in prices)
+        is_void = any(
+            self._has_paid(key, group_of(parties[key]), entry.group_cap) for key in prices
+        )
         return {} if is_void else prices
 
     def _blames_dealers(self, accusation: Accusation) -> bool:

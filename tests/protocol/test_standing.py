@@ -190,6 +190,13 @@ def test_a_quarrel_lasts_an_hour_of_listings_and_a_void_one_never_counts() -> No
     assert not +town.directory.standing.spent
 
 
+def test_a_cap_that_falls_frees_no_cheater() -> None:
+    """Its victim is the second of a group, which the lower cap leaves only one seat."""
+    town = Town(80, cap=2).accuse((0, 2), (40, 4))
+    town.cap = 1
+    assert town.turn(300).out() >= {2, 4}
+
+
 def test_an_amendment_frees_nobody() -> None:
     town = Town().accuse((1, 2))
     federation, listing = town.federation, town.directory.newest.listing
