@@ -68,6 +68,11 @@ class Log:
         unplaced = self.unplaced()
         return [it for it in unplaced if sum(it.name in each for each in told) < config.majority]
 
+    def is_disowned(self, entry: Entry, config: Config) -> bool:
+        """Whether two of four have told us logs without it. They may have heard a rival first."""
+        told = (self._heard[each.key] for each in config.registries)
+        return sum(bool(each) and entry.name not in each for each in told) >= witnesses(config)
+
     def turn_to(self, epoch: int, date_s: int, cap: int) -> None:
         """The newest listing, and the epoch of its draw. Listings are the log's only clock.
 

@@ -50,16 +50,14 @@ class Outlook:
         fit, newest = list(filter(self.attendance.is_admitted, self.fit())), self._newest()
         machines = [presence.enrolment.machine for presence in fit]
         volunteers = [each.key for each in machines if each.role is Role.VOLUNTEER]
-        timetable, rests = self._timetable(fit, now_s), self._directory.standing.resting.items()
+        timetable = self._timetable(fit, now_s)
         renewal = timetable.renewal() if timetable else None
         return Vote(
             enrolments=tuple(presence.enrolment for presence in fit),
             reachable=tuple(each.enrolment.machine.key for each in fit if each.reachable),
             former_pairs=newest.pairs if newest else (),
             evicted_mirrors=tuple(sorted(self._directory.evicted_mirrors)),
-            resting=tuple(
-                (key, it.operator, it.seats) for key, it in rests if key in self._overdue
-            ),
+            resting=self._rests_to_vote(),
             departed=tuple((each.key, each.operator) for each in self._departed(set(volunteers))),
             newcomers=tuple(key for key in volunteers if newest and not newest.is_seated(key)),
             renewal=(renewal,) if renewal else (),
@@ -118,6 +116,17 @@ class Outlook:
                 or it.group not in fallen
             ]
         return Timetable(rosters, fit, now_s, self.attendance.is_starting)
+
+    def _rests_to_vote(self) -> tuple[tuple[bytes, str, int], ...]:
+        """Of a quarrel that is in our log alone, only its maker's. A host can tell each registry
+        another complaint, and a liar's vote would be the second for them all."""
+        log, config = self._directory.log, self._directory.config
+        return tuple(
+            (key, rest.operator, rest.seats)
+            for key, rest in log.standing.resting.items()
+            if key in self._overdue
+            and (key == rest.entry.notice.parties[0] or not log.is_disowned(rest.entry, config))
+        )
 
     def _fallen(self) -> set[str]:
         """The groups with no seat left."""

@@ -5,6 +5,7 @@ import time
 from typing import cast
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout, rights
@@ -14,7 +15,12 @@ from blindpair.ledger.dated import SLACK_S, dated
 from blindpair.ledger.store import ABSENT, Change, Entry, Store, _transaction
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Ground
+from blindpair.protocol.roster import Publication
+from blindpair.registry.agenda import Agenda, Call, Opening, Signed
+from blindpair.registry.attendance import Attendance
 from blindpair.registry.ordering import WRITE_S, _name, order, places
+from blindpair.registry.outlook import Outlook
+from blindpair.registry.votes import derive_listing
 from tests.support.quarrels import Town
 
 LIAR = 3
@@ -130,3 +136,28 @@ async def test_more_entries_than_a_slot_holds_keep_their_order() -> None:
         await settle(town, [town.directory, other], slots)
     assert not other.log.unplaced()
     assert [word.entry.name for word in other.log.in_order()] == names
+
+
+@pytest.mark.parametrize(("accused", "unlisted"), [((2, 4, 6), {0}), ((2, 2, 6), {0, 2})])
+def test_a_liars_vote_does_not_let_one_host_rest_a_dealer_at_each_registry(
+    accused: tuple[int, ...], unlisted: set[int]
+) -> None:
+    """The host tells each another complaint at once. Each then finds the others' void."""
+    town, readers = Town(), list[Directory]()
+    for dealer in accused:
+        readers.append(town.reader())
+        readers[-1].add_notice(town.complaint(0, dealer), 0)
+    rests = {key: it for reader in readers for key, it in reader.standing.resting.items()}
+    for (index, teller), (_, hearer) in itertools.permutations(enumerate(readers), 2):
+        hearer.add_words(teller.log.in_order(), town.federation.registries[index].public)
+    votes = []
+    for reader in readers:
+        outlook = Outlook(attendance := Attendance(reader, 0))
+        for machine in town.federation.machines:
+            attendance.join(machine.key, town.federation.enrolment(machine)).reachable = True
+        outlook.tick(0)
+        votes.append(outlook.vote(reader.newest.listing.expires_at_s))
+    lie = replace(votes[0], resting=tuple((key, it.operator, 1) for key, it in rests.items()))
+    call = Signed(0, Call(2, 0, bytes(32), bytes(32), Publication()), b"")
+    listing = derive_listing(town.federation.config, Agenda(Opening(2, (call,) * 4)), [*votes, lie])
+    assert {at for at, it in enumerate(town.volunteers) if it not in listing.machines} == unlisted
