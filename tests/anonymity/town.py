@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
+from unittest import mock
 
 from blindpair.base.codec import encode
 from blindpair.client.book import Book
@@ -128,15 +129,19 @@ class _Caller:
 class Town:
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.scenario, self._random = scenario, Random(seed)
+        # Keys decide the pairs and the committees, so a run repeats only if they follow the seed.
+        self._seeded_keys = mock.patch.object(os, "urandom", Random(f"keys {seed}").randbytes)
+        issuer_key()  # All towns share it, so it must use up the seed of none.
         hosts = 2 * (scenario.pairs + scenario.reserve)
-        self._world = world = Rehearsal(
-            hosts,
-            10_000,
-            scenario.gateways,
-            batch_s=scenario.batch_s,
-            max_pairs=scenario.pairs,
-            cover_floor=scenario.cover_floor,
-        )
+        with self._seeded_keys:
+            self._world = world = Rehearsal(
+                hosts,
+                10_000,
+                scenario.gateways,
+                batch_s=scenario.batch_s,
+                max_pairs=scenario.pairs,
+                cover_floor=scenario.cover_floor,
+            )
         self._rules, world.now_s = world.rules, _OPENS_AT_S - 2 * world.rules.batch_s
         self._cores: dict[bytes, Core] = {
             key: _Lenient(world.directory, world.random) for key in world.cores
@@ -179,10 +184,10 @@ class Town:
         return [at_s - self._submitted_at_s[manifest] for manifest, at_s in started]
 
     def run(self) -> View:
-        self._open()
-        for at_s, ask in self._asks:
-            self._invite(_OPENS_AT_S + at_s, ask)
-        with blank_tokens():
+        with self._seeded_keys, blank_tokens():
+            self._open()
+            for at_s, ask in self._asks:
+                self._invite(_OPENS_AT_S + at_s, ask)
             while self._unfinished:
                 assert self._world.play_next()
         self._committees.finish()
