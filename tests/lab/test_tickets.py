@@ -10,6 +10,7 @@ from blindpair_lab.cheating.orders import Trick
 from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
+from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.workloads.workload import Ask
 from tests.support.known_bugs import known_bug
 
@@ -54,6 +55,8 @@ def test_no_swindle_costs_an_answer_or_a_second_token(swindle: Swindle) -> None:
 
 
 def a_false_refusal(schedule: Schedule) -> Schedule:
+    """Of every submission, or the one ask might get through by luck."""
+    substitute("blindpair_lab.simulation.faults", _SWINDLES_IN=2**64)
     lying = ScheduledFault(0, Harm.SWINDLE, "gateway", 30, swindle=Swindle.REFUSAL_AND_CHARGE)
     return staged(schedule, [Ask("?", 32, schedule.seed, 0)], lying)
 

@@ -34,8 +34,8 @@ def a_retry_starts_a_token_late(_: object) -> None:
     """With the device's check off, which would stop every such token."""
     create = Attempt.__init__
 
-    def create_late(attempt: Attempt, *parts: Any) -> None:
-        create(attempt, *parts)
+    def create_late(attempt: Attempt, *parts: Any, **named: Any) -> None:
+        create(attempt, *parts, **named)
         attempt.start -= bool(attempt.start)
 
     substitute(Attempt, __init__=create_late)
