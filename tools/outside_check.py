@@ -701,13 +701,17 @@ def stallers(record: Record) -> Iterator[str]:
 
 
 def unsigned_cheaters(record: Record) -> Iterator[str]:
-    """Such a lie counts as detected as it is told, unless its victim was in another's quarrel just
-    then. In any case it does once the roster parts its teller from anyone, or removes it."""
-    work = list(_work_given(record))
-    heard = (line for line in reversed(record.of["stall"]) if _had_its_victim_a_voice(record, line))
-    for machine, lied_at in {line["machine"]: line["at"] for line in heard}.items():
-        if (lasted_s := _last_work_at(work, machine) - lied_at) > EXCLUSION_S:
-            yield f"staller: {machine[:8]} got work {lasted_s:.1f} s after it lied"
+    """Such a lie counts as detected as it is told.
+
+    A forging dealer's line marks only the start of its attempt. So every lie also counts from when
+    the roster parts its teller from anyone, or removes it.
+    """
+    work, forgers = list(_work_given(record)), _forging_dealers(record)
+    told = {line["machine"]: line for line in reversed(record.of["stall"]) if line.get("committee")}
+    for machine in sorted(told.keys() - forgers):
+        if (lasted_s := _last_work_at(work, machine) - told[machine]["at"]) > EXCLUSION_S:
+            cause = "" if _had_its_victim_a_voice(record, told[machine]) else ", to one who was out"
+            yield f"staller: {machine[:8]} got work {lasted_s:.1f} s after it lied{cause}"
     first_lies = {line["machine"]: line["at"] for line in reversed(record.of["stall"])}
     for machine, lied_at in first_lies.items():
         noticed = (
@@ -721,9 +725,7 @@ def unsigned_cheaters(record: Record) -> Iterator[str]:
 
 
 def _had_its_victim_a_voice(record: Record, stall: Line) -> bool:
-    """A forging dealer's line marks only the start of its attempt, and not any lie's detection."""
-    if not stall.get("committee") or stall["machine"] in _forging_dealers(record):
-        return False
+    """One in another's quarrel has none. That explains a broken promise, and does not excuse it."""
     victim = _victim_of(stall)
     others = (each for each in _quarrels(record) if each.liar != stall["machine"])
     return punished_at(record).get(victim, math.inf) > stall["at"] and not any(

@@ -107,7 +107,8 @@ def _void_spans(history: History, liar: Conduct, lie: Corruption) -> list[Span]:
     for party in (each for each in history.volunteers if each.keys & others):
         rests = (it for it in party.rests if not any(map(liar.has_key, it.parties[:2])))
         spans += [(rest.at, rest.until_at) for rest in rests]
-        spans += [] if party.evicted_at is None else [(party.evicted_at, math.inf)]
+        if party.evicted_at is not None and not _may_stand_in(history, party, liar, lie):
+            spans.append((party.evicted_at, math.inf))
         spans += _without_seats(history, party)
     void, due_at = list[Span](), lie.at + _detection_s(lie)
     # A verdict on the liar's partner frees the liar, and leaves nobody to complain of it.
@@ -117,6 +118,20 @@ def _void_spans(history: History, liar: Conduct, lie: Corruption) -> list[Span]:
             void.append((from_at, until_at))
             due_at = max(due_at, until_at + CHECKED_WITHIN_S)
     return void
+
+
+def _may_stand_in(history: History, convict: Conduct, liar: Conduct, lie: Corruption) -> bool:
+    """A convict stands for one dealer in one failed check, which is then not void."""
+    dealers = _committee(history, liar, lie)[2:]
+    failed_beside_it = {
+        each.manifest
+        for host in history.volunteers
+        for each in (*host.corruptions, *host.forgeries)
+        if host.keys.intersection((committee := _committee(history, host, each))[:2])
+        and convict.keys.intersection(committee[2:])
+    }
+    out = [it for it in history.volunteers if it.keys.intersection(dealers) and it.evicted_at]
+    return out == [convict] and failed_beside_it == {lie.manifest}
 
 
 def _was_freed(volunteer: Conduct, rest: Rest) -> bool:
@@ -250,10 +265,13 @@ def _objections_to_rests(history: History, volunteer: Conduct) -> Iterator[str]:
         elif _lacks_its_denial(history, parties, cheaters, rest) and volunteer in parties[2:]:
             yield f"rested from {rest.at:.1f} s as a dealer, though no check had failed"
     if (at := volunteer.suspended_at) is not None:
-        spans = [(it.at, it.until_at) for it in volunteer.rests] + _without_seats(
-            history, volunteer
-        )
-        if not any(from_at <= at for from_at, _ in spans):
+        spans = [(it.at, it.until_at) for it in volunteer.rests]
+        # A roster may lag behind the log, but a rest that has long ended is no ground for it.
+        if not any(
+            from_at <= at
+            and _counted_s(history, until_at, at, history.ledger_outages) <= EXCLUSION_S
+            for from_at, until_at in (*spans, *_without_seats(history, volunteer))
+        ):
             yield f"was suspended at {at:.1f} s, in no quarrel, and its group had seats left"
 
 

@@ -560,6 +560,20 @@ def test_a_liar_may_stay_in_only_while_its_victim_has_just_lost_its_voice(
     assert (Kind.LATE_EXCLUSION not in {each.kind for each in found}) == may_stay_in
 
 
+@pytest.mark.parametrize(("convicts", "may_stay_in"), [("c", False), ("cd", True), ("b", True)])
+def test_one_dealers_eviction_excuses_no_host(convicts: str, may_stay_in: bool) -> None:
+    others = (Conduct(key, frozenset(key), [Corruption(1, "")], 4.0) for key in convicts)
+    found = check(replace(clean(), volunteers=among(replace(CHEATER, evicted_at=None), *others)))
+    late = {each.subject for each in found if each.kind is Kind.LATE_EXCLUSION}
+    assert (CHEATER.name not in late) == may_stay_in
+
+
+@pytest.mark.parametrize(("at", "is_allowed"), [(39.0, True), (39.1, False)])
+def test_a_rest_that_has_long_ended_excuses_no_suspension(at: float, is_allowed: bool) -> None:
+    freed = replace(resting("b", rest(6, "bxcd", 9)), suspended_at=at)
+    assert (check(replace(clean(), volunteers=among(JUDGED, freed))) == []) == is_allowed
+
+
 @pytest.mark.parametrize(
     ("earlier", "worked_at", "is_in_time"),
     [("xefg", 21.0, True), ("xefg", 35.1, False), ("efxg", 21.0, False), ("", 21.0, False)],

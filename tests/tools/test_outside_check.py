@@ -264,6 +264,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("c was suspended, and never lied", suspending("c") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("d was suspended, and never lied", suspending("d") | kin_evicted(3)),
     ("30.1 s after it lied", {"stall": QUARREL, "work": C_AGAIN | {"at": 132.1}}),
+    ("to one who was out", {"stall": QUARREL, "again": LIED_AGAIN, "work": C_AGAIN}),
     ("was suspended, and never lied", suspending("b", "d", "e") | TWO_VICTIMS),
     ("c was struck off, and then in service again", freed(verdict_at=186)),
     ("went back from [1, 1] to [1, 0]", {"roster again": {"version": [1, 0]}}),
