@@ -28,6 +28,7 @@ from blindpair.registry.agreement import Agreement, Memory, decode_memory
 from blindpair.registry.votes import Vote, derive_listing, open_vote, vote_digest
 from blindpair_lab.local.plan import FEDERATION
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 
 
 class Chamber:
@@ -302,12 +303,19 @@ def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -
 
 
 @pytest.mark.parametrize("size", [3, 4])
-@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(
+    ("is_restored", "is_shown"),
+    [
+        (False, False),
+        (True, True),
+        pytest.param(True, False, marks=known_bug("N-registry-4", "two rosters")),
+    ],
+)
 def test_lost_disks_and_a_restore_together_bring_no_second_roster(
-    size: int, is_restored: bool
+    size: int, is_restored: bool, is_shown: bool
 ) -> None:
     """The last registry misses the first roster. Then only registry 0, now away, remembers it,
-    and the machines. One of them joins the last registry."""
+    and the machines. One of them may show it to the last registry."""
     chamber = Chamber(size)
     chamber.sit(*chamber.seats[:-1])
     first = chamber.roster()
@@ -315,6 +323,7 @@ def test_lost_disks_and_a_restore_together_bring_no_second_roster(
         chamber.agreements[index] = chamber.seat(index, Memory())
     if is_restored:
         chamber.agenda, chamber.statements = None, [Statement()] * size
+    if is_shown:
         chamber.shown[size - 1] = first.signed.certificate.version
     chamber.sit(*chamber.seats[1:], rounds=60)
     second = chamber.roster()
