@@ -37,6 +37,9 @@ TERM_BITS = 24
 SECURITY_BITS = 40
 """A MAC protects a word only if the ring has this many bits to spare above it."""
 
+CHECKPOINT_HEADER = "checkpoint"
+"""The tensor that marks a file as the other form of model, which `checkpoint/` reads."""
+
 _MOST_RING_BITS = 64
 _MOST_DIGIT_BITS = 5
 _TOP_BITS = range(4, 12)  # a DPF has one bit more
@@ -323,6 +326,10 @@ def parse(data: bytes) -> Model:
     """The model in a file that `save` wrote. Raises `ModelFault` for anything else."""
     try:
         tensors = safetensors.numpy.load(data)
+        _require(
+            CHECKPOINT_HEADER not in tensors,
+            "it is an imported checkpoint, which only `blindpair reference` can run so far",
+        )
         parts = msgspec.json.decode(tensors.pop("header").tobytes(), type=dict[str, object])
     except (safetensors.SafetensorError, KeyError, ValueError, msgspec.DecodeError):
         raise ModelFault("the model file is not safetensors with a JSON header") from None

@@ -177,12 +177,19 @@ def reference(
     seed: Seed = 0,
     max_tokens: MaxTokens = 300,
     model: ModelName = "tiny",
-    temperature: Temperature = 1,
+    temperature: Annotated[
+        float | None, typer.Option(help="As for `ask`. An imported checkpoint has only its own.")
+    ] = None,
 ) -> None:
     """Print the plaintext answer, which the network's must equal."""
     from blindpair.model import catalogue
+    from blindpair.model.checkpoint import file
+    from blindpair.model.checkpoint import reference as imported
     from blindpair.model.reference import answer
 
-    sys.stdout.write(
-        answer(catalogue.load(model), read_prompt(prompt), seed, max_tokens, temperature)
-    )
+    if model not in catalogue.SHIPPED and file.is_checkpoint(path := Path(model)):
+        text = imported.answer(file.load(path), read_prompt(prompt), seed, max_tokens, temperature)
+    else:
+        temperature = 1 if temperature is None else temperature
+        text = answer(catalogue.load(model), read_prompt(prompt), seed, max_tokens, temperature)
+    sys.stdout.write(text)
