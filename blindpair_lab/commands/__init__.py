@@ -9,6 +9,7 @@ def register(app: typer.Typer) -> None:
     """Add them to `blindpair`, which finds this function through an entry point."""
     app.command()(models.quantise)
     app.command()(models.train)
+    app.command("import")(models.import_checkpoint)
     app.command()(odds.odds)
     bench.app.command("engine")(bench.bench_engine)
     bench.app.command("front")(bench.bench_front)

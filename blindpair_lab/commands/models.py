@@ -1,12 +1,14 @@
-"""Commands that make models. `train` needs the lab's extra of that name, which is PyTorch."""
+"""Commands that make models. `train` and `import` each need the lab's extra of that name."""
 
 import enum
+import hashlib
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, ModelFault
 
 _MOST_SCORED_PARAGRAPHS = 400
 
@@ -76,3 +78,47 @@ def train(
     trainer.plot(out.stem, out.with_suffix(".png"))
     bits = corpus.bits_per_character(model, held_out[:_MOST_SCORED_PARAGRAPHS])
     typer.echo(f"{model.digest.hex()}\n{bits:.3f} bits a character on held-out text")
+
+
+def import_checkpoint(
+    checkpoint: Annotated[str, typer.Argument(help="A name at Hugging Face, or a folder.")],
+    out: Annotated[Path, typer.Argument(help="The model file to write.")],
+    temperature: Annotated[float, typer.Option(help="The only one that it will have.")] = 0.7,
+    calibration: Annotated[
+        Path | None, typer.Option(help="Text like your prompts, to help choose the scales.")
+    ] = None,
+    held_out: Annotated[
+        Path | None, typer.Option(help="Other text, on which to measure the loss too.")
+    ] = None,
+    threads: Annotated[int, typer.Option(min=1, help="For the float model.")] = 1,
+) -> None:
+    """Convert a pretrained GPT-2 or Llama. Prints its hash, and its loss on held-out text."""
+    if not 0.3 <= temperature <= 2:
+        raise BadInput("the temperature must be from 0.3 to 2")
+    if not out.parent.is_dir():
+        raise BadInput(f"there is no folder {out.parent}")
+    if out.exists():  # Calibration uses floats, so importing again may not give the same file.
+        raise BadInput(f"{out} exists already")
+    texts = _read_text(calibration), _read_text(held_out)
+    try:
+        from blindpair_lab.models.importing import importer, pretrained
+    except ModuleNotFoundError as error:
+        raise BadInput(f"{error.name} is missing: pip install './blindpair_lab[import]'") from None
+
+    say = partial(typer.echo, err=True)
+    try:
+        source = pretrained.Pretrained(checkpoint, threads)
+        data, found = importer.run(source, out.stem, temperature, *texts, say)
+    except (BadInput, ModelFault) as reason:
+        raise BadInput(f"cannot import {checkpoint}: {reason}") from None
+    out.write_bytes(data)
+    typer.echo(hashlib.sha256(data).hexdigest())
+    for title, fidelity in found.items():
+        typer.echo(f"Held out, {title}: {fidelity}")
+
+
+def _read_text(path: Path | None) -> str | None:
+    try:
+        return path.read_text("utf-8") if path else None
+    except UnicodeDecodeError:
+        raise BadInput(f"{path} is not UTF-8") from None

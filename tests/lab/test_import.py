@@ -1,0 +1,149 @@
+"""Importing a pretrained model. The last tests need the lab's extra, `import`."""
+
+import hashlib
+import importlib.util
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from blindpair.base.errors import BadInput, ModelFault
+from blindpair.model.checkpoint import file
+from blindpair.model.checkpoint.reference import Draw, sample, token_weights
+from blindpair.model.checkpoint.tables import MOST_TOKENS, WIDEST_BITS, Wire
+from blindpair_lab.models.importing import fidelity, floats
+from blindpair_lab.models.importing.convert import convert
+from blindpair_lab.models.importing.floats import Floats
+from tests.support.checkpoints import (
+    CONFIGS,
+    FORMS,
+    TEMPLATE,
+    checkpoint,
+    float_model,
+    texts,
+    weights,
+)
+from tests.support.network import blindpair
+
+needs_extra = pytest.mark.skipif(
+    not importlib.util.find_spec("transformers"), reason="needs PyTorch and transformers"
+)
+LOGIT = Wire(12, 8)
+RANKS = np.arange(MOST_TOKENS)
+OCTAVES = {
+    "flat": np.random.default_rng(0).normal(size=MOST_TOKENS),
+    "Zipf's law": -np.log2(1 + RANKS),
+    "two that differ by half an octave": np.where(RANKS < 2, -RANKS / 2, -40),
+    "one that weighs as much as all others": np.where(RANKS, -16.5, 0),
+    "a tail that is just too light": np.where(RANKS, -25, 0),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_the_integers_follow_the_floats_on_texts_that_calibration_never_saw(form: str) -> None:
+    source, model = float_model(form), checkpoint(form)
+    assert [bool(block.attention.heads[0].anchors) for block in model.blocks] == [False, True]
+    found = fidelity.measure(
+        model, lambda tokens: source.logits(source.stream(TEMPLATE.prefix, tokens)), texts(1, 6)
+    )
+    assert abs(found.loss) < 0.02
+    assert found.agreement > 0.8  # Random logits are often nearly tied.
+    assert found.sampler_distance < 0.05
+
+
+@pytest.mark.parametrize("shape", OCTAVES)
+@pytest.mark.parametrize("peak", [40, 131, 249])
+def test_the_sampler_is_near_softmax_wherever_the_largest_logit_is(shape: str, peak: int) -> None:
+    logits = np.rint((peak + OCTAVES[shape]) * 2**LOGIT.low).astype(np.int64)
+    assert fidelity.sampler_distance(LOGIT, logits) < 0.05
+
+
+def test_no_total_of_weights_outgrows_its_word() -> None:
+    for octave in range(4):
+        total = token_weights(LOGIT, np.full(MOST_TOKENS, octave << LOGIT.low), 0).sum()
+        assert total < 2 ** (WIDEST_BITS - 1)
+
+
+@pytest.mark.parametrize("fraction", [0, 2**16 - 1])
+def test_a_token_without_weight_is_never_drawn(fraction: int) -> None:
+    logits = np.array([0, 100, 100, 0]) << LOGIT.low
+    assert sample(LOGIT, logits, Draw(fraction, fraction % 16, 15)) == (2 if fraction else 1)
+
+
+@pytest.mark.parametrize(
+    ("form", "change", "reason"),
+    [
+        ("gpt2", {"model_type": "bert"}, "its form is bert"),
+        ("gpt2", {"activation_function": "relu"}, "activation_function is relu"),
+        ("gpt2", {"scale_attn_by_inverse_layer_idx": True}, "inverse_layer_idx is True"),
+        ("gpt2", {"n_embd": 16}, "width is under 32"),
+        ("llama", {"rope_parameters": {"rope_type": "yarn"}}, "rope_type is yarn"),
+        ("llama", {"vocab_size": 128_256}, "128,256 tokens"),
+        ("llama", {"quantization_config": {"bits": 4}}, "already quantised"),
+    ],
+)
+def test_another_form_is_refused(form: str, change: dict[str, object], reason: str) -> None:
+    with pytest.raises(BadInput, match=reason):
+        floats.read(CONFIGS[form] | change, weights(form))
+
+
+@pytest.mark.parametrize(
+    ("factor", "reason"),
+    [(np.nan, "not finite"), (0, "has no scale"), (1e-7, "to fit 16 bits")],
+)
+def test_weights_that_fit_no_wire_are_refused(factor: float, reason: str) -> None:
+    changed = weights("llama")
+    changed["model.layers.0.mlp.down_proj.weight"] *= factor
+    with pytest.raises((BadInput, ModelFault), match=reason):
+        convert(floats.read(CONFIGS["llama"], changed), "", TEMPLATE, texts(0, 2), 1)
+
+
+def test_no_file_is_overwritten(tmp_path: Path) -> None:
+    (out := tmp_path / "model").write_text("kept")
+    result = blindpair("import", tmp_path, out)
+    assert (result.returncode, out.read_text()) == (2, "kept")
+    assert "exists already" in result.stderr
+
+
+def write_folder(folder: Path, form: str, tensors: dict[str, Floats]) -> None:
+    settings = {
+        "tokenizer_class": "PreTrainedTokenizerFast",
+        "eos_token": "<end>",
+        "chat_template": "w3 w4 {{ messages[0].content }} <end> w5",
+    }
+    config = CONFIGS[form] | {"bos_token_id": 0, "eos_token_id": 0}
+    (folder / "config.json").write_text(json.dumps(config))
+    (folder / "tokenizer.json").write_text(TEMPLATE.tokenizer)
+    (folder / "tokenizer_config.json").write_text(json.dumps(settings))
+    safetensors.numpy.save_file(tensors, folder / "model.safetensors")
+
+
+@needs_extra
+@pytest.mark.parametrize("form", FORMS)
+def test_a_folder_is_imported_and_follows_its_own_library(form: str, tmp_path: Path) -> None:
+    from blindpair_lab.models.importing.pretrained import Pretrained
+
+    write_folder(tmp_path, form, weights(form))
+    result = blindpair("import", tmp_path, out := tmp_path / "out")
+    assert result.returncode == 0, result.stderr
+    assert result.stdout.startswith(hashlib.sha256(out.read_bytes()).hexdigest())
+    assert "perplexity" in result.stdout
+    model = file.load(out)
+    assert vars(model.template) | {"tokenizer": ""} == vars(TEMPLATE) | {"tokenizer": ""}
+
+    source, (tokens,) = Pretrained(str(tmp_path), threads=1), texts(1, 1)
+    ours = source.floats.logits(source.floats.stream(TEMPLATE.prefix, tokens))
+    assert np.allclose(ours, source.logits(tokens), atol=1e-3)
+
+
+@needs_extra
+def test_missing_weights_are_not_made_up(tmp_path: Path) -> None:
+    from blindpair_lab.models.importing.pretrained import Pretrained
+
+    tensors = weights("llama")
+    del tensors["model.norm.weight"]
+    write_folder(tmp_path, "llama", tensors)
+    with pytest.raises(BadInput, match=r"lack model\.norm\.weight"):
+        Pretrained(str(tmp_path), threads=1)
