@@ -33,6 +33,9 @@ tests use each. What is left in these packages is a defence or a measured saving
 Privacy and right answers rest on more than 25 files. We listed those that hold a secret, decide who sees one, or decide what is accepted, and
 `docs/CODE.md` names what was left off and what holds it instead. A test fails if a listed file is missing or the list passes 4,000 lines.
 
+The limits later became 30 files and 5,000 lines, and lots, the lagged layer and polls in fragments took the list to 5,152. We kept the limits.
+`client/draft.py`, which now holds an attempt's secrets, took the place of `protocol/polls.py`, which holds none. No code shrank: an auditor still has to read both.
+
 ## Harnesses
 
 The anonymity study and the study of the slowest answers each had an event heap and a gateway's shell of their own. They now use the rehearsal's.
