@@ -31,3 +31,6 @@ At first the padding kept its 32 entries at a time, which now made up for an eig
 **Still open (N-gate-1).** A gateway that also holds credit can name 64 made-up machines with each token, and their payouts stay for good. To refuse them, the gate would need every epoch's roster. It has only the one in which the keys last changed.
 
 **Tests.** `tests/ledger/test_shedding.py` fills three real replicas with a quota of 8 MiB. `tests/ledger/test_federation.py` has real registries, issuers and a client go through the loss of the only key.
+
+**The fold was slow.** On a crowded machine, 12,000 records once outlasted that test's minute. They were read in 256 ranges, and a slice was bounded by its records' bytes, which tickets had made 594 each: about 1,900 round trips, by count.
+A slice is now bounded by the machines that it pays, and small buckets are read eight at a time: about 500. On that machine the fold went from 29 s to 12 s, in one run each. The two changes were not timed apart.

@@ -5,12 +5,14 @@ from functools import partial
 from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, short_spans
+from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Store, Transaction, slices, span_of
 
-# A machine's key takes 32 bytes of a record, and its payout two of the 2,048 comparisons that etcd
-# allows in one transaction.
-_SLICE_BYTES = 32 * 900
+# Of the keys of the machines that a slice pays. Each payout takes two of the 2,048 comparisons that
+# etcd allows in one transaction.
+_PAYEES_BYTES = 32 * 900
+_SMALL_BUCKET = 256  # records
+_SMALL_BUCKETS_AT_ONCE = 8
 _FEW_EPOCHS = 4
 _MOST_DIGITS = 20
 
@@ -24,24 +26,32 @@ async def fold_retired_epoch(store: Store) -> None:
     epoch = records.totals(totals).folded_below
     if epoch >= records.number(floor):
         return
-    for prefix in await _prefixes(store, epoch):
-        for span in await short_spans(store, *span_of(prefix)):
+    for first, end in await _ranges(store, epoch):
+        for span in await short_spans(store, first, end):
             entries = (await store.between(*span, await store.revision())).items()
-            for keys in slices({key: entry.value for key, entry in entries}, _SLICE_BYTES):
+            payees = {key: _payees(key, entry.value) for key, entry in entries}
+            for keys in slices(payees, _PAYEES_BYTES):
                 if not await store.transact(partial(_fold, epoch, keys)):
                     return
     following = await _next_epoch(store, epoch, records.number(floor))
     await store.transact(partial(_fold, epoch, [], following=following))
 
 
-async def _prefixes(store: Store, epoch: int) -> list[str]:
-    """Together they cover the epoch's records. A sparse epoch is not worth 256 ranges."""
-    prefixes = []
+def _payees(key: str, value: bytes) -> bytes:
+    return b"".join(read_audit(0, {key: value}).payouts)
+
+
+async def _ranges(store: Store, epoch: int) -> list[Span]:
+    """Together they cover the epoch's records. Each costs round trips, however few it holds."""
+    ranges = []
     for whole in (f"{prefix}{epoch}/" for prefix in records.BY_EPOCH):
-        buckets = [whole + bucket for bucket in records.BUCKETS]
-        is_crowded = await store.count(*span_of(buckets[0]), WALK_TIMEOUT_S) >= CROWDED_BUCKET
-        prefixes += buckets if is_crowded else [whole]
-    return prefixes
+        buckets = [span_of(whole + bucket) for bucket in records.BUCKETS]
+        in_a_bucket = await store.count(*buckets[0], WALK_TIMEOUT_S)
+        step = _SMALL_BUCKETS_AT_ONCE if in_a_bucket < _SMALL_BUCKET else 1
+        ends = zip(buckets[::step], buckets[step - 1 :: step], strict=True)
+        joined = [(first, end) for (first, _), (_, end) in ends]
+        ranges += joined if in_a_bucket >= CROWDED_BUCKET else [span_of(whole)]
+    return ranges
 
 
 async def _next_epoch(store: Store, epoch: int, floor: int) -> int:

@@ -269,9 +269,10 @@ async def test_the_revision_does_not_tell_whether_a_batch_was_empty(store: Store
         assert await store.revision() == before + 1
 
 
-async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store) -> None:
-    *spent, short = (Book.made_up() for _ in range(252))
-    for book in spent[:250]:  # So the epoch looks crowded, and is read in buckets.
+@pytest.mark.parametrize("crowd", [250, 256])
+async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store, crowd: int) -> None:
+    *spent, short = (Book.made_up() for _ in range(crowd + 2))
+    for book in spent[:crowd]:  # So the epoch looks crowded, and is read in 32 ranges, or in 256.
         book.id = TokenId(0, b"\0" + os.urandom(31))
     await enter(store, *spent, current := Book.made_up(1))
     await write_batch(store, {short.id: short.use(0, 9, OTHERS)}, 0)
@@ -285,8 +286,8 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store) -
     with pytest.raises(TokenExpired):
         await Accounts(store).draw("opening", 1, b"late", 0)
     assert (list(audit.tokens), audit.draws) == ([current.id], [])
-    assert (audit.drawn, audit.charged) == (5000, 253)
-    assert audit.payouts == Counter(MEMBERS * 252 * 300 + OTHERS * 9)
+    assert (audit.drawn, audit.charged) == (5000, crowd + 3)
+    assert audit.payouts == Counter(MEMBERS * (crowd + 2) * 300 + OTHERS * 9)
 
 
 @pytest.mark.parametrize(
