@@ -38,6 +38,9 @@ _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Max-Age": "7200",
 }
+# The page's polls name no type, since a browser would ask our leave before each that did.
+# Apple's HTTP library may then fill in the second.
+_NO_TYPE = (b"", b"application/x-www-form-urlencoded")
 _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other websites.
 _HEADERS_MAX = 48
 _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
@@ -280,8 +283,7 @@ class _Connection(asyncio.Protocol):
         self._path = self._url.partition(b"?")[0].decode("latin-1")
         self._route = route = self._server.route(self._parser.get_method(), self._path)
         kind = self._headers.get(b"content-type", b"").partition(b";")[0].strip().lower()
-        # The page's polls name no type, since a browser would ask our leave before each that did.
-        if route.accepts and kind and kind != route.accepts.encode():
+        if route.accepts and kind != route.accepts.encode() and kind not in _NO_TYPE:
             reason = f"expected {route.accepts}"
             raise _BadRequest(Reply.error(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, reason))
         self._check_size(int(self._headers.get(b"content-length", 0)))

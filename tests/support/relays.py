@@ -33,7 +33,8 @@ async def check_only_ciphertext_crosses(port: int, gateway: bytes, seen: list[by
     of_a_page = plain.replace(f"Content-Type: {ohttp.REQUEST_TYPE}\r\n".encode(), b"")
     assert of_a_page != plain
     assert (await exchange(port, of_a_page))[0] == 200
-    assert seen[0] == seen[1] == seen[2]
+    await exchange(port, raw_post(path, "application/x-www-form-urlencoded", b"sealed"))
+    assert seen[0] == seen[1] == seen[2] == seen[3]
     assert seen[0].startswith(f"POST {ohttp.GATEWAY_PATH} ".encode())
     assert seen[0].endswith(b"\r\n\r\nsealed")
     assert "mark" not in head
