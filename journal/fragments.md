@@ -24,7 +24,7 @@ N-link-1 stays open: the retry still needs a poll, since its manifest covers the
 |---|---|---|---|---|---|
 | 1.98 MB | 0.65 | 0.11 | 0.10 | 2.84, where it was reckoned at 7.3 | **3.8** |
 
-So the aim of 3 MB is met only without headers. We guessed 600 bytes of them for each call, and found about 1,500. The browser may be sending a preflight before every poll; that was not checked. Sending a roster as its difference from the last would save 0.4 MB more.
+So the aim of 3 MB is met only without headers. We guessed 600 bytes of them for each call, and found about 1,500. The browser sent a preflight before every poll; [without it](a-review-of-the-front.md) a visit takes 3.3 MB. Sending a roster as its difference from the last would save 0.4 MB more.
 
 **The servers' time for a question is not halved.** `bench federation`, with 200 stand-ins at 10 asks a second, ran beside 0.4.0 on the same 7 crowded cores. Both refused 87% of the asks, whose clients still polled, so it says little about answers.
 

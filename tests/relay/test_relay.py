@@ -29,6 +29,7 @@ from blindpair.relay import node
 from blindpair.relay.service import CURBED_ABOVE, Relay
 from tests.support import relays
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 from tests.support.web import PATIENCE_S, exchange, raw_post, raw_reply, recorder
 
 
@@ -129,6 +130,20 @@ async def test_an_overloaded_gateway_is_spared_the_address_that_floods_it() -> N
             for crowd in (CURBED_ABOVE, 1000, 501, 500, 1)
         ]
     assert (statuses, len(seen)) == ([502, 502, 503, 502, 502], 4)
+
+
+@known_bug("N-relay-1", "only 64 of 1,000 still pass")
+async def test_a_gateways_short_stall_costs_a_shared_address_half_of_its_polls_at_most() -> None:
+    """Refusals come at once, so ever fewer are under way. All who use nginx share one address."""
+    federation = Federation()
+    async with recorder(raw_reply(503, b"", "Retry-After: 2")) as (port, _), Caller() as caller:
+        path = ohttp.relay_path(add_gateway(federation, port))
+        roster = federation.roster()
+        relay = Relay(caller, lambda: roster)
+        for crowd in (1000, 400, CURBED_ABOVE + 1):
+            await answer(relay.routes()[0], Request(path, b"x", "", crowd=crowd))
+        most = min(relay._curbs.values(), default=1000)
+    assert most >= 500, f"only {most} of 1,000 still pass"
 
 
 @pytest.mark.parametrize("is_replayed", [True, False])
