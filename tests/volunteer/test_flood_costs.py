@@ -11,7 +11,7 @@ import pytest
 
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.net.links import MAX_FRAME_BYTES, Link, Links
+from blindpair.net.links import MAX_FRAME_BYTES, Link, Links, Taker
 from blindpair.volunteer import switchboard
 from blindpair.volunteer.channels import Channel, Peer
 from tests.volunteer.test_limits import Machine
@@ -24,17 +24,19 @@ async def test_the_time_that_a_flood_takes_is_charged_to_its_own_link(
     """A frame's cost is made up. The two cases differ only in the stage at which it falls."""
     machine, channel = Machine(cores=0.25), Channel(Peer.GATEWAY, bytes(32))
 
-    async def receive(*_: object) -> bytes:
+    async def hand_over(take: Taker, *_: object) -> float:
         if machine.now_s > 5:
             raise Unavailable("the flood is over")
         machine.work(reading_s := 0.002 * (stage == "decrypting"))
         link.reading_s += reading_s
-        return bytes(100)
+        return take(bytes(100))
 
     async def sleep(time_s: float) -> None:
         machine.rest(time_s)
 
-    link: Any = SimpleNamespace(receive=receive, reading_s=0.0)
+    link: Any = SimpleNamespace(
+        hand_over=hand_over, reading_s=0.0, answered_bytes=0, answers_bytes=0
+    )
     board = mock.Mock(_links={channel: link}, _throttle=machine.throttle)
     board._hand_over = lambda *_: machine.work(0.002 * (stage == "handling"))
     monkeypatch.setattr(switchboard, "time", SimpleNamespace(monotonic=lambda: machine.now_s))
