@@ -24,7 +24,7 @@ from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
 from blindpair.protocol.notices import Complaint, Letter, Logged, Notice, Verdict, write_letter
-from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
+from blindpair.protocol.roster import Certificate, Machine, Removal, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
 NEWS_TIMEOUT_S = 2.0  # a peer may hear of a roster a moment before we do
@@ -120,6 +120,7 @@ class Follower:
         self.draining = False  # set it, and the registries remove this machine
         self.away_until_s = 0.0  # the same, until this time by the steady clock
         self.ready_version = config.version  # the latest that this machine is prepared for
+        self.removal: Removal | None = None  # ours, in the last roster that listed us
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
         self.letters: asyncio.Queue[tuple[bytes, bytes]] = asyncio.Queue(
@@ -391,8 +392,15 @@ class Follower:
 
     def _take_roster(self, signed: SignedRoster) -> None:
         self.directory.add_roster(signed)
+        self._note_removal()
         self.directory.forget(time.time())
         self._announce()
+
+    def _note_removal(self) -> None:
+        key = self._enrolment.machine.key
+        for roster in self.directory.rosters.values():
+            if roster.machine(key):
+                self.removal = roster.removals.get(key)
 
     def take_notice(self, notice: Notice, sender: bytes = b"") -> bool:
         if is_news := self.directory.add_notice(notice, time.time(), sender):
@@ -404,6 +412,7 @@ class Follower:
         roster = self.directory.rosters.get(certificate.version.epoch)
         if roster and certificate.version.number > roster.version:
             roster.amend(certificate)
+            self._note_removal()
             self._announce()
         return roster is not None
 

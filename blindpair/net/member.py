@@ -25,7 +25,7 @@ from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment, decode_credential, enrol
 from blindpair.protocol.evidence import Charge, decode_judgement
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.roster import Machine, Removal
 
 STATUS_FILE = "status.json"
 
@@ -101,7 +101,10 @@ class Member:
 
     @property
     def state(self) -> State:
-        return _state(self.follower.directory, self.enrolment.machine)
+        """Later listings simply leave out a machine that rests."""
+        state = _state(self.follower.directory, self.enrolment.machine)
+        is_resting = state is State.WAITING and self.follower.removal is Removal.SUSPENDED
+        return State.SUSPENDED if is_resting else state
 
     def attest(self, claim: notices.Conviction) -> notices.Attestation:
         return notices.attest(self.signer, self.enrolment, claim)

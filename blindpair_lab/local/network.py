@@ -255,7 +255,8 @@ class Network:
         if not all(s and s.state is State.SERVING and s.serving == len(members) for s in statuses):
             return False
         adverts = [await self.gauge(node, "gateway_volunteers") for node in self.of_role("gateway")]
-        return all(count == len(volunteers) for count in adverts)
+        # One that is out keeps its links, for as long as any recent roster lists it.
+        return all(count is not None and count >= len(volunteers) for count in adverts)
 
     def _require_all_alive(self) -> None:
         started = (node for node in self.nodes if node.process != NOT_STARTED)

@@ -119,14 +119,14 @@ async def _add_seat(network: Network, node: Node) -> None:
 
 
 async def _until_served(network: Network) -> None:
-    """By every volunteer that has not been evicted, or after a while by those that are listed."""
+    """By every volunteer that is not known to be out, or after a while by those that are listed."""
     due_s = time.monotonic() + _STRAGGLERS_S
 
     async def is_served() -> bool:
         volunteers = {node: read_status(node.site.folder) for node in network.of_role("volunteer")}
         states = {node: each.state if each else State.WAITING for node, each in volunteers.items()}
         serving = [node for node, state in states.items() if state is State.SERVING]
-        are_all_in = set(states.values()) <= {State.SERVING, State.EVICTED}
+        are_all_in = set(states.values()) <= {State.SERVING, State.SUSPENDED, State.EVICTED}
         is_due = are_all_in or time.monotonic() > due_s
         return is_due and await network.is_served_by(serving) and await _has_new_ports(network)
 
