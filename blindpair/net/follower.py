@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -37,6 +38,7 @@ REFUSED_RETRY_S = 30.0
 TURN_S = 0.5
 TURN_S_PER_MACHINE = 0.002
 MAX_LETTERS = 64
+_LETTERS_REMEMBERED = 1024  # of each partner: more than it can write while their epoch is kept
 LOG_READERS = (Role.GATEWAY, Role.JUDGE)
 
 
@@ -133,6 +135,7 @@ class Follower:
         self._asks: set[asyncio.Task[bool]] = set()  # the loop itself holds tasks only weakly
         self._verdicts: dict[bytes, Verdict] = {}  # our own, by the convict
         self._untold: dict[bytes, Verdict] = {}
+        self._letters_had: dict[bytes, deque[bytes]] = {}  # their names, by sender
         self._whole_logs: set[bytes] = set()  # the registries that have told us all of theirs
 
     @property
@@ -351,8 +354,19 @@ class Follower:
             if isinstance(notice, Verdict):
                 self._untold[notice.conviction.key] = notice
             elif isinstance(notice, Letter) and self._is_for_us(notice):
-                with contextlib.suppress(asyncio.QueueFull):
-                    self.letters.put_nowait((notice.sender, notice.body))
+                self._take_letter(notice)
+
+    def _take_letter(self, letter: Letter) -> None:
+        """Each once, or a registry could keep us answering old ones until a new one was overdue."""
+        self._letters_had = {k: it for k, it in self._letters_had.items() if self._was_partner(k)}
+        had = self._letters_had.setdefault(letter.sender, deque(maxlen=_LETTERS_REMEMBERED))
+        if letter.name not in had and not self.letters.full():
+            had.append(letter.name)
+            self.letters.put_nowait((letter.sender, letter.body))
+
+    def _was_partner(self, key: bytes) -> bool:
+        own = self._enrolment.machine.key
+        return any(roster.partner(own) == key for roster in self.directory.rosters.values())
 
     def _is_for_us(self, letter: Letter) -> bool:
         roster = self.directory.rosters[letter.epoch]
