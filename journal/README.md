@@ -129,6 +129,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [A dealer's clock](a-dealers-clock.md): timing a host to test a guessed prompt.
 - [Nodes that look](curious-nodes.md): a relay with a ledger certificate linked 108 of 112 askers.
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
+- [Attacking one for one, and the roster](attacking-one-for-one.md): one registry could stop the rosters, and a convict opened any number of views.
 - The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), [liars in every role](liars-in-every-role.md), [every run and verdict up to 0.4.0](the-outside-check-up-to-0-4-0.md), and [one of tickets](checking-tickets-from-outside.md).
 - Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md), [the third](a-third-review-of-the-tests.md), and [the fourth](a-fourth-review-of-the-tests.md), which also tried the page.
 
@@ -148,7 +149,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 83 | 2 | 2 | 9 |
-| New | 107 | 86 | 4 | 2 | 15 |
+| New | 108 | 86 | 4 | 2 | 16 |
 
 ### Wrong answers, and who can read
 
@@ -367,3 +368,4 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.
 - [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Partly fixed.** *Not reached.*
+- [N-registry-5](bug-n-registry-5-more-grounds-than-fit.md): one registry can keep the others from signing the same removals. **Partly fixed.** *Not reached.*

@@ -11,6 +11,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.notices import Forfeit, Ground
 from blindpair.protocol.standing import DEALERS_PER_HOST, GROUPS_TO_BENCH, HOST_PRICE, Standing
 from tests.support.amending import amended, roster_under
+from tests.support.known_bugs import known_bug
 from tests.support.quarrels import Town
 
 HOUR_S = 3900  # twelve epochs, after the one in which the committee was drawn
@@ -195,6 +196,15 @@ def test_a_cap_that_falls_frees_no_cheater() -> None:
     town = Town(80, cap=2).accuse((0, 2), (40, 4))
     town.cap = 1
     assert town.turn(300).out() >= {2, 4}
+
+
+@known_bug("D9", "the liar is back")
+def test_a_liar_does_not_return_with_its_group_after_a_late_denial() -> None:
+    """0 and 1 collude, and 40 is of the group of 0. The victim's three minutes pass first."""
+    town = Town(80, cap=HOST_PRICE)
+    staged = town.fail_check(1, 0, 2, 3)
+    town.accuse((10, 40)).turn(300).deny(0, staged)
+    assert 40 in town.out(), "the liar is back"
 
 
 def test_an_amendment_frees_nobody() -> None:
