@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -24,7 +25,7 @@ from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
 from blindpair.protocol.notices import Complaint, Letter, Logged, Notice, Verdict, write_letter
-from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
+from blindpair.protocol.roster import Certificate, Machine, Removal, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
 NEWS_TIMEOUT_S = 2.0  # a peer may hear of a roster a moment before we do
@@ -37,6 +38,7 @@ REFUSED_RETRY_S = 30.0
 TURN_S = 0.5
 TURN_S_PER_MACHINE = 0.002
 MAX_LETTERS = 64
+_LETTERS_REMEMBERED = 1024  # of each partner: more than it can write while their epoch is kept
 LOG_READERS = (Role.GATEWAY, Role.JUDGE)
 
 
@@ -120,6 +122,7 @@ class Follower:
         self.draining = False  # set it, and the registries remove this machine
         self.away_until_s = 0.0  # the same, until this time by the steady clock
         self.ready_version = config.version  # the latest that this machine is prepared for
+        self.removal: Removal | None = None  # ours, in the last roster that listed us
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
         self.letters: asyncio.Queue[tuple[bytes, bytes]] = asyncio.Queue(
@@ -132,6 +135,7 @@ class Follower:
         self._asks: set[asyncio.Task[bool]] = set()  # the loop itself holds tasks only weakly
         self._verdicts: dict[bytes, Verdict] = {}  # our own, by the convict
         self._untold: dict[bytes, Verdict] = {}
+        self._letters_had: dict[bytes, deque[bytes]] = {}  # their names, by sender
         self._whole_logs: set[bytes] = set()  # the registries that have told us all of theirs
 
     @property
@@ -350,8 +354,19 @@ class Follower:
             if isinstance(notice, Verdict):
                 self._untold[notice.conviction.key] = notice
             elif isinstance(notice, Letter) and self._is_for_us(notice):
-                with contextlib.suppress(asyncio.QueueFull):
-                    self.letters.put_nowait((notice.sender, notice.body))
+                self._take_letter(notice)
+
+    def _take_letter(self, letter: Letter) -> None:
+        """Each once, or a registry could keep us answering old ones until a new one was overdue."""
+        self._letters_had = {k: it for k, it in self._letters_had.items() if self._was_partner(k)}
+        had = self._letters_had.setdefault(letter.sender, deque(maxlen=_LETTERS_REMEMBERED))
+        if letter.name not in had and not self.letters.full():
+            had.append(letter.name)
+            self.letters.put_nowait((letter.sender, letter.body))
+
+    def _was_partner(self, key: bytes) -> bool:
+        own = self._enrolment.machine.key
+        return any(roster.partner(own) == key for roster in self.directory.rosters.values())
 
     def _is_for_us(self, letter: Letter) -> bool:
         roster = self.directory.rosters[letter.epoch]
@@ -391,8 +406,15 @@ class Follower:
 
     def _take_roster(self, signed: SignedRoster) -> None:
         self.directory.add_roster(signed)
+        self._note_removal()
         self.directory.forget(time.time())
         self._announce()
+
+    def _note_removal(self) -> None:
+        key = self._enrolment.machine.key
+        for roster in self.directory.rosters.values():
+            if roster.machine(key):
+                self.removal = roster.removals.get(key)
 
     def take_notice(self, notice: Notice, sender: bytes = b"") -> bool:
         if is_news := self.directory.add_notice(notice, time.time(), sender):
@@ -404,6 +426,7 @@ class Follower:
         roster = self.directory.rosters.get(certificate.version.epoch)
         if roster and certificate.version.number > roster.version:
             roster.amend(certificate)
+            self._note_removal()
             self._announce()
         return roster is not None
 
