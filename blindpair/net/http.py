@@ -39,8 +39,8 @@ _PREFLIGHT_HEADERS = {
     "Access-Control-Max-Age": "7200",
 }
 # The page's polls name no type, since a browser would ask our leave before each that did.
-# Apple's HTTP library may then fill in the second.
-_NO_TYPE = (b"", b"application/x-www-form-urlencoded")
+# A proxy, or Apple's HTTP library, may then fill in its default.
+_NO_TYPE = (b"", b"application/octet-stream", b"application/x-www-form-urlencoded")
 _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other websites.
 _HEADERS_MAX = 48
 _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
