@@ -129,6 +129,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Attacking the second engine](attacking-the-second-engine.md): six departures from its design held, and a random model did not.
 - [A dealer's clock](a-dealers-clock.md): timing a host to test a guessed prompt.
 - [Nodes that look](curious-nodes.md): a relay with a ledger certificate linked 108 of 112 askers.
+- [Attacking the lots](attacking-the-lots.md): the check held, but no canary was long.
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
 - [Attacking one for one, and the roster](attacking-one-for-one.md): one registry could stop the rosters, and a convict opened any number of views.
 - The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), [liars in every role](liars-in-every-role.md), [every run and verdict up to 0.4.0](the-outside-check-up-to-0-4-0.md), and [one of tickets](checking-tickets-from-outside.md).
@@ -348,6 +349,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-check-20](bug-n-check-20-a-liar-that-only-crashed.md): the lab's lying registry crashed, in place of lying. Fixed.
 - [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.
 - [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. Fixed.
+- [N-small-1](bug-n-small-1-a-prompt-with-no-time.md): on `small`, a usual prompt is accepted, and cannot finish. **Open.** *Not reached.*
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. **Partly fixed.** *Not reached.*
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
