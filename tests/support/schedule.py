@@ -16,7 +16,6 @@ from xdist.workermanage import WorkerController
 # Both lists have the longest first, so that the workers end together.
 PATIENT = (  # These meet no real clock but their time limit.
     "tests/lab/test_simulation.py",
-    "tests/anonymity/test_linking.py",
     "tests/lab/test_staged.py",
     "tests/mpc/",
     "tests/gateway/test_surge.py",
@@ -33,6 +32,7 @@ PATIENT = (  # These meet no real clock but their time limit.
     "tests/base/",
 )
 LONG = (
+    "tests/anonymity/test_linking.py",  # It only computes, but the filler would reach it too late.
     "tests/ledger/test_comparison.py",
     "tests/ledger/test_bad_disks.py",
     "tests/ledger/test_federation.py",
