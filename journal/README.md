@@ -151,7 +151,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 83 | 2 | 2 | 9 |
-| New | 108 | 86 | 4 | 2 | 16 |
+| New | 109 | 86 | 4 | 2 | 17 |
 
 ### Wrong answers, and who can read
 
