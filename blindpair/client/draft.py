@@ -30,6 +30,8 @@ class Draft:
     def may_serve(self, given: str, stop: int) -> bool:
         if len(self._sent) <= self._prompt_bytes:
             return True
+        if len(self._sent) <= self._prompt_bytes + len(given):
+            stop = len(given) + 1  # No draw has left, and they are dear to compute at every poll.
         return self._masked(given, stop).startswith(self._sent)
 
     def is_ready(self, given: str, stop: int, room: int) -> bool:
