@@ -175,6 +175,8 @@ def _obstacle(core: Core, key: bytes, seat: Seat, is_retry: bool, now_s: float) 
     if not known:
         return "unlinked"
     reasons = {
+        "resting": core._directory.is_out(roster[key]),
+        "unseated": seat in (Seat.HOST_A, Seat.HOST_B) and not roster.is_seated(key),
         "leaving": known.heartbeat.is_leaving,
         "said full": known.said_full,
         "unheard": not known.takes_work(now_s),
