@@ -1,6 +1,6 @@
 # Checking tickets from outside
 
-Tickets, five replicas and the replay on the device had replaced much of what [the outside check](the-outside-check-up-to-0-4-0.md) judged. An independent review listed [the promises](../docs/PROMISES.md) again, ported the check from the documents, and ran it. [VERDICTS](../docs/VERDICTS.md) has the figures.
+Tickets, five replicas and the replay on the device had replaced much of what [the outside check](the-outside-check-up-to-0-4-0.md) judged. An independent review listed [the promises](../docs/PROMISES.md) again, ported the check from the documents, and ran it. [A later entry](checking-the-redesigns-from-outside.md) has a run on quiet cores.
 
 ## Keeping the schedule the same
 
@@ -22,6 +22,39 @@ It used to guess whose record a token's was, from the order of asks. A ticket na
 It dates a charge by when the client signed ticket 0, and not by the record, because the schedule sets a gateway's clock back by an hour. The rules of closing, write-offs and waste went with the meter.
 
 It kept two rules that the new design might have been excused: that a committee is paid for what its client read, and that an ask ends 90 s after it was sent. Both found something.
+
+## The runs
+
+Each had 14 cores of one machine, with 49 volunteers and every node in its own process. None was repeated to get a pass.
+In the first three, other work kept the machine's other cores busy. **The last, on the newest code, shared its cores with the test suite, and did far worse.** No run has shown whether that sharing explains it.
+
+| Commit | Acts | Asks | Answered | Refused | Accepted, and failed | Neither accepted nor refused | Charged, and never answered |
+|---|---|---|---|---|---|---|---|
+| cabe5bf0 | the whole schedule | 3,272 | 2,241 | 908 | 8 | 3 | 3 |
+| 6a0b6c4c | `browser` to `restore` | 2,343 | 1,434 | 152 | 0 | 12 | 0 |
+| 64e88e53 | `three-blows,rewinds` | 699 | 588 | 52 | 5 | 12 | 0 |
+| 56a08b7e | the whole schedule, on shared cores | 3,267 | 1,779 | 1,327 | 47 | 14 | 17 |
+
+Release 0.4.0 answered 2,190 and refused 903 of the whole schedule's 3,280, and failed 10. [Another entry](the-outside-check-up-to-0-4-0.md) has all its runs.
+**Tickets serve thieves, whom the meter mostly refused:** 180, 219, 43 and 134 of these answers were on stolen tokens. The last three columns leave out thieves and second tries. Some asks hang up on purpose.
+The acts `unfetched`, `second-tries`, `chaos`, `rolling` and `colluders` have not been run on this code, and no answer in these runs came in parts.
+
+| Finding | cabe5bf0 | Further acts | 56a08b7e | Cause |
+|---|---|---|---|---|
+| A second opinion was accepted, and failed | 5 | 5 | 5 | One half was charged, and the other was not accepted in 45 s, for want of room or in three outages (O8) |
+| A long answer met outages, and ran out of time | 3 | 0 | 16 | Two or more, such as both gateways' deaths and the power cut (N-check-11) |
+| An answer was set aside, and ran out of time | 0 | 0 | 25 | The machines slowed down while volunteers restarted in `upgrade`, and its retry was refused as busy |
+| Full members used up a question's open tickets | 0 | 0 | 1, and most failed second tries | After a change of model the gateway admitted retries that their members then declined as full. Each cost a ticket |
+| A paid question could not be asked again | 0 | 0 | 1 | The new model lacked its temperature, so the second try was bad input |
+| An ask was neither accepted nor refused | 3 | 24 | 14 | It never heard a decision, from a gateway or ledger that was lost or lied, and then found no room (O7) |
+| A refused question was charged | 2 | 0 | 0 | A lying gateway refused its ticket, and wrote it (N-tickets-1) |
+| A second opinion ended 124 s after its first acceptance | 0 | 0 | 1 | Its other half was accepted 40 s later, and had 88 s of its own |
+| An ask ended over 90 s after it was sent | 10 | 0 | 68 | It was accepted late, and took up to 129 s in all (N-check-7) |
+| A committee went unpaid for what it gave | 1 | 0 | 6 | Once, 4 tokens came after the next ticket was signed. Six times, a ticket for a new model took the pay |
+| Nothing new was answered for 33 s | 0 | 0 | 1 | It was in `upgrade`, while those answers were set aside |
+| A suspended machine served again | 0 | 0 | 1 | It was honest, and a late verdict freed it, as the rule says (D8). The checker does not know that rule |
+| Cover was found dead 3.1 s after a full disk | 0 | 0 | 1 | The checker allows 3 s |
+| A charge was missing from the record | 0 | 4 | 0 | The record lacks the last second of the ledger that `restore` destroyed. All five old disks had each of them |
 
 ## What the first three runs found
 
