@@ -20,8 +20,8 @@ An independent review read those changes, and played the whole schedule with its
 These failures include thieves', second tries and undecided asks. Of accepted first tries, 4 and 10 failed.
 
 - **Cheaters go sooner.** The last work of a signing liar came 3.4 s after its first lie at worst, against 17 s. Liars that never sign took 2.6 s, against 1.8 s.
-- **Five long answers ran out of time.** The four that were traced each lost two or three committees, one gateway to a kill, and then both to pauses. One lacked 2 of its 279 tokens, which its thawed gateway had just finished.
-- **O7 and O8 are as they were.** A ticket 0 that is in doubt, or is a second half, stays a newcomer, and gets 45 s. One second opinion gave up 0.8 s after that ticket had been saved, when its other half still had 48 s.
+- **Five long answers ran out of time.** The four that were traced each lost two to four committees, one gateway to a kill, and then both to pauses. One lacked 2 of its 279 tokens, which its thawed gateway had just finished.
+- **O7 and O8 are as they were.** A ticket 0 that is in doubt, or is a second half, stays a newcomer, and gets 45 s. One second opinion gave up 0.8 s after that ticket had been saved, when its other half still had 47 s.
 - **Lots enlarge the unpaid output.** After a change of committee or gateway, one or two lots can still come from the old attempt. The next ticket has taken their pay.
 - **Only two token keys were used, not three.** The second came 60 s later than before, after an issuer had died three times of a full disk. So this run tried one change of key less.
 
