@@ -30,7 +30,7 @@ ARABIC = "هل يحق للمالك تغيير الأقفال؟"
 _WATCH_CALLS = """(() => {
     Object.assign(window, { calls: [], isDown: false });
     const note = (url, options, inS = 0) => {
-        const [size, headers] = [options.body?.length, JSON.stringify(options.headers)];
+        const [size, headers] = [options.body?.length, JSON.stringify(options.headers ?? {})];
         calls.push({ url, size, headers, atMs: performance.now() + 1000 * inS });
     };
     window.fetch = ((fetch) => (url, options) => {
