@@ -35,11 +35,11 @@ These are new:
 
 | Model | Perplexity on that text, about 3,000 tokens | On its own answers, about 1,000 | Same likeliest token | Numbers that wrapped | Core-seconds |
 |---|---|---|---|---|---|
-| `distilgpt2` | 53.70 to 54.16, +0.86% | -0.25% | 93.5% | 14 | 89 |
+| `distilgpt2` | 53.70 to 53.32, -0.71% | +0.82% | 93.7% | 1 | 93 |
 | `gpt2` | 33.57 to 33.83, +0.78% | +1.12% | 94.3% | 1 | 130 |
-| SmolLM2-135M-Instruct | 30.35 to 30.60, +0.82% | +1.78% | 93.8% | 2 | 144 |
+| SmolLM2-135M-Instruct | 30.35 to 30.67, +1.04% | +1.32% | 93.5% | 1 | 143 |
 
-Each is one import. A thousand tokens are few, as the one negative loss shows.
+Each is one import, and the calibration texts matter. With other samples of its answers, `distilgpt2` lost 0.86% on the same text, and SmolLM2 lost 0.82% there and 1.78% on its answers.
 
 ## The sampler
 
