@@ -60,7 +60,7 @@ Two other ways to the maximum were reckoned and not built. A tournament takes 16
 
 ## What remains to be built
 
-- The circuit.
+- The circuit. [A patch](standard-checkpoints/circuit.patch) runs all three models on shares in one process, bit for bit. It changes the engine, so it waits for an independent review and a timing of `tiny`.
 - Tokens of two bytes in frames, the ledger, rulings, cover and both clients. Lengths must count tokens, and be padded.
 - Installing a file of 250 to 340 MB by its hash, and giving clients its tokenizer alone. The page must decline such a model.
 - Deadlines, parts, seats, memory and hearings that follow from the model's cost.
