@@ -119,6 +119,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The target](the-target.md), which the first engine carried too slowly, and [all that engine's figures](the-first-engine-measured.md).
 - [The second engine on a network](the-second-engine-on-a-network.md), [the target again](the-target-again.md), and [a third time](the-target-a-third-time.md).
 - [The results up to 0.5.0](results-up-to-0-5-0.md): that release against 0.4.0, and the runs and comparisons before it.
+- [How far from twice](how-far-from-twice.md): the faster engine and the new servers beside 0.4.0, with every run.
 - [Measuring the life cycle](measuring-the-life-cycle.md): starving every node, and six versions of admission.
 - [A shorter suite](a-shorter-suite.md), and [what would not shrink](what-would-not-shrink.md): lines, harnesses and minutes.
 - [Fuzzing a running network](fuzzing-a-running-network.md): forged messages at every port, and what they do not reach.

@@ -4,8 +4,15 @@
 
 ## 0.5.0 against 0.4.0
 
-Tickets took most of the ledger's writes away, and two more replicas and the replay added work. To see the sum, both releases played [the main job](../docs/RESULTS.md#the-main-job), from the same file, on one virtual AMD EPYC of 32 cores that ran nothing else.
+Tickets took most of the ledger's writes away, and two more replicas and the replay added work. To see the sum, both releases played the main job, from the same file, on one virtual AMD EPYC of 32 cores that ran nothing else.
 They took turns, 0.4.0 first, with no warm-up. These are all the runs. In each, all 480 requests finished with no retry, none was wrong, and every promise held.
+
+This was before [the faster engine](how-far-from-twice.md).
+
+```sh
+blindpair workload --rate 8 --seconds 60 --seed 5081 --lengths 600 300 --volunteers 56 > load.jsonl
+blindpair trial load.jsonl --out out --volunteers 56 --round-trip-ms 20
+```
 
 | | 0.4.0, at 81686506 | 0.5.0, at f62cc7c3 |
 |---|---|---|
