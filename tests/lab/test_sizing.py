@@ -10,6 +10,9 @@ import pytest
 from typer.testing import CliRunner
 
 from blindpair.base.errors import Unavailable
+from blindpair.model import catalogue
+from blindpair.mpc.dealer import deal
+from blindpair.mpc.job import Job
 from blindpair.ops.commands.main import app
 from blindpair_lab.bench import days, growth, soak
 from blindpair_lab.bench.metered import Sample, run_metered
@@ -42,7 +45,7 @@ async def test_flows_share_an_uplink_and_a_small_one_waits_only_for_the_queue() 
 
 
 async def test_a_network_of_homes_is_held_to_its_uplinks_and_metered(tmp_path: Path) -> None:
-    plan = Plan(volunteers=4, seats=2, uplink_mbit_s=10)  # with seats, they do not hold back
+    plan = Plan(volunteers=4, seats=2, uplink_mbit_s=3)  # with seats, they do not hold back
     workload = Workload([Event(0, ask=Ask("May my landlord change the locks?", 100, 1, 0))])
     run = await run_metered(workload, tmp_path, plan)
     assert run.report.finished == 1
@@ -50,8 +53,10 @@ async def test_a_network_of_homes_is_held_to_its_uplinks_and_metered(tmp_path: P
     assert run.answers_per_s(100, 200) == 0
     assert run.report.finish_p50_s
     assert run.report.mb_per_answer
-    dealt_mbit = 8 * 0.4 * run.report.mb_per_answer  # by the dealer that sends more
-    assert run.report.finish_p50_s > dealt_mbit / plan.uplink_mbit_s
+    dealt = deal(catalogue.load(plan.model), Job(64, 100), bytes(32), bytes(32))
+    dealt_mb = sum(map(len, dealt)) / 1e6  # by the dealer that sends more
+    assert run.report.mb_per_answer > dealt_mb
+    assert run.report.finish_p50_s > 8 * dealt_mb / plan.uplink_mbit_s
     assert {each.node for each in run.samples if each.hosting} < {each.node for each in run.samples}
     assert all(20 < each.resident_mb < 1000 for each in run.samples)
 
