@@ -36,6 +36,15 @@ Rates and costs are of the steady window. No answer was wrong, and no honest mac
 Only the start of each list of breaches was kept, so the new release's first network at 6 a second may have broken more. Its 11 failures were not traced.
 The starved runs were held back by different amounts, so they do not compare the releases. That leaves one run against two, where we wanted three of each.
 
+So one more run, on another such machine, had both releases at the same moment: 0.4.0 on the first half, and b3c05c8f on the second. Each got 6 asks a second, with seed 73104. It was held for 60 s, and no answer failed or was wrong.
+
+| Release | Answers a second | Refused | Finish: median, p99 | First token, p99 | Core-seconds: all, volunteers, ledger | MB | Lies, evictions |
+|---|---|---|---|---|---|---|---|
+| old | 3.60 | 184 of 540 | 59.2, 72.2 | 6.2 | 3.03, 2.50, 0.28 | 28.6 | 3, 1 |
+| new | 4.12 | 125 | 56.3, 77.3 | 9.3 | 2.64, 2.11, 0.34 | 25.5 | 4, 1 |
+
+The ratio of 1.14 agrees with the 1.13 of the quiet runs. But the new release had the worse p99s, and **again broke the 2 s wait,** with 1.41 s for a batch and 0.85 s for the ledger. So overload is enough for that, without starving.
+
 Earlier single runs at f93b8422 were made in the same way. None failed or was wrong, and **the three overloaded ones broke the 2 s wait.**
 
 | Rate | Volunteers | Answers a second | Refused | Finish: median, p99 | Core-seconds: all, volunteers, ledger |
