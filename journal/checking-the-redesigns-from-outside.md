@@ -5,9 +5,9 @@ An independent review read those changes, and played the whole schedule with its
 
 ## The two runs
 
-9c6e8220 had its cores to itself. 3d0a2bfd shared them with 10 to 19 runnable processes of the test suite for about two minutes, and its first ask came 7 s late. It was left to finish, since to stop a run that is going badly is to repeat it.
+9c6e8220 had its cores to itself. f109214c shared them with 10 to 19 runnable processes of the test suite for about two minutes, and its first ask came 7 s late. It was left to finish, since to stop a run that is going badly is to repeat it.
 
-| Asked in | 9c6e8220: answered, refused, failed | 3d0a2bfd |
+| Asked in | 9c6e8220: answered, refused, failed | f109214c |
 |---|---|---|
 | `crashes`, the first 150 s | 464, 1, 0 | 358, 73, 8 |
 | the rest of it | 558, 578, 7 | 624, 494, 10 |
@@ -25,7 +25,7 @@ These failures include thieves', second tries and undecided asks. Of accepted fi
 - **Lots enlarge the unpaid output.** After a change of committee or gateway, one or two lots can still come from the old attempt. The next ticket has taken their pay.
 - **Only two token keys were used, not three.** The second came 60 s later than before, after an issuer had died three times of a full disk. So this run tried one change of key less.
 
-The attack `complaints` had been rewritten, so it was tried alone at f3773436, with 28 volunteers and one ask a second. The ledger took 252 made-up complaints, no roster suspended anyone, and all 84 asks were served.
+The attack `complaints` had been rewritten, so it was tried alone at 7caec850, with 28 volunteers and one ask a second. The ledger took 252 made-up complaints, no roster suspended anyone, and all 84 asks were served.
 That run was stopped before the accounts were added up, and was not judged. The other attacks were not played.
 
 ## What the checkers had come to excuse

@@ -5,7 +5,7 @@ The aim was twice 0.4.0's answers from the same cores: 8 a second on 14, with a 
 
 ## Whole networks
 
-Both releases took turns, 0.4.0 (81686506) first and then f3773436, with no warm-up, on one virtual AMD EPYC of 32 cores. The newer lab drove both:
+Both releases took turns, 0.4.0 (81686506) first and then 7caec850, with no warm-up, on one virtual AMD EPYC of 32 cores. The newer lab drove both:
 
 ```sh
 taskset -c CORES blindpair bench federation --real --program RELEASE --out OUT \
@@ -36,7 +36,7 @@ Rates and costs are of the steady window. No answer was wrong, and no honest mac
 Only the start of each list of breaches was kept, so the new release's first network at 6 a second may have broken more. Its 11 failures were not traced.
 The starved runs were held back by different amounts, so they do not compare the releases. That leaves one run against two, where we wanted three of each.
 
-So one more run, on another such machine, had both releases at the same moment: 0.4.0 on the first half, and b3c05c8f on the second. Each got 6 asks a second, with seed 73104. It was held for 60 s, and no answer failed or was wrong.
+So one more run, on another such machine, had both releases at the same moment: 0.4.0 on the first half, and 9725f996 on the second. Each got 6 asks a second, with seed 73104. It was held for 60 s, and no answer failed or was wrong.
 
 | Release | Answers a second | Refused | Finish: median, p99 | First token, p99 | Core-seconds: all, volunteers, ledger | MB | Lies, evictions |
 |---|---|---|---|---|---|---|---|
@@ -45,7 +45,7 @@ So one more run, on another such machine, had both releases at the same moment: 
 
 The ratio of 1.14 agrees with the 1.13 of the quiet runs. But the new release had the worse p99s, and **again broke the 2 s wait,** with 1.41 s for a batch and 0.85 s for the ledger. So overload is enough for that, without starving.
 
-Earlier single runs at f93b8422 were made in the same way. None failed or was wrong, and **the three overloaded ones broke the 2 s wait.**
+Earlier single runs at e1a8bc87 were made in the same way. None failed or was wrong, and **the three overloaded ones broke the 2 s wait.**
 
 | Rate | Volunteers | Answers a second | Refused | Finish: median, p99 | Core-seconds: all, volunteers, ledger |
 |---|---|---|---|---|---|
@@ -58,7 +58,7 @@ The first agrees with the one quiet run above, and the second with its ceiling o
 
 ## The engine alone
 
-`blindpair bench engine --batch B --json` ran in three turns on a machine of the same kind, which was not held back. The new release was b3c05c8f, and the kernel took the path for 256-bit VAES. Every answer was exact.
+`blindpair bench engine --batch B --json` ran in three turns on a machine of the same kind, which was not held back. The new release was 9725f996, and the kernel took the path for 256-bit VAES. Every answer was exact.
 A release's cases ran at once, each on four cores of its own: two for the old, and four for the new. If those cores were not independent, that counts against the new.
 
 | Batch | Release, model | A host's core-seconds | A dealer's | Exchanges a token | MB |
@@ -74,7 +74,7 @@ The first turn shows no gain for a committee, and dealers gain little in any. [A
 
 ## The registries
 
-`blindpair bench registry --machines 2500` ran once, at b3c05c8f, after the last of those turns. It was held for 354 s, of about 8,200. This is its whole report:
+`blindpair bench registry --machines 2500` ran once, at 9725f996, after the last of those turns. It was held for 354 s, of about 8,200. This is its whole report:
 
 ```json
 {"all_listed_s": 59.47, "roster_kb": 336.69, "roster_gzip_kb": 208.73, "steady_core_share": 0.41,
@@ -107,4 +107,4 @@ Trials also draw one token for each ask, where a wallet draws 16, and so make mo
 
 ## The simulator
 
-Of the seeds 930001 to 930300 at f93b8422, and 930301 to 931000 at 5ce7bdd2, one failed. In 930150 only three of six volunteers were left, and the checker counted time on a cheater's committee as a way to answer.
+Of the seeds 930001 to 930300 at e1a8bc87, and 930301 to 931000 at b0c00a6e, one failed. In 930150 only three of six volunteers were left, and the checker counted time on a cheater's committee as a way to answer.
