@@ -152,7 +152,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 118 | 96 | 2 | 2 | 18 |
+| New | 120 | 98 | 3 | 2 | 17 |
 | Of 0.5.0 | 201 | 145 | 1 | 0 | 55 |
 
 ### Wrong answers, and who can read
@@ -381,7 +381,9 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-steady-1](bug-n-steady-1-a-pause-after-a-sleep.md): after a sleep that outlasts its session, the page says 10 s for a pause of minutes. Fixed.
 - [N-steady-2](bug-n-steady-2-the-longest-session.md): a test takes 390 s for the longest session, which is 421 s. Fixed.
 - [N-steady-3](bug-n-steady-3-the-first-reply.md): a test takes a gateway's first reply for its decision. Fixed.
-- [N-clients-12](bug-n-clients-12-questions-that-share-a-session.md): a gateway can tell that questions which share a session are one asker's. **Open.** *Not reached.*
+- [N-clients-12](bug-n-clients-12-questions-that-share-a-session.md): a gateway can tell that questions which share a session are one asker's. **Partly fixed.** *Unfixable:* beside a question that will not wait.
+- [N-clients-13](bug-n-clients-13-a-sessions-beat.md): a session's fraction of the second tied its questions together. Fixed.
+- [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 
 ## The bugs of 0.5.0
@@ -391,6 +393,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 The decisions, reviews and runs that go with them:
 
 - [A line for each question](a-line-for-each-question.md)
+- [One question at a time](one-question-at-a-time.md)
 - [A question that outlives its agent](a-question-that-outlives-its-agent.md)
 - [A restore merges what survives](a-restore-merges-what-survives.md)
 - [A review of the changed tests](a-review-of-the-changed-tests.md)

@@ -27,7 +27,7 @@ class Book:
         self._next = 0  # by the last word of any gateway
         self._first_signed_at_s: float | None = None
         self._mark = mark
-        self._turn = 0  # how many tickets it has signed
+        self._turn = self._last = 0  # of the last ticket that it signed, and that one's number
         self._taken = Counter[int]()  # output tokens, by the number of their ticket
         self._reading: int | None = None  # the ticket on which more may be taken
 
@@ -36,11 +36,12 @@ class Book:
         book = cls(kept.credit, kept.mark)
         book.acceptance, book.is_charged, book._next = kept.acceptance, kept.is_charged, kept.next
         book._first_signed_at_s, book._turn = kept.first_signed_at_s, kept.turn
+        book._last = kept.last
         book._taken.update(kept.taken)
         return book
 
     def kept(self) -> KeptBook:
-        signed = self._next, self._first_signed_at_s, self._turn, dict(self._taken)
+        signed = self._next, self._first_signed_at_s, self._turn, dict(self._taken), self._last
         return KeptBook(self.credit, self._mark, self.acceptance, self.is_charged, *signed)
 
     @property
@@ -83,8 +84,8 @@ class Book:
     def _receipt(self, number: int) -> Receipt:
         if self._reading == number - 1:
             self._reading = None
-        turn, self._turn = self._turn, min(self._turn + 1, tickets.LAST_TURN)
-        return Receipt(turn, min(self._taken[number - 1], ANSWER_LENGTHS[-1]))
+        self._turn, self._last = min(self._turn + (number != self._last), tickets.LAST_TURN), number
+        return Receipt(self._turn, min(self._taken[number - 1], ANSWER_LENGTHS[-1]))
 
     def note_taken(self, count: int) -> None:
         assert self._reading is not None

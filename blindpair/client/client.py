@@ -130,7 +130,7 @@ class Client:
         drawn_seed = secrets.randbits(SEED_BITS) if seed is None else seed
         opinions = 2 if second_opinion else 1
         departure = Departure(
-            self._sessions, self.wallet, on_progress, opinions, min_crowd, patience_s, hides=not now
+            self._sessions, self.wallet, on_progress, min_crowd, patience_s, hides=not now
         )
         asked = Asked(prompt, drawn_seed, max_tokens, temperature, canary is not None, on_rules)
         sent = sent or (prompt, max_tokens, temperature)

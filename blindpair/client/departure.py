@@ -2,25 +2,27 @@
 
 A further session would tell the relay that a question is under way. So questions that wait share
 the session that there is. Only the clock begins another, or one hurried question beside another.
+
+A gateway would see questions take turns in the polls, or one begin as another ends. So they go one
+at a time, and one that has had to queue pauses first (journal/one-question-at-a-time.md).
 """
 
 import asyncio
 import math
+import random
 from collections.abc import Callable
 
 from blindpair.base.errors import Refused
+from blindpair.client.drift import STRETCH_POLLS
 from blindpair.client.events import AnonymitySet, Event, Waiting
 from blindpair.client.mirror import Mirror
-from blindpair.client.poller import HIDES_AFTER_S, Poller
+from blindpair.client.poller import Poller
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.wallet import WAIT_AFTER_DRAW_MAX_S, Wallet
 from blindpair.net import clock
 from blindpair.net.calls import Caller
 
-# So many opinions that have waited share the polls. With more, the longest prompts would not all
-# be sent in the time that admission may take.
-PLACES = 3
-_LONGEST_QUEUE_S = HIDES_AFTER_S[1] + WAIT_AFTER_DRAW_MAX_S  # as long as a lone question can wait
+PAUSE_POLLS = (2 * STRETCH_POLLS, 5 * STRETCH_POLLS)  # The least holds a whole stretch of drift.
 _SILENCE_POLLS = 24  # as long as a question that had set off would try for
 _LOOKS_A_POLL = 4
 _STANDING_SESSION_S = 3600.0
@@ -34,9 +36,15 @@ class Sessions:
     def __init__(self, mirror: Mirror, caller: Caller, gateway: bytes) -> None:
         self._mirror, self._caller, self._gateway = mirror, caller, gateway
         self.pollers: list[Poller] = []
-        self.queue: list[Departure] = []  # The first have the places. The others lack only that.
+        self.queue: list[Departure] = []  # It is the turn of the first.
         self.hang_ups = 0
         self._no_route: Refused | None = None  # why the standing session could not begin
+
+    @property
+    def longest_turn_s(self) -> float:
+        """A question's pause, the wait after its draw, and the longest that a try can last."""
+        pause_s = PAUSE_POLLS[1] * self._mirror.config.rules.poll_period_s
+        return pause_s + WAIT_AFTER_DRAW_MAX_S + MEMORY_S
 
     async def stay_online(self) -> None:
         """Poll until cancelled, so that a session's start and end say nothing of any question.
@@ -87,7 +95,6 @@ class Departure:
         sessions: Sessions,
         wallet: Wallet,
         on_progress: Callable[[Event], None],
-        opinions: int,
         min_crowd: int,
         patience_s: float,
         *,
@@ -95,12 +102,10 @@ class Departure:
     ) -> None:
         self._sessions, self._wallet, self._on_progress = sessions, wallet, on_progress
         self._hides, self._min_crowd, self._patience_s = hides, min_crowd, patience_s
-        self.opinions = opinions
         self.is_hurried = not hides and min_crowd <= 0
         self._hang_ups = sessions.hang_ups
-        self._queues_until_s = clock.now_s() + _LONGEST_QUEUE_S
-        self._crowd_by_s = math.inf
-        self._has_queued, self._silent_looks = False, 0
+        self._turn_by_s = self._crowd_by_s = math.inf  # until it has to wait for them
+        self._pauses_until_s, self._silent_looks = -math.inf, 0
         self._told: object = None
 
     def close(self) -> None:
@@ -125,12 +130,8 @@ class Departure:
         has_waited = False
         while not self.is_hurried:
             poller = self.session()
-            if self._is_early(poller) or self._lacks_crowd(poller):
-                self.close()  # so that it holds up no other
-            elif self._has_place():
+            if not (self._is_early(poller) or self._lacks_crowd(poller)) and self._has_turn(poller):
                 break
-            if self._has_queued and clock.now_s() >= self._queues_until_s:
-                raise Refused("your earlier questions are still under way", _RETRY_S)
             poller.prolong()
             await asyncio.sleep(poller.presence.period_s / _LOOKS_A_POLL)
             has_waited = True
@@ -142,7 +143,7 @@ class Departure:
         if not self._hides:
             return False
         presence, now_s = poller.presence, clock.now_s()
-        until_s = max(presence.hides_from_s, self._wallet.held_back_until_s)
+        until_s = max(presence.hides_from_s, self._wallet.held_back_until_s, self._pauses_until_s)
         if until_s > now_s:
             self._tell(Waiting(until_s - now_s), until_s)
             self._silent_looks = 0
@@ -162,16 +163,25 @@ class Departure:
         self._crowd_by_s = min(self._crowd_by_s, clock.now_s() + self._patience_s)
         if clock.now_s() >= self._crowd_by_s:
             raise Refused(f"fewer than {self._min_crowd} others are asking", _TOO_FEW_RETRY_S)
-        self._queues_until_s = clock.now_s() + _LONGEST_QUEUE_S
+        self.close()  # so that it holds up no other
         return True
 
-    def _has_place(self) -> bool:
-        if self not in (queue := self._sessions.queue):
+    def _has_turn(self, poller: Poller) -> bool:
+        queue, now_s = self._sessions.queue, clock.now_s()
+        if self not in queue:
+            if queue:
+                self._turn_by_s = now_s + len(queue) * self._sessions.longest_turn_s
             queue.append(self)
-        if sum(each.opinions for each in queue[: queue.index(self) + 1]) <= PLACES:
+        if self._turn_by_s == math.inf:
             return True
-        self._has_queued = True
-        self._tell(Waiting(max(0, self._queues_until_s - clock.now_s()), is_queued=True), "queued")
+        if queue[0] is self:
+            pause_polls = random.SystemRandom().uniform(*PAUSE_POLLS)
+            self._pauses_until_s = now_s + pause_polls * poller.presence.period_s
+            self._turn_by_s = math.inf
+        elif now_s < self._turn_by_s:
+            self._tell(Waiting(self._turn_by_s - now_s, is_queued=True), "queued")
+        else:
+            raise Refused("your earlier questions are still under way", _RETRY_S)
         return False
 
     def _tell(self, event: Event, gist: object) -> None:

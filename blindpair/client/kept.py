@@ -15,6 +15,7 @@ class KeptBook(Message):
     first_signed_at_s: float | None
     turn: int
     taken: dict[int, int]
+    last: int = 0
 
 
 class Named(Message):

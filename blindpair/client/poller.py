@@ -9,6 +9,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from blindpair.base.errors import BlindpairError
+from blindpair.client.drift import Drift
 from blindpair.client.mirror import Mirror
 from blindpair.client.request import Request
 from blindpair.client.session import Route, Session
@@ -140,12 +141,14 @@ class Poller:
         self._aboard = deque(each for each in self._aboard if each.request is not request)
 
     async def _run(self) -> None:
+        drift = Drift()
         try:
             async with asyncio.TaskGroup() as exchanges:
                 while not self._session.is_over:
                     at_s = self._session.next_at_s
                     await self._sleep_until(at_s - _PREPARE_S)
                     route, probe = self._session.depart(self._mirror.roster, self._now_s())
+                    self._session.next_at_s += drift.after_s(at_s, self._rules.poll_period_s)
                     exchanges.create_task(self._exchange(route, self._next_aboard(), at_s))
                     if self._aboard and self._session.is_over:
                         self.prolong()  # for an answer in parts, as if another question were asked

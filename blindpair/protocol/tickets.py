@@ -43,7 +43,9 @@ Members = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # hosts A and B, then deale
 class Receipt(Message):
     """What the holder took on the ticket before this one. Once it has signed, it takes no more.
 
-    `turn` counts all the tickets that it had signed, since a gateway can get one out of it early.
+    `turn` rises whenever it signs another number than the last, since a gateway can get a ticket
+    out of it early. So it is the ticket's number unless a gateway has lied, and no relay can mark
+    a token by having a ticket signed twice.
     """
 
     turn: Annotated[int, msgspec.Meta(ge=0, le=LAST_TURN)]

@@ -57,14 +57,15 @@ async def test_only_a_session_that_has_just_begun_makes_a_question_wait(
 
 
 async def test_a_second_question_at_once_shares_the_session(
-    front: Front, asked_at_s: list[float]
+    front: Front, asked_at_s: list[float], monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.setattr("blindpair.client.departure.PAUSE_POLLS", (1, 1))
     client = await front.client(tokens=2)
     async with background(client.stay_online()):
         await eventually(lambda: front.seen and not client.hides_in_s)
         waits = await asyncio.gather(waits_s(client), waits_s(client, "why not"))
     client.hang_up()
-    assert (list(waits), len(client._sessions.pollers)) == ([[], []], 1)
+    assert (sorted(map(bool, waits)), len(client._sessions.pollers)) == ([False, True], 1)
 
 
 async def test_a_session_that_the_clock_renews_has_not_just_begun(

@@ -1,6 +1,8 @@
 """When a question leaves, and what a relay sees of that. The real client, on a made-up clock."""
 
 import asyncio
+from collections import defaultdict
+from itertools import pairwise
 from unittest import mock
 
 import pytest
@@ -16,6 +18,7 @@ from blindpair.net.member import background
 from blindpair.protocol.polls import GatewayStatus
 from tests.support import paper_gateway
 from tests.support.fragments import Assembly
+from tests.support.known_bugs import known_bug
 from tests.support.paper import now_s, on_paper
 from tests.support.person import ANSWER
 from tests.support.tokens import mint
@@ -32,6 +35,7 @@ class Line:
         self.down_s, self.world, self.assembly = down_s, World(), Assembly()
         self.gateway = paper_gateway.Gateway(self.world.sealing_secrets, ANSWER[:300], pace=pace)
         self.polled_at_s, self.asked_at_s = [], []
+        self.seen_at_s = defaultdict(list)  # by the gateway, of each token
 
     def play(self, scene):
         async def post(shell, route, poll, at_s):
@@ -41,6 +45,8 @@ class Line:
             self.polled_at_s.append(round(now_s(), 2))
             shell._hear(route, GatewayStatus(0, False, False, self.world.roster.epoch))
             self.asked_at_s += [now_s()] * bool(poll)
+            if poll:
+                self.seen_at_s[poll.holder].append(now_s())
             return self.assembly.answer(poll, route.gateway.key, self.gateway.say) if poll else None
 
         async def online():
@@ -54,11 +60,12 @@ class Line:
             client = Client(mirror, wallet, mock.Mock(), replay_by=replay)
             async with client, background(client.stay_online()):
                 await scene(client)
-                await asyncio.sleep(500.5 - now_s())
+                await asyncio.sleep(800.5 - now_s())
                 client.hang_up()
 
         with (
             fixed_randomness(),
+            mock.patch("blindpair.client.drift.os", urandom=bytes),
             mock.patch.object(poller.Poller, "_post", post),
             mock.patch.object(poller, "HIDES_AFTER_S", (WAIT_S, WAIT_S)),
         ):
@@ -145,32 +152,54 @@ def test_questions_that_wait_for_a_crowd_hold_up_no_other(idle_polls):
     assert (line.asked_at_s[0] < 62, line.polled_at_s) == (True, idle_polls)
 
 
-def test_each_of_many_questions_is_decided_by_the_time_that_it_was_told():
-    ends = []
+def test_each_of_many_questions_is_accepted_by_the_time_that_it_was_told():
+    in_time = []
 
     async def ask(client, prompt):
         due_at_s = [1]
 
         def hear(event):
+            if isinstance(event, Waiting | Accepted):
+                in_time.append(now_s() <= due_at_s[-1] + 25)
             if isinstance(event, Waiting):
                 due_at_s.append(now_s() + event.wait_s)
-            elif isinstance(event, Accepted):
-                ends.append(("accepted", now_s() <= due_at_s[-1] + 25 <= 267))
 
-        try:
-            await ask_at(client, 1, prompt, on_progress=hear)
-        except Refused:
-            ends.append(("refused", 240 <= now_s() <= 242))
+        await ask_at(client, 1, prompt, on_progress=hear)
 
     async def scene(client):
         await asyncio.gather(*(ask(client, str(n)) for n in range(24)))
-        assert await client.wallet.count() == ends.count(("refused", True))
 
-    Line(tokens=24, pace=20).play(scene)
-    assert (len(ends), set(ends)) == (24, {("accepted", True), ("refused", True)})
+    assert Line(tokens=24, pace=20).play(scene).gateway.charges == 24
+    assert set(in_time) == {True}
 
 
-def test_the_longest_prompts_fit_side_by_side():
+def test_a_gateway_sees_no_two_questions_take_turns_or_follow_closely():
+    async def scene(client):
+        await asyncio.gather(*(ask_at(client, 50, letter) for letter in "abc"))
+
+    seen_at_s = Line(pace=20).play(scene).seen_at_s.values()
+    assert [later[0] - earlier[-1] >= 40 for earlier, later in pairwise(seen_at_s)] == [True] * 2
+
+
+@known_bug("N-clients-12", "they take turns")
+def test_nor_does_it_if_one_is_hurried():
+    async def scene(client):
+        await asyncio.gather(ask_at(client, 50), ask_at(client, 55, "why not", now=True))
+
+    hidden, hurried = Line(pace=20).play(scene).seen_at_s.values()
+    assert hidden[-1] - hidden[0] < 1.1 * len(hidden) or hurried[0] > hidden[-1], "they take turns"
+
+
+def test_a_sessions_questions_do_not_keep_to_one_fraction_of_the_second():
+    async def scene(client):
+        for number in range(20):
+            await ask_at(client, 50 + 60 * number, str(number))
+
+    seen_at_s = Line(tokens=20, pace=75).play(scene).seen_at_s.values()
+    assert {int(4 * (times_s[0] % 1)) for times_s in seen_at_s} == {0, 1, 2, 3}
+
+
+def test_the_longest_prompts_may_be_asked_at_once():
     async def scene(client):
         size = client.mirror.config.rules.longest_prompt
         await asyncio.gather(*(ask_at(client, 50, letter * size) for letter in "abcd"))

@@ -57,3 +57,23 @@ def test_a_stub_shows_a_copied_wallet_that_its_token_is_spent(marked_by):
     assert isinstance(refusal, NotNow)
     book.note_not_now(refusal)
     assert book.is_spent == (marked_by == "a copy")
+
+
+def test_a_ticket_does_not_show_how_often_it_was_signed():
+    """A relay can let an offer lapse, and a replica reads the ticket."""
+    plain, held_up = (Book(CREDIT, bytes(8)) for _ in range(2))
+    for _ in range(3):
+        *_, ticket = (held_up.sign(16, MEMBERS, 0) for _ in range(3))
+        assert ticket == plain.sign(16, MEMBERS, 0)
+        for book in (plain, held_up):
+            book.note_saved(ticket)
+
+
+def test_a_ticket_that_a_liar_got_early_takes_no_pay_away():
+    book = Book(CREDIT, bytes(8))
+    book.sign(16, MEMBERS, 0)
+    book.note_not_now(NotNow(1))
+    early = book.sign(16, MEMBERS, 0)
+    book.note_not_now(NotNow(0))
+    entries = tuple(Entry(it, bytes(8)) for it in (book.sign(16, MEMBERS, 0), early))
+    assert next(tickets.paid_output(Record(CREDIT.token, bytes(32), 0, entries))) == 16

@@ -175,6 +175,13 @@ async def watch_for_starvation(stage: Stage, tab: Page) -> list[float]:
     return waited_s
 
 
+# Every `uniform()` is a half, so any change of phase comes from the page's work.
+_NO_DRIFT = """{
+    const draw = crypto.getRandomValues.bind(crypto);
+    crypto.getRandomValues = (it) => (it.byteLength === 4 ? it.fill(0).fill(128, 3) : draw(it));
+}"""
+
+
 @pytest.mark.parametrize("holds_s", [0, 0.8])
 async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     stage: Stage, tab: Page, holds_s: float, pytestconfig: pytest.Config
@@ -192,6 +199,7 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     prompt = ("My landlord says that he will change the locks tomorrow. " * 11)[:600]
     due = stage.honest.rehearse(DICTIONARY, prompt, SEED, 300)
     await tab.add_init_script(_SLOW_WORKER)
+    await tab.add_init_script(_NO_DRIFT)
     await enter(tab, stage.launcher())
     await prepare_to_ask(tab, prompt, length=300, seed=str(SEED))
     await eventually(lambda: stage.models_fetched and stage.draws and len(stage.polls) > 1)

@@ -34,7 +34,8 @@ export class Book {
   #next = 0; // by the last word of any gateway
   #firstSignedAtS: number | null = null;
   readonly #mark: Bytes;
-  #turn = 0; // how many tickets it has signed
+  #turn = 0; // of the last ticket that it signed
+  #last = 0; // that one's number
   readonly #taken = new Map<number | null, number>(); // output tokens, by their ticket's number
   #reading: number | null = null; // the ticket on which more may be taken
 
@@ -85,7 +86,9 @@ export class Book {
   #receipt(number: number): Receipt {
     if (this.#reading === number - 1) this.#reading = null;
     const taken = Math.min(this.#taken.get(number - 1) ?? 0, LONGEST_ANSWER);
-    return { turn: Math.min(this.#turn++, LAST_TURN), taken };
+    if (number !== this.#last) this.#turn = Math.min(this.#turn + 1, LAST_TURN);
+    this.#last = number;
+    return { turn: this.#turn, taken };
   }
 
   noteTaken(count: number): void {

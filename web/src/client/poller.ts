@@ -7,6 +7,7 @@ import { canServe, packPoll, type Reply, type SignedPoll, unpackReply } from "..
 import { silence } from "./calls.ts";
 import { questionNowS, sleep, steadyNowS, wallNowS } from "./clock.ts";
 import type { Booking, Courier } from "./courier.ts";
+import { Drift } from "./drift.ts";
 import type { Mirror } from "./mirror.ts";
 import type { Request } from "./request.ts";
 import { type Route, Session } from "./session.ts";
@@ -89,13 +90,16 @@ export class Poller {
 
   async #run(): Promise<void> {
     try {
+      const drift = new Drift();
       let ahead: Slot | undefined;
       while (!this.#session.isOver) {
         const slot = ahead ?? (await this.#book(this.#session.route, this.#session.nextAtS));
         await sleep(slot.atS - this.#prepareS - this.#nowS());
         const [route, probe] = this.#session.depart(this.#mirror.roster, this.#nowS());
         if (probe) void this.#book(probe, slot.atS);
-        const halfwayS = slot.atS + this.#mirror.config.rules.pollPeriodS / 2;
+        const { pollPeriodS } = this.#mirror.config.rules;
+        this.#session.nextAtS += drift.afterS(slot.atS, pollPeriodS);
+        const halfwayS = slot.atS + pollPeriodS / 2;
         void slot.reply.then(() => this.#recheck(halfwayS));
         if (this.#session.isOver) break;
         ahead = await this.#book(route, this.#session.nextAtS);
