@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 120 | 98 | 3 | 2 | 17 |
-| Of 0.5.0 | 201 | 145 | 1 | 0 | 55 |
+| Of 0.5.0 | 201 | 147 | 1 | 0 | 53 |
 
 ### Wrong answers, and who can read
 
@@ -558,8 +558,8 @@ The decisions, reviews and runs that go with them:
 - [T-review-9](bug-t-review-9-one-relay-was-believed-for-ever.md): one relay that was behind in an upgrade stopped every question. Fixed.
 - [T-suite-1](bug-t-suite-1-an-emptied-disk-passed-for-a-copy.md): an emptied replica whose join was cut short forgot that it had been emptied. Fixed.
 - [T-suite-2](bug-t-suite-2-a-taken-port-was-called-a-bug.md): a replica whose port was taken said that it stopped on a bug. Fixed.
-- [T-trial-1](bug-t-trial-1-a-rest-without-a-noted-lie.md): a cheating host rested with its partner, though it had noted no lie. Fixed, but for a gap. *Not reached.*
-- [T-trial-2](bug-t-trial-2-more-than-three-committees.md): a checker said that seven questions went to four or five committees. Fixed, but for a gap. *Not reached.*
+- [T-trial-1](bug-t-trial-1-a-rest-without-a-noted-lie.md): a cheating host rested with its partner, though it had noted no lie. Fixed.
+- [T-trial-2](bug-t-trial-2-more-than-three-committees.md): a checker said that seven questions went to four or five committees. Fixed.
 - [T-user-1](bug-t-user-1-a-question-in-the-shells-history.md): a typed question was run by the shell, and saved in its history. Fixed.
 - [T-user-5](bug-t-user-5-a-proxy-reads-calls-to-serve.md): with `http_proxy` set, calls to `serve` went to the proxy. **Partly fixed.** *Not reached.*
 - [T-user-7](bug-t-user-7-online-again-after-a-night.md): a laptop that woke the next day called the relays again. Fixed.

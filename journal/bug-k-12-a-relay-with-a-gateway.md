@@ -6,4 +6,6 @@
 
 **Cause.** The design stops one party, and not two.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_leaks.py`. A real relay passes the sealed bytes on unchanged, so the two need only compare them.

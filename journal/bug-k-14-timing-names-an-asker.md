@@ -6,4 +6,6 @@
 
 **Cause.** Few others are online, and a relay can delay all but one.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_leaks.py`. On a simulated quiet day, two questions name their author in 293 of 300 trials.

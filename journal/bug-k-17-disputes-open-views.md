@@ -6,4 +6,6 @@
 
 **Cause.** A second judge gets the view after 8 s, and dealers can make a check depend on the prompt.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_leaks.py`. The liar's seed, with the one that a dealer shows the judge, unmasks the answer. The dealers' test of a phrase is not staged.

@@ -6,4 +6,6 @@
 
 **Cause.** The draw is by commitment and reveal.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_leaks.py`. The last registry gets one draw by revealing, and another by keeping silent.

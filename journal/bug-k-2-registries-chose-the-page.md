@@ -16,3 +16,5 @@ A launcher also trusts the root under which it was made, and no longer the genes
 **Cost.** Members need new launchers. The proof is fetched after the page, so that it always reaches the page's root, which takes one more round trip. The places of two fields of the configuration are fixed for ever. A launcher that is made just as an amendment is published works only once a mirror follows that.
 
 **What remains.** A saved launcher of 0.5.0 or earlier cannot be mended. And the same colluders can hide an amendment from a launcher that was made before it, and so keep an earlier page running until its configuration expires. That page is one that the groups signed. A file that stores nothing, and hears only from colluders, cannot know of a later one.
+
+**Its expected failure** is in `tests/bugs/test_open_page.py`. It runs today's launcher's check on a chain that is cut short.

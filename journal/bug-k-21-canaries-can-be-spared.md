@@ -6,4 +6,6 @@
 
 **Cause.** The stock of phrases is finite.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_leaks.py`. With the smallest file of questions, ten canaries that were read give away all of the next hundred. The withholding is not staged.

@@ -6,4 +6,6 @@
 
 **Cause.** Each has its own, in SECURITY.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_leaks.py`. It shows the first leak only: one length among eight in a batch.

@@ -6,4 +6,6 @@
 
 **Cause.** The federation is trusted with availability.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_federation.py`. Two tests show the issuers and the port. The replica is not staged.

@@ -6,4 +6,6 @@
 
 **Cause.** A gateway cannot tell groups apart.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_asks.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** Protocol 5 went with the meter.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_federation.py`. 0.6.0 does not serve under protocol 6 either.

@@ -27,3 +27,5 @@ So only admission could mend it, by refusing every answer that two outages of un
 The second try was answered on the same credit token.
 
 **In 0.5.0** [tickets](tickets.md) made its test pass. The outside check still saw long answers run out of time after two or more outages and lost members.
+
+**Its expected failure** is in `tests/bugs/test_open_asks.py`. With outages of 32 s in all, an answer of 53 s stops at 282 of its 300 tokens.

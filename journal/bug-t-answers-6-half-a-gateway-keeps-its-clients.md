@@ -13,3 +13,5 @@
 **Tests.** `tests/gateway/test_partial_cuts.py`.
 
 **Cost.** By arithmetic, about 12% of volunteers can now drive a gateway's clients away, where it took over a quarter. Just above the threshold, 6% of questions still find all three committees cut. A failover to such a gateway can wait 8 s.
+
+**Its expected failure** is in `tests/bugs/test_open_asks.py`. The gateway is cut from one host of each of the question's committees, among forty volunteers.

@@ -8,4 +8,4 @@
 
 **Fix.** `tools/record.py` unpacks such a reply. The system is unchanged.
 
-**What remains.** The schedule has not been played since, and a recorder that dies is still not reported.
+**Test.** The second in `tests/bugs/test_found_in_trials.py`, in which the recorder dies without the fix. [A later record](the-record-of-5daa205b.md) had no such question among 2,782. A recorder that died of another cause would still be seen only in its log.

@@ -16,3 +16,5 @@
 To open them all would let one slow gate hand out every token's sixteen. To have witnesses check the date is too late, since they are asked after the write.
 
 **Test.** `test_tickets_open_though_one_servers_clock_was_fast_at_the_charge`, which was expected to fail.
+
+**Its expected failure** is in `tests/bugs/test_open_asks.py`.
