@@ -6,4 +6,6 @@
 
 **Cause.** The signed configuration names the ports.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_operators.py`. It calls only the step that takes the ports back.

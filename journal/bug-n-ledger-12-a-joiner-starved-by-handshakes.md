@@ -15,3 +15,5 @@ Its own calls to etcd then timed out, so it never asked for the seat.
 
 **An independent review** saw the starved joiner serve after 3 to 10 s, and 64 faults under load lose or double none of 11,030 charges.
 With the fix and without, about one recovery in ten by a stand-in began again, because its etcd ended with "discovery failed". That paused the ledger for 26 s at most, and lost nothing. Its cause is not known.
+
+**No test shows that.** It is a failure inside etcd whose trigger is unknown, so a test could only wait for it by chance.

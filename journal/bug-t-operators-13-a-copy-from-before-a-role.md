@@ -11,3 +11,5 @@
 **Test.** `test_a_copy_from_before_a_new_role_is_told_how_to_get_it_back`, in `tests/ops/test_old_files.py`, runs the command that it is given.
 
 **Cost.** None.
+
+**Its expected failure** is in `tests/bugs/test_open_operators.py`.

@@ -14,3 +14,5 @@ After that restore the new code still drew the group's credit, and the member wh
 **Test.** `test_a_thiefs_work_stays_undone`, in `tests/ledger/test_restore_of_doubtful_copies.py`. Its first test had a code vanish from the ledger with no restore. An issuer keeps such a code, so this one, which restores, replaces it.
 
 **What remains.** A code that the thief revoked stays revoked, and its member needs a new one. An issuer cannot tell that from a true revocation which the restore has lost, and to revive a leaked code is worse.
+
+**Its expected failure** is in `tests/bugs/test_open_operators.py`. It plays the issuer's side of the restore.
