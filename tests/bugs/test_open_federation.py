@@ -50,6 +50,7 @@ def test_a_registry_calls_nobody_gone_whom_its_own_door_turns_away():
     """A tenth of 10,000 lose their links together, and call again each second."""
     federation = Federation().populate(1000)
     attendance = Attendance(Directory(federation.config), 0)
+    attendance.has_heard_all = True  # It has been running for a while.
     waiting = dict(enumerate(map(federation.enrolment, federation.machines)))
     for each in waiting.values():
         attendance.join(each.machine.key, each).linked = False
