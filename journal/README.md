@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 120 | 98 | 3 | 2 | 17 |
-| Of 0.5.0 | 201 | 147 | 1 | 0 | 53 |
+| New | 122 | 99 | 4 | 2 | 17 |
+| Of 0.5.0 | 206 | 154 | 3 | 0 | 49 |
 
 ### Wrong answers, and who can read
 
@@ -384,6 +384,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-12](bug-n-clients-12-questions-that-share-a-session.md): a gateway can tell that questions which share a session are one asker's. **Partly fixed.** *Unfixable:* beside a question that will not wait.
 - [N-clients-13](bug-n-clients-13-a-sessions-beat.md): a session's fraction of the second tied its questions together. Fixed.
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
+- [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed.
+- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 
 ## The bugs of 0.5.0
@@ -424,14 +426,14 @@ The decisions, reviews and runs that go with them:
 - [K-1](bug-k-1-a-large-model-was-not-checked.md): under a model of over 4 MiB, a forged answer was shown as good. Fixed.
 - [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Not reached.*
 - [K-3](bug-k-3-late-output-is-unpaid.md): a committee is not paid for output that reaches the asker after the next ticket is signed. Fixed.
-- [K-4](bug-k-4-an-understated-receipt.md): a changed client can take a committee's pay. **Partly fixed.** *Not reached.*
+- [K-4](bug-k-4-an-understated-receipt.md): a changed client can take a committee's pay. **Partly fixed.** *Unfixable:* at another gateway.
 - [K-5](bug-k-5-a-full-ledger-voided-tokens.md): a full ledger voided tokens that were paid for. Fixed.
 - [K-6](bug-k-6-two-bad-disks-of-three.md): a ledger of three seats loses a confirmed write to two bad disks, such as a rewound one beside a damaged log. **Open.** *Not reached.*
 - [K-7](bug-k-7-three-bad-disks-of-five.md): with five seats, three bad disks can lose a confirmed write without warning, if one was rewound only a little. **Open.** *Not reached.*
 - [K-8](bug-k-8-a-restore-dropped-what-survived.md): a restore lost the grants, draws and pay since the backup, though they lay on old replicas' disks. Fixed.
 - [K-9](bug-k-9-the-newest-key-was-lost.md): a restore lost the newest key's tokens if most registries lost their disks too. Fixed.
 - [K-10](bug-k-10-a-committee-without-a-ticket.md): a lying gateway can run a committee and write no ticket, so that it goes unpaid. **Open.** *Not reached.*
-- [K-11](bug-k-11-an-upgrade-cuts-an-answer.md): a paid answer that the upgrade from 0.4.0 cuts short is lost. **Open.** *Not reached.*
+- [K-11](bug-k-11-an-upgrade-cuts-an-answer.md): a paid answer that the upgrade from 0.4.0 cuts short is lost. **Open.** *Unfixable:* without a cure for K-39.
 - [K-12](bug-k-12-a-relay-with-a-gateway.md): a relay that colludes with a gateway knows who holds which token. **Open.** *Not reached.*
 - [K-13](bug-k-13-two-read-a-question.md): two colluders in one committee read its question, at the odds in SECURITY. **Open.** *Not reached.*
 - [K-14](bug-k-14-timing-names-an-asker.md): timing can name the author of a question that colluders have read, at the odds in SECURITY. **Open.** *Not reached.*
@@ -488,7 +490,7 @@ The decisions, reviews and runs that go with them:
 - [T-clients-9, T-user-3](bug-t-clients-9-no-wait-after-an-outage.md): a question asked in an outage left as the line came back. Fixed.
 - [T-clients-10, T-user-12](bug-t-clients-10-threads-cut-an-answer.md): threads that shared a connection got cut answers. Fixed.
 - [T-clients-11](bug-t-clients-11-a-slow-reader-pays-twice.md): `serve` charged twice if the program hung up after the answer was made. Fixed.
-- [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed, but for a gap. *Not reached.*
+- [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed.
 - [T-clients-13](bug-t-clients-13-a-bad-bit-blocked-a-wallet.md): one bad bit in a token blocked the whole wallet. Fixed.
 - [T-clients-14, T-review-3](bug-t-clients-14-a-small-balance-needed-every-issuer.md): with one issuer dead, a group with a small balance could draw nothing. Fixed.
 - [T-clients-15](bug-t-clients-15-stop-is-undone.md): an `ask` that was starting went online again after `stop`. Fixed.
@@ -594,7 +596,7 @@ The decisions, reviews and runs that go with them:
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.
 - [U-ledger-2](bug-u-ledger-2-mixed-releases.md): upgraded replicas refuse 0.5.0's registries, within one protocol. Fixed.
 - [U-offers-1](bug-u-offers-1-newcomers-take-a-retrys-memory.md): newcomers take the memory that a paid question needs for its retry. **Partly fixed.** *Not reached.*
-- [U-offers-2](bug-u-offers-2-accepted-and-then-refused.md): an ask on a spent token is accepted, and then refused. **Open.** *Not reached.*
+- [U-offers-2](bug-u-offers-2-accepted-and-then-refused.md): an ask on a spent token is accepted, and then refused. Fixed.
 - [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed.
 - [U-office-2](bug-u-office-2-a-wiped-replica-salvages-an-older-ledger.md): a wiped replica salvages the ledger before last, and so undoes a restore. Fixed.
 - [U-office-3](bug-u-office-3-a-second-write-off-takes-back-the-first.md): a second write-off takes back the first. Fixed.
@@ -613,6 +615,8 @@ The decisions, reviews and runs that go with them:
 - [U-operators-5](bug-u-operators-5-a-restore-for-the-former-groups.md): an office that has run no command since an amendment makes the new ledger for the former groups. Fixed.
 - [U-operators-6](bug-u-operators-6-going-back-stops-cover.md): going back to 0.4.0, as the guide allows, leaves the federation with no cover. Fixed.
 - [U-operators-7](bug-u-operators-7-a-newcomer-never-takes-its-seat.md): after a power cut the ledger awaits a new seat, whose service awaits a roster. Fixed.
+- [U-people-1](bug-u-people-1-a-question-leaves-after-quick-exit.md): a waiting question left after Quick exit. Fixed.
+- [U-people-2](bug-u-people-2-a-stop-before-the-offer.md): a stop just before the offer lost the credit. Fixed.
 - [U-record-1](bug-u-record-1-fast-clocks-void-tokens.md): half a minute of fast clocks at three registries voids paid tokens for good. Fixed.
 - [U-record-2](bug-u-record-2-an-unheard-charge-at-a-retirement.md): a charge that its client has not heard of is made again when its key is retired. Fixed.
 - [U-record-3](bug-u-record-3-a-whole-answer-is-not-fetched.md): an accepted ask fails while its whole answer lies at the gateway. **Open.** *Not reached.*
@@ -621,4 +625,7 @@ The decisions, reviews and runs that go with them:
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.
 - [U-restores-4](bug-u-restores-4-backups-stop-rotating.md): after a restore of an older backup, every later backup is kept for good. Fixed.
+- [U-tally-1](bug-u-tally-1-a-crash-loses-unsigned-tokens.md): a crash lost the tokens that had yet to sign. Fixed.
+- [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
+- [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.

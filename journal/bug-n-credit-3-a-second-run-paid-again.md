@@ -37,3 +37,5 @@ An independent review found that the first version put its new field in every ca
 Another ran it on real processes, with the real wait. Runs with a seed and without went on 660 s after the failure, and took no new token. It found the replaced test as strict as the old one, once it also comes back at the hint's very second, as it now does.
 
 **Narrowed after 0.5.0.** A kill or a crash of the agent no longer causes it, by [the kernel's keyring](a-question-that-outlives-its-agent.md). The expected failure in `tests/client/test_credit.py` is of `stop`, which stands for a restart too.
+
+**A file that is sealed under the drawn seed** was weighed too, since `ask` shows that seed and stores it nowhere. But the second run puts it in the shell's history, and a disk may keep a deleted file. Together they test a guess.

@@ -18,3 +18,5 @@
 - To remember spent tokens outside the folder leaves on the disk what names each question.
 
 What would do is a list of spent tokens that every client fetches by the clock. At the brief's 300 questions a second, a key's 30 days make 780 million, so it needs private retrieval. That was not built.
+
+**A lookup by prefix** was weighed too. In a poll, the client would ask for the marks of all spent tokens whose ids begin as one of its own does, about a hundred. Its own mark among them is proof, and the gateway learns little. But only the gateway knows how long a prefix leaves a hundred. One that lies gets enough bits to name every token of the wallet, where today it gets two.

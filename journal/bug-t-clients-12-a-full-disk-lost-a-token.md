@@ -10,8 +10,7 @@
 
 **Test.** `test_a_token_that_a_full_disk_refuses_is_kept_and_saved_later`, in `tests/client/test_wallet_keeps_its_tokens.py`. It fails without the fix. The original script exits with 0.
 
-**What remains.** A kill or a stop while the disk is still full loses that token.
-
 **Cost.** The same change gives the wallet's file two new fields. Once this code has written it, 0.5.0 calls it damaged, and advises moving it aside.
 
-`test_a_token_given_back_on_a_full_disk_outlives_the_agent`, in `tests/bugs/test_open_credit.py`, is expected to fail, and shows what is left.
+**A kill or a stop** while the disk was still full lost that token all the same. So each wallet now has a file of 64 KiB of zeros beside it (`client/pocket.py`). A token that the wallet cannot take is written there in place, and wiped at the wallet's next write. A file system that copies on every write may refuse that too.
+`test_a_token_given_back_on_a_full_disk_outlives_the_agent` was expected to fail. It is now in the same file, has two tokens and two faults, and passes.

@@ -13,3 +13,6 @@
 **What remains.** Once no committee runs its own model, nobody can answer it as it stands. It is then bad input, and the error says how it goes on with its credit: at a temperature of 1, with a shorter answer, or without its start or end. The page, which has only the model in force, always goes on in that way (`web/test/client.test.ts`).
 
 **What failed.** 7d611b12 did not keep what was sent, and fell back on a temperature of 1 by itself. That gave two wrong answers, U-credit-3 and -5.
+
+**After a kill,** words that were cut to fit paid again, since the next agent has only a hash of the whole. It now learns them when the same is asked again, says that the credit is kept, and takes the cut words for them. `test_words_that_are_cut_to_fit_a_new_model_go_on_with_their_credit`, in `tests/client/test_killed_agent.py`, fails without that.
+Whoever sends only the cut words to the new agent still pays again. So does a caller of `serve`, which refuses the whole before the agent sees it.

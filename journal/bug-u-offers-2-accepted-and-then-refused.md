@@ -12,4 +12,9 @@
 
 **Cause.** A gateway makes its offer without knowing whether the token is spent. On the proof that it is, `Client.ask` in `client/client.py` begins a try that is free again, and so can be refused.
 
-**Open.** No fix was run. That refusal is truly free, and to call it a pause would only rename it. A gateway could read the ledger before its offer, but the ledger would then see the tokens of refused questions. `test_an_ask_whose_token_proves_spent_is_not_then_refused` is expected to fail.
+**Fix.** An ask that has been accepted outwaits any refusal, and draws or asks again, while a decision could still come before its deadline. Only then does it fail, with a hint. The page already tries again after a refusal.
+A gateway could instead read the ledger before its offer, but the ledger would then see the tokens of refused questions.
+
+**Tests.** In `test_an_ask_whose_token_proves_spent_goes_on_drawing`, of `tests/client/test_leaving.py`, the issuers come back after 30 s, and the question is answered. It fails without the fix. The expected failure in `tests/client/test_client.py` now passes.
+
+**Cost.** If no issuer comes back, the asker hears so up to 45 s later.

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import Refused
 from blindpair.client import agent_socket, messages
-from blindpair.client.answer import Answer, offer_again
+from blindpair.client.answer import Answer, Reader, offer_again
 from blindpair.client.client import Client
 from blindpair.client.messages import Order, Ready, Result, as_line
 from blindpair.client.unanswered import PAID_KEPT_S
@@ -45,7 +45,7 @@ class Agent:
         self._callers = set[asyncio.Task[None]]()
         self._fetching: dict[asyncio.Task[None], str | None] = {}  # each with its `Order.caller`
         self._unread: dict[Answer, float] = {}  # whose readers left, and until when each is kept
-        self._being_read: list[Answer] = []  # once for each reader
+        self._readers: list[Reader] = []
         self._used_at_s = clock.now_s()
         self._may_leave_at_s = math.inf
         self._leaves = asyncio.Event()
@@ -139,20 +139,19 @@ class Agent:
         if not (answer := self._kept_for(order) or self._begin(order)):
             writer.write(as_line(BUSY))
             return
-        telling, last_word = asyncio.create_task(answer.tell(writer)), b""
-        self._being_read.append(answer)
+        caller, last_word = Reader(order, writer, answer), b""
+        self._readers.append(caller)
         try:
             last_word = await reader.readline()
         finally:
-            telling.cancel()
-            self._being_read.remove(answer)
-            answer.hear_last_word(last_word)
+            self._readers.remove(caller)
+            caller.leave(last_word)
             if last_word != messages.RECEIPT:
-                self._leave_unread(answer)
+                self._leave_unread(caller.answer)
 
     def _kept_for(self, order: Order) -> Answer | None:
         """With a seed there is only one answer, so a retry shares it with a reader that lingers."""
-        shared = [it for it in self._being_read if it.has_left and order.wish.seed is not None]
+        shared = [it.answer for it in self._readers if it.shares_with(order)]
         if answer := next((it for it in (*self._unread, *shared) if it.serves(order)), None):
             self._unread.pop(answer, None)
             if answer.task in self._fetching:
@@ -173,10 +172,10 @@ class Agent:
         return answer
 
     def _leave_unread(self, answer: Answer) -> None:
-        """A program that times out hangs up, and sends the same again."""
+        """A program that times out hangs up and sends the same again, in either order."""
         if not answer.has_left:
             answer.task.cancel()  # A question must not set off after its asker has gone.
-            return
-        self._unread[answer] = clock.now_s() + PAID_KEPT_S
+        elif not any(each.takes_over(answer) for each in self._readers):
+            self._unread[answer] = clock.now_s() + PAID_KEPT_S
         if len(self._unread) > _UNREAD_MAX:
             del self._unread[next(iter(self._unread))]

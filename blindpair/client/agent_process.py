@@ -20,6 +20,7 @@ from blindpair.client.client import Client
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.messages import Result, as_line
 from blindpair.client.mirror import Mirror, follow
+from blindpair.client.pocket import Pocket
 from blindpair.client.query import Query
 from blindpair.client.replays import Worker
 from blindpair.client.wallet import FIRST_BATCH, Wallet
@@ -72,6 +73,7 @@ async def _online(loaded: settings.Settings, caller: Caller) -> AsyncIterator[Cl
         client = Client(
             mirror, wallet, caller, replay_by=worker, keepsakes=Keepsakes.of_folder(Path())
         )
+        await client.keepsakes.refill(wallet)
         await stack.enter_async_context(client)
         stack.callback(client.hang_up)
         async with background(client.stay_online(), _keep_stocked(client)):
@@ -144,8 +146,9 @@ def _enter(folder: Path) -> settings.Settings:
         home, config = Path(loaded.dir).absolute(), Path(loaded.config).absolute()
         os.chdir(checked)
     # The folder may once have been open to others, and planted tokens would mark the questions.
-    if (wallet := Path(settings.WALLET_FILE)).exists():
-        with settings.private(wallet, called=home / wallet):
+    wallet = Path(settings.WALLET_FILE)
+    for path in filter(Path.exists, (wallet, Pocket(wallet).path)):
+        with settings.private(path, called=home / path):
             pass
     loaded.config = config.name if config.parent == home else str(config)
     return loaded

@@ -159,6 +159,30 @@ class Answer:
             self._changed.set()
 
 
+class Reader:
+    """A caller, and the answer that it is being told."""
+
+    def __init__(self, order: Order, writer: asyncio.StreamWriter, answer: Answer) -> None:
+        self._order, self._writer, self.answer = order, writer, answer
+        self._telling = asyncio.create_task(answer.tell(writer))
+
+    def shares_with(self, order: Order) -> bool:
+        return self.answer.has_left and order.wish.seed is not None
+
+    def takes_over(self, unread: Answer) -> bool:
+        """In place of its own question, if that is the same and has cost nothing yet."""
+        if self.answer.has_left or self.answer.task.done() or not unread.serves(self._order):
+            return False
+        self.answer.task.cancel()
+        self._telling.cancel()
+        self.answer, self._telling = unread, asyncio.create_task(unread.tell(self._writer))
+        return True
+
+    def leave(self, last_word: bytes) -> None:
+        self._telling.cancel()
+        self.answer.hear_last_word(last_word)
+
+
 def offer_again(order: Order, client: Client, unread: Collection[Answer]) -> events.TooLong | None:
     """The shorter answer that its asker chose and paid for. A new offer might be another."""
     wish = order.wish

@@ -141,11 +141,12 @@ class Client:
             rules, paid = self.mirror.config.rules, self.unanswered.paid(sent, seed, opinions)
             if paid and paid.query.model.digest != rules.model_digest:
                 return asked.under_either(rules, self.mirror.recent_rules(paid.query.model.digest))
-            return asked.under(rules)
+            kept = self.keepsakes.paid(sent, seed, opinions)  # We lack its model, if that has gone.
+            return asked.under_either(rules, None) if kept else asked.under(rules)
 
         self.unanswered.forget_old(clock.now_s())
         self.unanswered.renew(prompt, sent, clock.now_s())
-        self.keepsakes.renew(sent, seed)
+        self.keepsakes.renew(prompt, sent, seed)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(lambda: self.unanswered.renew(prompt, sent, clock.now_s()))
             stack.enter_context(self.unanswered.awaiting(prompt))
@@ -155,7 +156,8 @@ class Client:
                 await departure.wait()
                 began_at_s, query = clock.now_s(), await fresh_query()
             earlier = self.unanswered.take(query, opinions, any_seed=seed is None, sent=sent)
-            if paid := None if earlier else self.keepsakes.paid(sent, seed, opinions):
+            claim = self.keepsakes.claim(query, sent, seed, opinions)
+            if paid := None if earlier else stack.enter_context(claim):
                 query = replace(query, seed=int(paid.seed, 16))
             with _as_refusal():
                 question = await self._question_for(query, opinions, earlier, canary)
@@ -167,14 +169,15 @@ class Client:
             # One that is paid for cannot be refused any more, so parts are the only way on.
             in_parts, given = in_parts or question.credits_needed < question.opinions, 0
             while not question.is_answered:
-                taken, began_at_s = await self._credits(question, began_at_s, departure)
-                question.begin(taken, began_at_s, in_parts, given)
-                # Only proof makes a token bad, so no gateway can empty the wallet.
-                with contextlib.suppress(BadToken):
-                    pieces = self._follow(question, sent, departure, on_progress)
-                    async for piece in await stack.enter_async_context(contextlib.aclosing(pieces)):
-                        given = piece.stop
-                        yield piece
+                async with departure.persisting():
+                    taken, began_at_s = await self._credits(question, began_at_s, departure)
+                    question.begin(taken, began_at_s, in_parts, given)
+                    # Only proof makes a token bad, so no gateway can empty the wallet.
+                    with contextlib.suppress(BadToken):
+                        pieces = contextlib.aclosing(self._follow(question, sent, departure))
+                        async for piece in await stack.enter_async_context(pieces):
+                            given = piece.stop
+                            yield piece
                 began_at_s = clock.now_s()
 
     async def _question_for(
@@ -218,14 +221,15 @@ class Client:
                 if any(it.book.is_void and it.book.credit == credit for it in question.requests):
                     raise BadToken("the wallet has only a credit token that is spent")
                 taken.append(credit)
-                undo.push_async_callback(self.wallet.give_back, credit)
+                self.keepsakes.hold(credit)
+                undo.push_async_callback(self.keepsakes.give_back, self.wallet, credit)
             if await departure.wait():
                 began_at_s = clock.now_s()
             undo.pop_all()
         return taken, began_at_s
 
     async def _follow(
-        self, question: Question, sent: Hashable, departure: Departure, on_progress: Listener
+        self, question: Question, sent: Hashable, departure: Departure
     ) -> AsyncGenerator[Piece, None]:
         """One try. The answer waits in its requests, so no reader can slow a poll."""
         changed = asyncio.Event()
@@ -241,8 +245,8 @@ class Client:
             if poller and poller.status and not has_told_set:
                 events.insert(0, AnonymitySet(poller.status.size))
                 has_told_set = True
-            for event in events:  # through the loop, so that a listener's error stops no poll
-                asyncio.get_running_loop().call_soon(on_progress, event)
+            for event in events:
+                departure.report(event)
             changed.set()
 
         poller, is_resumable = None, True
@@ -266,7 +270,7 @@ class Client:
     async def _end_try(self, question: Question, is_resumable: bool) -> None:
         unspent = question.stop(is_resumable=is_resumable)
         for credit in reversed(unspent):  # so that the wallet keeps its order
-            await self.wallet.give_back(credit)
+            await self.keepsakes.give_back(self.wallet, credit)
         for request in question.requests:
             if request.book.is_spent:
                 await self.wallet.note_spent(request.book.credit)

@@ -8,19 +8,21 @@ at a time, and one that has had to queue pauses first (journal/one-question-at-a
 """
 
 import asyncio
+import contextlib
 import math
 import random
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 from blindpair.base.errors import Refused
 from blindpair.client.drift import STRETCH_POLLS
-from blindpair.client.events import AnonymitySet, Event, Waiting
+from blindpair.client.events import Accepted, AnonymitySet, Event, Paused, Waiting
 from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.wallet import WAIT_AFTER_DRAW_MAX_S, Wallet
 from blindpair.net import clock
 from blindpair.net.calls import Caller
+from blindpair.protocol.config import Rules
 
 PAUSE_POLLS = (2 * STRETCH_POLLS, 5 * STRETCH_POLLS)  # The least holds a whole stretch of drift.
 _SILENCE_POLLS = 24  # as long as a question that had set off would try for
@@ -41,9 +43,13 @@ class Sessions:
         self._no_route: Refused | None = None  # why the standing session could not begin
 
     @property
+    def rules(self) -> Rules:
+        return self._mirror.config.rules
+
+    @property
     def longest_turn_s(self) -> float:
         """A question's pause, the wait after its draw, and the longest that a try can last."""
-        pause_s = PAUSE_POLLS[1] * self._mirror.config.rules.poll_period_s
+        pause_s = PAUSE_POLLS[1] * self.rules.poll_period_s
         return pause_s + WAIT_AFTER_DRAW_MAX_S + MEMORY_S
 
     async def stay_online(self) -> None:
@@ -107,6 +113,31 @@ class Departure:
         self._turn_by_s = self._crowd_by_s = math.inf  # until it has to wait for them
         self._pauses_until_s, self._silent_looks = -math.inf, 0
         self._told: object = None
+        self._due_at_s: float | None = None  # once the asker has been told of an acceptance
+
+    def report(self, event: Event) -> None:
+        """Through the loop, so that a listener's error stops no poll."""
+        if isinstance(event, Accepted):
+            self._due_at_s = clock.now_s() + self._sessions.rules.deadline_s
+        asyncio.get_running_loop().call_soon(self._on_progress, event)
+
+    @contextlib.asynccontextmanager
+    async def persisting(self) -> AsyncIterator[None]:
+        """Around each try. An ask whose token proves bad is free again, but has been accepted.
+
+        So it outwaits a refusal, while another would still come before its deadline.
+        """
+        try:
+            yield
+        except Refused as refusal:
+            if self._due_at_s is None:
+                raise
+            wait_s = max(refusal.retry_after_s, self._sessions.rules.poll_period_s)
+            has_time = clock.now_s() + wait_s + self._sessions.rules.acceptance_s < self._due_at_s
+            if has_time:
+                await asyncio.sleep(wait_s)
+            if not has_time or self._sessions.hang_ups != self._hang_ups:
+                raise Paused(refusal.reason, refusal.retry_after_s) from None
 
     def close(self) -> None:
         if self in self._sessions.queue:

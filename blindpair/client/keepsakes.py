@@ -5,7 +5,7 @@ in `vault.py`, which shows them to nobody who could not read the agent's memory.
 """
 
 import contextlib
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -17,13 +17,16 @@ from blindpair.base.hashing import digest
 from blindpair.client.book import Book
 from blindpair.client.events import Paused
 from blindpair.client.kept import KeptBook, Named
+from blindpair.client.query import Query
 from blindpair.client.question import Question
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.unanswered import PAID_KEPT_S
 from blindpair.client.vault import Vault
+from blindpair.client.wallet import Wallet
 from blindpair.net import clock
+from blindpair.protocol.privacy_pass import Credit
 
-_ROOM_BYTES = 12_000  # of the 20,000 that the kernel usually allows a user, for all programs
+_ROOM_BYTES = 16_000  # of the 20,000 that the kernel usually allows a user, for all programs
 _AROUND_ENTRY_BYTES = 128
 _RENEW_EVERY_S = 60
 
@@ -39,9 +42,26 @@ class Paid(Message, tag="paid"):
     seed: str  # It may have any number of digits.
     opinions: int
     books: tuple[tuple[KeptBook, frozenset[str]], ...]  # each with the operators who served it
+    model: bytes = b""
+    max_tokens: int = 0
+
+    @property
+    def name(self) -> str:
+        return _name(self.books[0][0].credit.token.id)
+
+    def has(self, seed: int | None) -> bool:
+        return seed in (None, int(self.seed, 16))
 
 
-_decode: Decoder[_Words | Paid] = Decoder(_Words | Paid, BadInput)
+class _Unused(Message, tag="unused"):
+    """A token that has left the wallet, and has yet to sign."""
+
+    until_s: float
+    credit: Credit
+
+
+_Entry = _Words | Paid | _Unused
+_decode: Decoder[_Entry] = Decoder(_Entry, BadInput)
 
 
 class Keepsakes:
@@ -49,11 +69,14 @@ class Keepsakes:
 
     def __init__(self, vault: Vault | None = None) -> None:
         self._vault = vault
-        self._kept: dict[str, _Words | Paid] = {}
+        self._kept: dict[str, _Entry] = {}
+        self._prompts: dict[str, str] = {}  # of inherited entries, once they are asked again
         for name, data in vault.read().items() if vault else ():
             with contextlib.suppress(BadInput):  # It is of another release.
                 self._kept[name] = _decode(data)
         self._inherited = set(self._kept)  # which no question of ours has yet
+        self._stored = set(self._kept)  # The others have lost their room in the vault.
+        self._claimed = set[str]()
 
     @classmethod
     def of_folder(cls, home: Path) -> Self:
@@ -62,21 +85,39 @@ class Keepsakes:
         except OSError:
             return cls()
 
+    def hold(self, credit: Credit) -> None:
+        """It has just been taken from the wallet."""
+        if self._vault:
+            self._put(_name(credit), _Unused(clock.now_s() + PAID_KEPT_S, credit))
+
+    async def give_back(self, wallet: Wallet, credit: Credit) -> None:
+        self._erase(_name(credit))  # first, since another question may take it at once
+        await wallet.give_back(credit)
+
+    async def refill(self, wallet: Wallet) -> None:
+        """With the tokens that an earlier agent had taken, and not used. Call it before any ask."""
+        for entry in [it for it in self._kept.values() if isinstance(it, _Unused)]:
+            await self.give_back(wallet, entry.credit)
+
     def keep(self, question: Question, sent: Hashable) -> None:
         """Call it before each of its polls leaves. It touches no disk, and so makes none late."""
         if not self._vault or question.is_answered:
             return
+        for book in (it.book for it in question.requests if not it.book.is_free):
+            self._erase(_name(book.credit))
         now_s = clock.now_s()
         if named := question.shortlist.counted_names(now_s):
             until_s = max(each.named_at_s for each in named) + MEMORY_S
             self._put(_name(question.query.prompt), _Words(until_s, named))
         if paid := [it for it in question.requests if it.book.has_signed and not it.book.is_void]:
-            books = tuple((it.book.kept(), frozenset(it.operators)) for it in paid)
+            books = tuple((_brief(it.book), frozenset(it.operators)) for it in paid)
             until_s = (
                 now_s + max(it.book.wait_s(now_s) for it in paid) + PAID_KEPT_S + _RENEW_EVERY_S
             )
             entry = Paid(until_s, _digest(sent), hex(question.query.seed), question.opinions, books)
-            self._put(_name(paid[0].book.credit.token.id), entry)
+            query = question.query
+            entry = replace(entry, model=query.model.digest, max_tokens=query.max_tokens)
+            self._put(entry.name, entry)
         for request in question.requests:
             if request.book.is_void:
                 self._erase(_name(request.book.credit.token.id))
@@ -88,22 +129,52 @@ class Keepsakes:
 
     def paid(self, sent: Hashable, seed: int | None, opinions: int) -> Paid | None:
         """An earlier agent's try at just what was `sent`."""
-        found = self._paid_for(sent, seed).items()
-        return next(
-            (it for name, it in found if name in self._inherited and it.opinions == opinions), None
-        )
+        found = self._unclaimed(seed, opinions).values()
+        return next((it for it in found if it.sent == _digest(sent)), None)
 
-    def renew(self, sent: Hashable, seed: int | None) -> None:
+    @contextlib.contextmanager
+    def claim(
+        self, query: Query, sent: Hashable, seed: int | None, opinions: int
+    ) -> Iterator[Paid | None]:
+        """That, or else one that was asked again in vain, and is now made to fit a new model.
+
+        No like question is given the same, while this one gets ready for `hand_over`.
+        """
+        fitted = (
+            it
+            for name, it in self._unclaimed(seed, opinions).items()
+            if name in self._prompts
+            and it.model != query.model.digest
+            and query.is_fitted_from(self._prompts[name], it.max_tokens)
+        )
+        paid = self.paid(sent, seed, opinions) or next(fitted, None)
+        self._claimed |= (names := {paid.name} if paid else set())
+        try:
+            yield paid
+        finally:
+            self._claimed -= names
+
+    def _unclaimed(self, seed: int | None, opinions: int) -> dict[str, Paid]:
+        self.forget_old()
+        free = self._inherited - self._claimed
+        return {
+            name: it
+            for name, it in self._kept.items()
+            if name in free and isinstance(it, Paid) and it.has(seed) and it.opinions == opinions
+        }
+
+    def renew(self, prompt: str, sent: Hashable, seed: int | None) -> None:
         """It is asked again, and must not lapse while that try waits to leave."""
-        for name, it in self._paid_for(sent, seed).items():
+        for name, it in self._tries_at(sent, seed).items():
             if name in self._inherited:
                 self._put(name, replace(it, until_s=max(it.until_s, clock.now_s() + PAID_KEPT_S)))
                 self._inherited.add(name)
+                self._prompts[name] = prompt
 
     def hand_over(self, paid: Paid | None, question: Question) -> None:
-        """Unless another question has had it meanwhile. Raises if no committee may be named yet."""
-        if paid and (name := _name(paid.books[0][0].credit.token.id)) in self._inherited:
-            self._inherited.remove(name)
+        """Raises if no committee may be named yet."""
+        if paid:
+            self._inherited.discard(paid.name)
             question.inherit([(Book.of(book), set(operators)) for book, operators in paid.books])
         if wait_s := question.shortlist.wait_for_places_s(question.opinions, clock.now_s()):
             kind = Paused if question.can_continue else Refused
@@ -111,43 +182,58 @@ class Keepsakes:
 
     def forget(self, prompt: str, sent: Hashable, seed: int) -> None:
         """Its answer has been read."""
-        for name in (_name(prompt), *self._paid_for(sent, seed).keys() - self._inherited):
+        for name in (_name(prompt), *self._tries_at(sent, seed).keys() - self._inherited):
             self._erase(name)
 
     def forget_old(self) -> None:
         for name in [name for name, it in self._kept.items() if it.until_s <= clock.now_s()]:
             self._erase(name)
 
-    def _paid_for(self, sent: Hashable, seed: int | None) -> dict[str, Paid]:
+    def _tries_at(self, sent: Hashable, seed: int | None) -> dict[str, Paid]:
         self.forget_old()
         return {
             name: it
             for name, it in self._kept.items()
-            if isinstance(it, Paid)
-            and it.sent == _digest(sent)
-            and seed in (None, int(it.seed, 16))
+            if isinstance(it, Paid) and it.sent == _digest(sent) and it.has(seed)
         }
 
-    def _put(self, name: str, entry: _Words | Paid) -> None:
+    def _put(self, name: str, entry: _Entry) -> None:
         self._inherited.discard(name)
-        old = self._kept.get(name)
+        old = self._kept[name] if name in self._stored else None
         is_recent = old and entry.until_s - old.until_s < _RENEW_EVERY_S
         if old and is_recent and replace(entry, until_s=old.until_s) == old:
             return
         self._kept[name] = entry
-        # The kernel's room goes first to those that are paid for, since they are kept for longer.
-        while (
-            sum(len(encode(it)) + _AROUND_ENTRY_BYTES for it in self._kept.values()) > _ROOM_BYTES
-        ):
-            self._erase(min(self._kept, key=lambda each: self._kept[each].until_s))
-        if self._vault and name in self._kept:
+        self._stored.add(name)
+        used_bytes = 0
+        for each in sorted(self._stored, key=lambda it: _worth(self._kept[it]), reverse=True):
+            used_bytes += len(encode(self._kept[each])) + _AROUND_ENTRY_BYTES
+            if used_bytes > _ROOM_BYTES:
+                self._unstore(each)
+        if self._vault and name in self._stored:
             with contextlib.suppress(OSError):
                 self._vault.put(name, encode(entry), entry.until_s - clock.now_s())
 
     def _erase(self, name: str) -> None:
-        if self._kept.pop(name, None) and self._vault:
+        self._prompts.pop(name, None)
+        self._kept.pop(name, None)
+        self._unstore(name)
+
+    def _unstore(self, name: str) -> None:
+        if self._vault and name in self._stored:
+            self._stored.remove(name)
             with contextlib.suppress(OSError):
                 self._vault.erase(name)
+
+
+def _worth(entry: _Entry) -> tuple[bool, float]:
+    """The kernel's room goes first to the latest that are paid for."""
+    return isinstance(entry, Paid), entry.until_s
+
+
+def _brief(book: Book) -> KeptBook:
+    """Only ticket 0 shows an acceptance, and room is short."""
+    return replace(book.kept(), acceptance=None if book.is_charged else book.acceptance)
 
 
 def _digest(value: Hashable) -> bytes:

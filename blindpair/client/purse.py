@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
+from blindpair.client.pocket import Pocket
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.privacy_pass import Credit, Draw
 
@@ -77,18 +78,35 @@ class Purse:
 
     async def look(self) -> Contents:
         async with self._locks["edit"]:
-            return (await self._off_the_loop(self.read)).with_returned(self.unsaved)
+            saved = await self._off_the_loop(lambda: self._with_pocket(self.read()))
+            return saved.with_returned(self.unsaved)
+
+    def _with_pocket(self, contents: Contents) -> Contents:
+        return contents.with_returned(Pocket(self._path).read()) if self._path else contents
+
+    async def save(self) -> None:
+        """What was put back, even on a full disk."""
+        try:
+            await self.edit(lambda contents: contents)
+        except OSError:
+            assert self._path
+            async with self.lock("edit"):
+                returned, pocket = self.unsaved, Pocket(self._path)
+                await self._off_the_loop(lambda: pocket.add(returned))
+                self.unsaved = tuple(it for it in self.unsaved if it not in returned)
 
     async def edit(self, change: Callable[[Contents], Contents]) -> Contents:
         """All or nothing. Returns what it held before."""
 
         def rewrite() -> Contents:
             saved = self.read()
-            after = change(before := saved.with_returned(returned))
+            after = change(before := self._with_pocket(saved).with_returned(returned))
             if not self._path:
                 self._contents = after
-            elif after != saved:
+                return before
+            if after != saved:
                 write_atomically(self._path, encode(after))
+            Pocket(self._path).empty()
             return before
 
         async with self.lock("edit"):

@@ -36,13 +36,14 @@ class Query:
         """
         if self.model.digest == earlier.model.digest:
             return self == earlier
-        room = tokenizer.prompt_room(earlier.max_tokens, self.model.longest_prompt)
-        if len(earlier.prompt.encode()) > room:
-            whole, part = earlier.prompt.strip(), self.prompt.strip()
-            is_alike = bool(part) and (whole.startswith(part) or whole.endswith(part))
-        else:
-            is_alike = (self.prompt, self.max_tokens) == (earlier.prompt, earlier.max_tokens)
+        is_alike = self.is_fitted_from(earlier.prompt, earlier.max_tokens)
         return is_alike and (self.seed, self.is_canary) == (earlier.seed, earlier.is_canary)
+
+    def is_fitted_from(self, prompt: str, max_tokens: int) -> bool:
+        if len(prompt.encode()) > tokenizer.prompt_room(max_tokens, self.model.longest_prompt):
+            whole, part = prompt.strip(), self.prompt.strip()
+            return bool(part) and (whole.startswith(part) or whole.endswith(part))
+        return (self.prompt, self.max_tokens) == (prompt, max_tokens)
 
     def has_answer_of(self, other: "Query") -> bool:
         return self == other and self.model.digest == other.model.digest

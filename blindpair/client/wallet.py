@@ -149,7 +149,7 @@ class Wallet:
         """Write down what was given back, if the disk allows it by now."""
         if not self.is_saved:
             with contextlib.suppress(OSError, BlindpairError):
-                await self._purse.edit(lambda contents: contents)
+                await self._purse.save()
 
     async def note_spent(self, credit: Credit) -> None:
         """There is proof that a token which `take` gave had paid for another question."""

@@ -111,6 +111,7 @@ class Attempt:
         self.left_at_s = self.started_at_s = self.ended_at_s = math.inf
         self.deadline_s = now_s + submit.left_s
         self.fetched_at_s = -math.inf
+        self._taken = 0  # output tokens, by the client's own fetches
         self._charged_at_s = math.inf
 
         self.output = Output(self.length)
@@ -186,6 +187,7 @@ class Attempt:
     def fetch(self, index: int, now_s: float) -> Stream:
         """Nothing leaves but what both hosts have signed."""
         self.fetched_at_s = now_s
+        self._taken = max(self._taken, min(index, self.output.count))
         stop = min(index + TOKENS_PER_REPLY, self.output.count)
         return Stream(self.manifest, index, self.output.sealed(index, stop))
 
@@ -193,6 +195,12 @@ class Attempt:
         self.is_objected_to = True
 
     # What others may ask of it
+
+    def is_underpaid_by(self, following: tickets.Ticket) -> bool:
+        """Whether that ticket's receipt denies output which the client has fetched past."""
+        ours = self.use.entry.ticket
+        is_next = (following.number, following.mark) == (ours.number + 1, ours.mark)
+        return is_next and tickets.taken_on(ours, [following]) < self._taken
 
     @property
     def is_retry(self) -> bool:

@@ -1,7 +1,8 @@
 """What an offer commits a gateway to: seats, and a hearing for one submission.
 
 A booking lasts while its holder polls, and a ticket is taken only under its booking's name. So no
-poll that comes late charges someone who has left. A relay that doles kept polls out gains 45 s.
+poll that comes late charges someone who has left. An ask does not prolong an unused booking, or a
+relay could do so with asks that it had kept.
 
 A token's signature stays good for weeks after it is spent. So each token has a few seconds of seats
 in all, until a ticket of its is saved here. Its further offers hold none, and count on the spares.
@@ -20,7 +21,7 @@ from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow
 MAX_HOLDERS = 100_000  # whose use of seats is remembered
 _SILENT_POLLS = 7  # A client bears five for a reply, and a second opinion has every other poll.
 _HELD_POLLS = 15  # The longest prompt of a second opinion takes ten.
-_LIFE_POLLS = 45  # or a relay could keep it up with old polls
+_LIFE_POLLS = 45  # or a relay could keep it up with old fragments
 
 
 @dataclass(eq=False, repr=False)
@@ -58,9 +59,10 @@ class Bookings:
         """Quicker polls make no path shorter."""
         return max(1.0, self.rules.poll_period_s)
 
-    def hear(self, holder: bytes, now_s: float) -> None:
-        if holder in self.by_holder and self._review(holder, now_s):
-            self.by_holder[holder].heard_at_s = now_s
+    def hear(self, holder: bytes, now_s: float, *, is_ask: bool) -> None:
+        booking = self.by_holder.get(holder)
+        if booking and self._review(holder, now_s) and (booking.manifest or not is_ask):
+            booking.heard_at_s = now_s
 
     def review(self, now_s: float) -> None:
         for holder in list(self.by_holder):
@@ -81,12 +83,16 @@ class Bookings:
         """Its seats must be free. An unused booking keeps its name, which may be on its way."""
         earlier = self.by_holder.get(holder)
         if earlier and not earlier.manifest:
-            name, made_at_s = earlier.offer.booking, earlier.made_at_s
+            name, made_at_s, heard_at_s = (
+                earlier.offer.booking,
+                earlier.made_at_s,
+                earlier.heard_at_s,
+            )
         else:
-            name, made_at_s = self._random.randbytes(BOOKING_BYTES), now_s
+            name, made_at_s, heard_at_s = self._random.randbytes(BOOKING_BYTES), now_s, now_s
         a, b, c, d = (member.heartbeat.nonce for member in members)
         offer = Offer((a, b, c, d), name, signature)
-        self.by_holder[holder] = Booking(ask, offer, made_at_s, now_s)
+        self.by_holder[holder] = Booking(ask, offer, made_at_s, heard_at_s)
         return offer
 
     def hold_seats(self, holder: bytes, members: list[Volunteer], now_s: float) -> None:

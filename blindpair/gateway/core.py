@@ -154,7 +154,7 @@ class Core:
         assert not isinstance(step, polls.Rest)  # `Fragments` has made it whole.
         if poll.objection:
             self._object(holder, poll.objection, now_s)
-        self.bookings.hear(holder, now_s)
+        self.bookings.hear(holder, now_s, is_ask=isinstance(step, Ask))
         cannot_serve = self._hears_no_pair or self.writer.lacks_ledger
         if step and cannot_serve and self._goes_first(holder, step):
             self._retries_first_until_s = now_s + _RETRIES_FIRST_S
@@ -272,6 +272,8 @@ class Core:
         token = submissions.verify(self._directory, holder, submit)
         if isinstance(token, Reason):
             return self._refusal(token)
+        if (earlier := self._latest.get(holder)) and earlier.is_underpaid_by(submit.ticket):
+            return self._refusal(Reason.MALFORMED)
         nonce = self._random.randbytes(tickets.NONCE_BYTES)
         use = Use(submit.token, holder, Entry(submit.ticket, nonce))
         likely = self._records.refusal(token, use, self._next_boundary_s)

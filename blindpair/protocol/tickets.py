@@ -236,12 +236,12 @@ def paid_output(record: Record) -> Iterator[int]:
     """For each ticket: all that it was for, unless the next says that the holder took less."""
     room, signed = MOST_PAID, [entry.ticket for entry in record.entries]
     for at, ticket in enumerate(signed):
-        count = min(room, ticket.length, _taken(ticket, signed[at + 1 :]))
+        count = min(room, ticket.length, taken_on(ticket, signed[at + 1 :]))
         room -= count
         yield count
 
 
-def _taken(ticket: Ticket, later: list[Ticket]) -> int:
+def taken_on(ticket: Ticket, later: list[Ticket]) -> int:
     if later and (receipt := later[0].receipt):
         is_early = ticket.receipt and receipt.turn <= ticket.receipt.turn
         return ticket.length if is_early else receipt.taken

@@ -33,7 +33,6 @@ from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Removal, SignedRoster
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.support.front import ANSWER, DEADLINE_S, PERIOD_S, Front, answer, expected, signed_in
-from tests.support.known_bugs import known_bug
 from tests.support.network import COMMAND
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
@@ -353,7 +352,6 @@ async def test_a_copied_wallet_goes_on_with_its_next_token(front: Front) -> None
     second.hang_up()
 
 
-@known_bug("U-offers-2", "accepted, and then refused")
 async def test_an_ask_whose_token_proves_spent_is_not_then_refused(front: Front) -> None:
     await front.wallet.give_back(credit := mint(front.world.issuer_key))
     client = await front.client(tokens=0)

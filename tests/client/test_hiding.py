@@ -15,6 +15,7 @@ from blindpair.net import clock
 from blindpair.net.member import background
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import Poll, Reply
+from tests.support.agents import agent_for
 from tests.support.front import ANSWER, Front, expected, run, signed_in, stock
 from tests.support.network import COMMAND
 from tests.support.waiting import eventually
@@ -155,3 +156,18 @@ async def test_serve_says_for_how_long_its_first_questions_wait(
         server.terminate()
         await server.wait()
     assert 10 < int(said.split()[-2]) <= 180
+
+
+async def test_a_stream_that_is_left_unread_holds_up_no_other_question(
+    front: Front, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def nested() -> tuple[str, str]:
+        with blindpair.connect(tmp_path, lambda _: None) as network:
+            start = next(stream := iter(network.stream("why", seed=1, max_tokens=100)))
+            return network.ask("why not", seed=1, max_tokens=100), start + "".join(stream)
+
+    monkeypatch.setattr(poller, "HIDES_AFTER_S", (0, 0))
+    monkeypatch.setattr("blindpair.client.departure.PAUSE_POLLS", (1, 1))
+    async with agent_for(client := await front.client(tokens=2), tmp_path, is_local=False):
+        assert await asyncio.to_thread(nested) == (expected("why not"), ANSWER)
+    client.hang_up()

@@ -1,22 +1,28 @@
 """A question's credit and committees outlive its agent, and are never on a disk."""
 
 import asyncio
+import functools
 import shutil
 from unittest import mock
 
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Refused, Unavailable
+from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import keepsakes
 from blindpair.client.agent_socket import SOCKET_FILE, stop_in
 from blindpair.client.client import Client
 from blindpair.client.events import Paused
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.vault import Vault
+from blindpair.client.wallet import Wallet
+from blindpair.model import reference
 from blindpair.net import clock
 from blindpair.ops import sign_in
+from blindpair.protocol.polls import Reply
 from blindpair_lab.cheating.fisher import Fisher
+from tests.client.test_paying_once import LETTER
+from tests.client.test_second_try import OTHER, amend
 from tests.support.agents import process_of, processes_of
 from tests.support.front import ANSWER, answer, expected, run, signed_in, stock, withhold
 from tests.support.network import COMMAND
@@ -149,3 +155,68 @@ async def test_a_try_that_fails_early_renews_what_an_earlier_agent_left(front, h
         with offline, pytest.raises(Refused):
             await answer(client, [])
     assert client.keepsakes.paid(("why", 100, 1), 1, 1)
+
+
+@pytest.mark.parametrize("has_signed", [False, True])
+async def test_a_token_that_had_yet_to_sign_goes_back_to_the_wallet(front, home, has_signed):
+    client, put_off = await next_client(front, home, 2), withhold(front, from_index=1)
+    if not has_signed:
+        front.say = lambda poll: put_off.append(poll) or Reply()
+    asking = asyncio.create_task(answer(client, [], second_opinion=True))
+    await eventually(lambda: put_off)
+    for due in (0 if has_signed else 2, 0):
+        await Keepsakes.of_folder(home).refill(wallet := Wallet("code", front.caller))
+        assert await wallet.count() == due
+    client.hang_up()
+    await asyncio.gather(asking, return_exceptions=True)
+
+
+async def test_words_that_are_cut_to_fit_a_new_model_go_on_with_their_credit(front, home):
+    async def ask(client, prompt):
+        return "".join([piece.text async for piece in client.ask(prompt, seed=1, max_tokens=100)])
+
+    client, put_off = await next_client(front, home, 4), withhold(front, from_index=1)
+    asking = asyncio.create_task(ask(client, LETTER))
+    await eventually(lambda: put_off)
+    client.hang_up()
+    with pytest.raises(Paused):
+        await asking
+    await amend(front, client := await next_client(front, home))
+    heal(front)
+    with pytest.raises(BadInput) as told:
+        await ask(client, LETTER)
+    assert await ask(client, LETTER[:500]) == reference.answer(OTHER, LETTER[:500], 1, 100)
+    client.hang_up()
+    assert (front.honest.charges, "goes on with that credit" in str(told.value)) == (1, True)
+
+
+@pytest.mark.parametrize(("room_bytes", "count", "opinions"), [(None, 12, 2), (1700, 3, 1)])
+async def test_like_questions_that_come_again_at_once_each_find_their_own(
+    front, home, monkeypatch, room_bytes, count, opinions
+):
+    """If the vault has had to drop one of them, that costs no other."""
+
+    async def ask(client):
+        pieces = client.ask(
+            "why", seed=None, max_tokens=16, second_opinion=opinions > 1, on_seed=seeds.add
+        )
+        assert [piece async for piece in pieces]
+
+    entries = {}  # in place of the keyring, whose room all tests share
+    store = mock.Mock(read=entries.copy, erase=lambda name: entries.pop(name, None))
+    store.put = lambda name, data, _: entries.update({name: data})
+    monkeypatch.setattr(Vault, "make", lambda _: store)
+    front.set_rules(poll_period_s=1.0)
+    monkeypatch.setattr(keepsakes, "_ROOM_BYTES", room_bytes or keepsakes._ROOM_BYTES)
+    for _ in range(2):
+        client, seeds = await next_client(front, home, 2 * count), set()
+        client._replay_by = functools.partial(slowly, client._replay_by)
+        await asyncio.gather(*(ask(client) for _ in range(count)))
+        client.hang_up()
+        heal(front)
+    assert (len(seeds), front.honest.charges) == (count, opinions * (count + bool(room_bytes)))
+
+
+async def slowly(replay_by, *arguments):
+    await asyncio.sleep(0.01)
+    return await replay_by(*arguments)

@@ -1,6 +1,7 @@
 """When a question leaves, and what a relay sees of that. The real client, on a made-up clock."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from itertools import pairwise
 from unittest import mock
@@ -197,6 +198,26 @@ def test_a_sessions_questions_do_not_keep_to_one_fraction_of_the_second():
 
     seen_at_s = Line(tokens=20, pace=75).play(scene).seen_at_s.values()
     assert {int(4 * (times_s[0] % 1)) for times_s in seen_at_s} == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("issuers_back_at_s", [130, 1000])
+def test_an_ask_whose_token_proves_spent_goes_on_drawing(issuers_back_at_s):
+    async def scene(client):
+        async def draw(*_):
+            if now_s() < issuers_back_at_s:
+                raise Refused("no issuer gave us tokens", 8)
+            await client.wallet.give_back(mint(line.world.issuer_key))
+
+        client.wallet.draw_up_to = draw
+        await client.wallet.give_back(credit := mint(line.world.issuer_key))
+        await ask_at(client, 1, now=True)
+        await client.wallet.give_back(credit)
+        with contextlib.suppress(Paused):
+            await ask_at(client, 100, "why not", now=True)
+        assert now_s() < 190
+
+    (line := Line(tokens=0, pace=20)).play(scene)
+    assert line.gateway.charges == 1 + (issuers_back_at_s < 190)
 
 
 def test_the_longest_prompts_may_be_asked_at_once():

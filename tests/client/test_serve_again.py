@@ -58,12 +58,17 @@ class Served:
 
 
 @contextlib.asynccontextmanager
-async def serving(front: Front, folder: Path, count: int) -> AsyncIterator[list[Served]]:
+async def serving(
+    front: Front, folder: Path, count: int, now: bool | None = None
+) -> AsyncIterator[list[Served]]:
     """They share a folder, and so an agent."""
     async with await front.client(tokens=4) as client, contextlib.AsyncExitStack() as stack:
         stack.callback(client.hang_up)
         shared = await stack.enter_async_context(agents.agent_for(client, folder))
-        urls = [await stack.enter_async_context(Endpoint(folder).listen(0)) for _ in range(count)]
+        urls = [
+            await stack.enter_async_context(Endpoint(folder, now=now).listen(0))
+            for _ in range(count)
+        ]
         yield [Served(shared, url, stack) for url in urls]
 
 
@@ -116,6 +121,23 @@ async def test_a_retry_that_comes_with_the_hang_up_pays_nothing(
         spare.send()
     assert await (spare if is_connected else await served.send()).text() == ANSWER
     assert front.honest.charges == 1
+
+
+async def test_so_does_one_that_comes_before_the_hang_up(
+    front: Front, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("blindpair.client.poller.HIDES_AFTER_S", (0, 0))
+    front.set_rules(deadline_s=90.0)
+    async with serving(front, tmp_path, 1, now=False) as [served]:
+        put_off, first = withhold(front, from_index=40), await served.send()
+        await eventually(put_off.__len__)
+        again = await served.send()
+        await eventually(lambda: len(served.agent._fetching) == 2)
+        first.hang_up()
+        await eventually(lambda: len(served.agent._callers) == 2)  # with the endpoint's own
+        front.say = front.honest.say
+        assert (await again.text(), front.honest.charges) == (ANSWER, 1)
+        assert await front.wallet.count() == 3
 
 
 async def test_a_question_that_was_hung_up_on_is_forgotten_in_time(

@@ -69,6 +69,21 @@ async def test_a_token_that_a_full_disk_refuses_is_kept_and_saved_later(issuers,
     assert await wallet.count() == 7
 
 
+@pytest.mark.parametrize("failing", ["os.fsync", "tempfile.mkstemp"])
+async def test_a_token_given_back_on_a_full_disk_outlives_the_agent(issuers, tmp_path, failing):
+    wallet = wallet_of(issuers, tmp_path)
+    returned = {await wallet.take(issuers.roster) for _ in range(2)}
+    with mock.patch(failing, side_effect=OSError(errno.ENOSPC, "full")):
+        for credit in returned:
+            await wallet.give_back(credit)
+    restarted = wallet_of(issuers, tmp_path)
+    assert await restarted.count() == 8
+    assert {await restarted.take(issuers.roster) for _ in range(2)} == returned
+    assert await restarted.count() == 6
+    files = b"".join(path.read_bytes() for path in tmp_path.glob("wallet*"))
+    assert not any(credit.holder_secret in files for credit in returned)
+
+
 async def test_a_slow_disk_stops_no_other_task_and_a_cancelled_take_loses_nothing(
     issuers, tmp_path
 ):

@@ -8,6 +8,7 @@ from blindpair.gateway import submissions
 from blindpair.protocol.polls import Acceptance, Offer, Poll, Reason, Reply, Submit
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
+from tests.support.known_bugs import known_bug
 from tests.support.mishaps import (
     ask_for,
     begin,
@@ -223,6 +224,33 @@ def test_nor_by_polls_that_a_relay_has_kept(restarts):
     world.finish()
     assert person.attempts
     assert world.ledger.charges == 0
+
+
+def test_nor_if_it_keeps_the_booking_up_with_kept_asks():
+    world = Rehearsal()
+    person = world.ask()
+    person.alter_poll = lambda poll: Poll() if isinstance(poll.step, Submit) else poll
+    world.run(3)
+    person.is_present = False
+    (_, ask), *_, (_, submission) = person.said
+    for poll in [ask] * 6 + [submission]:
+        world.say(poll)
+        world.run(5)
+    assert (len(person.attempts), world.ledger.charges) == (1, 0)
+
+
+@known_bug("N-tickets-3", "charged 30 s after")
+def test_nor_with_the_fragments_of_a_long_prompt():
+    world = Rehearsal()
+    person = world.ask(prompt="why " * 600)
+    person.alter_poll = lambda poll: Poll() if isinstance(poll.step, Submit) else poll
+    world.run(6)
+    person.is_present = False
+    _, (_, fragment), *_, (_, submission) = person.said
+    for poll in [fragment] * 6 + [submission]:
+        world.say(poll)
+        world.run(5)
+    assert world.ledger.charges == 0, "it was charged 30 s after its asker had left"
 
 
 def test_a_ticket_leaves_on_its_boundary_whether_or_not_its_holder_is_heard():

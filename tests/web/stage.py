@@ -124,6 +124,8 @@ class Stage:
         self.say: Callable[[Poll], Reply] = self.honest.say
         self.status, self.epoch, self.url = GatewayStatus(), 1, ""
         self.holds_s = 0.0  # each poll's reply
+        self.may_reply = asyncio.Event()  # Clear it to hold them all.
+        self.may_reply.set()
         self.calls: list[Call] = []
         self.draws: set[bytes] = set()  # each costs the group one credit for each token
         self.refuse_draw: Callable[[http.Request], HTTPStatus | None] = lambda _: None
@@ -182,6 +184,7 @@ class Stage:
                 return http.Reply.error(HTTPStatus.BAD_GATEWAY, "")
             due_s, reply = time.monotonic() + self.holds_s, self._reply_to_poll(request)
             await asyncio.sleep(due_s - time.monotonic())
+            await self.may_reply.wait()
             return http.Reply(reply, ohttp.RESPONSE_TYPE)
         if path.startswith(privacy_pass.BATCH_PREFIX):
             if refusal := self.refuse_draw(request):

@@ -168,6 +168,7 @@ export class Poller {
     const reply = await taken?.reply;
     if (!aboard || !sent || !taken || !reply) return;
     await this.#keepClearOfPolls(taken.atS);
+    aboard.onChange(); // so that a question that was stopped meanwhile signs nothing
     aboard.request.hear(sent, reply, questionNowS());
     aboard.onChange();
   }

@@ -9,6 +9,7 @@ import { isCutOff } from "../client/calls.ts";
 import { sleep, steadyNowS } from "../client/clock.ts";
 import { Paused, TooLong } from "../client/events.ts";
 import { compose, conversation, page, show } from "./elements.ts";
+import { exited } from "./exit.ts";
 import { stayInView } from "./hiding.ts";
 import { settle } from "./settling.ts";
 import { troubleOf } from "./troubles.ts";
@@ -47,6 +48,7 @@ export async function converse(
   progress: Progress = { parts: 0, hasEnded: false },
 ): Promise<void> {
   const stop = new AbortController();
+  exited.addEventListener("abort", () => stop.abort(), { signal: stop.signal });
   const leave = () => {
     stop.abort();
     goBack();

@@ -3,6 +3,10 @@
 const PRESSES = 3;
 const PRESSES_WITHIN_MS = 5000;
 
+const leaving = new AbortController();
+/** The page runs on until the next one has come, and no question may leave it meanwhile. */
+export const exited = leaving.signal;
+
 export function armExit(...buttons: HTMLElement[]): void {
   for (const button of buttons) button.addEventListener("click", exit);
   onShiftPresses(exit);
@@ -18,6 +22,7 @@ function exit(): void {
 }
 
 function blank(): void {
+  leaving.abort();
   for (const form of document.forms) form.reset();
   document.body.replaceChildren();
 }
