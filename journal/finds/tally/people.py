@@ -22,6 +22,18 @@ from blindpair.ledger import backup, records
 from blindpair.protocol.tickets import decode_record
 
 
+def found_mixed(net, lends=("--memory-mb", 200), rules=(), workers=0):
+    """Twelve volunteers lend the default, and six lend that."""
+
+    def start(*names, start=net.start):
+        for name in {f"v{n}" for n in range(8, 14)}.intersection(names) - net.processes.keys():
+            net.commands[name] += lends
+        start(*names)
+
+    net.start = start
+    net.found(18, (), ["epoch_s=60", *rules], workers)
+
+
 def wallet(net, name):
     return Purse(net.dir / name / "wallet").read()
 
@@ -70,7 +82,9 @@ class Person:
             out, err = process.communicate(prompt.encode(), patience_s)
         except subprocess.TimeoutExpired:
             process.terminate()
-            (out, err), has_left = process.communicate(), True
+            out, err = process.communicate()
+            if not (has_left := len(out) != options["max_tokens"]):  # It was only closing.
+                return "answered", out.decode(), 0, err.decode().splitlines()
         hint = re.findall(r"again in (\d+)", err.decode())
         outcome = {0: "answered", 75: "refused", 2: "bad"}.get(process.returncode, "left" if has_left else "failed")
         return outcome, out.decode(), int(hint[-1]) if hint else 0, err.decode().splitlines()

@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from people import Person, books, wallet
+from people import Person, books, found_mixed, wallet
 
 from harness import LENDERS, SERVERS, main, need, say, send  # isort: skip
 
@@ -38,12 +38,6 @@ def case(net):
 
     def note(kind, **fields):
         record.write(json.dumps({"is": kind, "at": time.time(), **fields}).encode() + b"\n")
-
-    def start(*names, start=net.start):
-        for name in names:
-            if "least" in KINDS and name not in net.processes and name in ("v8", "v9", "v10", "v11", "v12", "v13"):
-                net.commands[name] += LEAST
-        start(*names)
 
     def watch_wallets(seen={}):
         while not done.wait(0.01):
@@ -137,8 +131,7 @@ def case(net):
             note("fault", do="in force", names=[name])
             time.sleep(10)
 
-    net.start = start
-    net.found(18, (), ["epoch_s=60", *["token_key_s=150"] * ("keys" in KINDS)], workers=2)
+    found_mixed(net, LEAST * ("least" in KINDS), ["token_key_s=150"] * ("keys" in KINDS), workers=2)
     watchers = [threading.Thread(target=watch_wallets), threading.Thread(target=asyncio.run, args=[watch_ledger()])]
     for thread in watchers:
         thread.start()

@@ -7,13 +7,13 @@ import runpy
 import sys
 from pathlib import Path
 
-from people import Person
+from people import Person, found_mixed
 
 from harness import LENDERS, SERVERS, Broken, main, say  # isort: skip
 
 
 def case(net):
-    net.found(16)
+    found_mixed(net)
     results = []
     for word, group in zip(sys.argv[1:], (*SERVERS, *LENDERS[:-1])):
         play = runpy.run_path(str(next(Path(__file__).parent.glob(f"u-tally-{word.rstrip('c')}_*"))))["case"]
