@@ -7,3 +7,5 @@
 **Cause.** A record of protocol 5 counts as spent.
 
 **No fix is possible.** The token of an unfinished answer is only in the memory of 0.4.0's client, which cannot speak to the upgraded gateways. No later release can change that program, and to honour the old record would help nobody who lacks its token. Nor can the credit be refunded: a token is blind, so no record says whose it was. Only gateways and volunteers that still spoke protocol 5 could finish such an answer, which is K-39.
+
+**Its expected failure** is in `tests/bugs/test_open_charges.py`. It shows only that such a record reads as spent.

@@ -6,4 +6,6 @@
 
 **Cause.** A wallet learns what is spent only by offering it. Probing each token would let a gateway link the whole wallet.
 
-**Open.** No fix has been run. No test shows it yet.
+**Open.** No fix has been run.
+
+**Its expected failure** is in `tests/bugs/test_open_charges.py`.

@@ -13,3 +13,5 @@
 **Cost.** A group's lack of credit is told at Ask, and not at sign-in. An issuer sees when the typing of the first question begins, as it did for later ones, and the question waits for up to 20 s after that.
 
 **What remains.** Someone who types and leaves still wastes one credit. Drawing only at Ask would tell the issuer when the question was finished, and add up to a minute to every question.
+
+**Its expected failure** is in `tests/bugs/test_open_page.py`.

@@ -28,3 +28,5 @@ A second run passed too. The test has both faults, and fails for each without th
 **Cost.** Any good token, spent or not, can ask as a retry, and so keep memory at twelve members for 180 s at each gateway. Where hosts lend 300 MB, that can shut three busy pairs to newcomers meanwhile. That is from reading.
 
 **What is left.** Another open gateway's newcomers can still take the memory.
+
+**Its expected failure** is in `tests/bugs/test_open_asks.py`. Its control, with the newcomers at the same gateway, passes.

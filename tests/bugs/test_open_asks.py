@@ -1,11 +1,18 @@
 """Open bugs by which an ask fails, or is refused. docs/KNOWN-ISSUES.md has each."""
 
+import pytest
+from msgspec.structs import replace
+
+from blindpair.client.session import Route
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol import tickets
 from blindpair.protocol.assignment import MAX_COMMITTEES
+from blindpair.protocol.dispatch import AdvertisedCapacity
+from blindpair.protocol.needs import memory_kb
 from blindpair_lab.simulation import runs
 from blindpair_lab.trial.violations import Kind
 from tests.gateway.test_partial_cuts import cut_off
+from tests.gateway.test_what_a_job_needs import MIDDLING, means
 from tests.support.known_bugs import known_bug
 from tests.support.mishaps import restart
 from tests.support.rehearsal import Rehearsal, issuer_key, midway
@@ -72,3 +79,48 @@ def test_no_ask_of_this_seed_fails_that_had_a_way_to_finish():
     """A seed repeats exactly, but any change to the nodes may reshuffle it. So it may pass."""
     [result] = runs.simulate([920906], workers=1)
     assert not result.has(Kind.NEEDLESS_FAILURE), result.violations
+
+
+@known_bug("N-offers-1", "did not finish within")
+def test_an_ask_is_not_accepted_just_before_its_hosts_are_known_to_be_too_slow():
+    world = Rehearsal()
+    world.set_pace(0.4)
+    person = world.ask(300)
+    world.finish()
+    assert person.is_answered or person.is_refused, person.request.error
+
+
+@pytest.mark.parametrize(
+    "newcomers_at", [0, pytest.param(1, marks=known_bug("U-offers-1", "did not finish within"))]
+)
+def test_newcomers_at_any_gateway_leave_a_retry_its_memory(newcomers_at):
+    world = Rehearsal(volunteers=8, gateways=2)
+    tell = world.tell
+
+    def less_what_others_hold(core, volunteer, said):
+        """As `Memory.left_for` reckons it."""
+        if isinstance(said, AdvertisedCapacity):
+            [other] = set(world.cores.values()) - {core}
+            known = other.health.volunteers.get(volunteer.key)
+            held = (*known.hosting.values(), *known.dealing.values()) if known else ()
+            said = replace(said, memory_kb=max(0, MIDDLING["memory_kb"] - memory_kb(held)))
+        tell(core, volunteer, said)
+
+    def ask_at(gateway, length, prompt=""):
+        person = world.ask(length, prompt=prompt)
+        person.session.route = Route(person.session.route.relay, world.gateways[gateway])
+        return person
+
+    world.tell = less_what_others_hold
+    for volunteer in world.volunteers.values():
+        volunteer.means, volunteer.pace_s = means(**MIDDLING), 0.2
+    world.run(1)
+    person = ask_at(0, 100, "x" * 6000)
+    for second in range(100):
+        if second == 10:
+            world.kill(world.committee_of(person)[0])
+        if person.request.is_over:
+            break
+        ask_at(newcomers_at, (50, 100)[second % 2])
+        world.run(1)
+    assert person.is_answered, person.request.error
