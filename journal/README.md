@@ -152,7 +152,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 122 | 99 | 4 | 2 | 17 |
+| New | 124 | 101 | 4 | 2 | 17 |
 | Of 0.5.0 | 206 | 154 | 3 | 0 | 49 |
 
 ### Wrong answers, and who can read
@@ -377,6 +377,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-5](bug-n-registry-5-more-grounds-than-fit.md): one registry can keep the others from signing the same removals. **Partly fixed.** *Not reached.*
 - [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md): a ledger that takes over a minute to load was stopped a second time. Fixed.
 - [N-pace-7](bug-n-pace-7-waiting-taken-for-load.md): hosts refused what they had time for. Fixed.
+- [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md): newcomers took the time that an outage had left to accepted answers. Fixed.
+- [N-relay-2](bug-n-relay-2-a-traceback-at-a-polite-stop.md): a relay that was stopped under load logged a traceback. Fixed.
 - [N-restores-1](bug-n-restores-1-two-ledgers-from-one-backup.md): merging two ledgers that were restored from one backup dropped one's draws and pay. Fixed.
 - [N-steady-1](bug-n-steady-1-a-pause-after-a-sleep.md): after a sleep that outlasts its session, the page says 10 s for a pause of minutes. Fixed.
 - [N-steady-2](bug-n-steady-2-the-longest-session.md): a test takes 390 s for the longest session, which is 421 s. Fixed.
@@ -414,6 +416,8 @@ The decisions, reviews and runs that go with them:
 - [Receipts in tickets](receipts-in-tickets.md)
 - [The offer is the acceptance](the-offer-is-the-acceptance.md)
 - [The outside check of 0.5.0](the-outside-check-of-0-5-0.md)
+- [The records of 0.6.0](the-records-of-0-6-0.md)
+- [A checker for receipts](a-checker-for-receipts.md)
 - [The record of bd25d944](the-record-of-bd25d944.md)
 - [The record of 5daa205b](the-record-of-5daa205b.md)
 - [The tests that protocol 7 changed](the-tests-that-protocol-7-changed.md)

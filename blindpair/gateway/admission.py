@@ -58,13 +58,17 @@ class Objection(NamedTuple):
 NO_ROOM = Objection(Reason.UNAVAILABLE)
 
 
-def objection_to_newcomer(members: Members, ask: Ask, rules: Rules) -> Objection | None:
+def objection_to_newcomer(
+    members: Members, ask: Ask, rules: Rules, now_s: float
+) -> Objection | None:
     """It needs room at each member, and every answer of its pair must still fit the deadline.
 
     Otherwise it is told how much would fit, and in what parts a long answer could come.
     """
     trial = _Trial.of(members, ask, rules)
     if not all(map(Volunteer.has_room, members, Seat)) or not trial.spares_the_others(ask.job):
+        return NO_ROOM
+    if any(_is_pressed(host, now_s) for host in members[:2]):
         return NO_ROOM
     if trial.fits_now(ask.job):
         return None
@@ -80,6 +84,19 @@ def objection_to_newcomer(members: Members, ask: Ask, rules: Rules) -> Objection
     end = given + ask.answer_length
     part = _longest(fits, lambda length: trial.fits_alone(Job(end - length, length)))
     return Objection(Reason.TOO_LONG, fits, None if part == fits else part)
+
+
+def _is_pressed(host: Volunteer, now_s: float) -> bool:
+    """Whether it has an answer that could be in time, but not beside one more.
+
+    After a fault an answer has less than a whole deadline. One that is past hope bars nobody.
+    """
+    best_s, shared_s = host.token_s(alone(host)), host.token_s(one_more(host))
+    reading_s = host.prompt_s(len(host.hosting) + 1)
+    return any(
+        it.tokens_left * best_s <= it.deadline_s - now_s < reading_s + it.tokens_left * shared_s
+        for it in host.due.values()
+    )
 
 
 def objection_to_retry(members: Members, ask: Ask, rules: Rules) -> Objection | None:

@@ -130,6 +130,8 @@ class Attempt:
 
     def sit(self) -> None:
         take_seats(self.members, self.manifest, self.question.manifest.terms.job, self.model)
+        for host in self.members[:2]:
+            host.due[self.manifest] = self
 
     def follow(self, earlier: "Attempt") -> None:
         """That is its token's last attempt here."""
@@ -182,6 +184,7 @@ class Attempt:
 
     def vacate(self, seat: Seat) -> bool:
         """Whether that member still had its seat."""
+        self.members[seat].due.pop(self.manifest, None)
         return self.members[seat].seated(seat).pop(self.manifest, None) is not None
 
     def fetch(self, index: int, now_s: float) -> Stream:

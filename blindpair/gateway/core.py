@@ -356,7 +356,7 @@ class Core:
         members = self.health.members(committee, now_s, ask.epoch)
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
         if members and is_up:
-            objection = self._objection(ask, members, goes_first)
+            objection = self._objection(ask, members, now_s, goes_first)
             if objection != admission.NO_ROOM:
                 return self._refusal(*objection) if objection else members
         # Removals that leave no committee would strand the client, even if the machines came back.
@@ -368,11 +368,11 @@ class Core:
         return Refusal(Reason.UNAVAILABLE, hint_s, 0, removals)
 
     def _objection(
-        self, ask: Ask, members: list[Volunteer], goes_first: bool
+        self, ask: Ask, members: list[Volunteer], now_s: float, goes_first: bool
     ) -> admission.Objection | None:
         if goes_first:
             return admission.objection_to_retry(members, ask, self._rules)
-        return admission.objection_to_newcomer(members, ask, self._rules)
+        return admission.objection_to_newcomer(members, ask, self._rules, now_s)
 
     def _refusal(
         self, reason: Reason, fits: int = 0, part: int | None = None, prompt_fits: int = 0

@@ -8,6 +8,7 @@ import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -44,6 +45,13 @@ BREACH = 6 * _POINTS_TO_OPEN
 """Points for a failed check or a broken message: enough for the longest time."""
 
 
+class Due(Protocol):
+    deadline_s: float
+
+    @property
+    def tokens_left(self) -> int: ...
+
+
 @dataclass(eq=False, slots=True)
 class Volunteer:
     """A volunteer on one link. When the link drops, it gives up all work that came by it."""
@@ -57,6 +65,7 @@ class Volunteer:
     # What our attempts need that have a seat here, each under a name of its own.
     hosting: dict[bytes, Need] = field(default_factory=dict)
     dealing: dict[bytes, Need] = field(default_factory=dict)
+    due: dict[bytes, Due] = field(default_factory=dict)  # the attempts among `hosting`
     # Retries that found no room here, by holder.
     awaited: dict[bytes, Need] = field(default_factory=dict)
 

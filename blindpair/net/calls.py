@@ -88,6 +88,8 @@ class Caller:
         if not _PLAIN_URL.fullmatch(url):
             raise Unavailable("the server's address is not an HTTP URL")
         self._session = self._session or self._open()
+        if self._session.closed:
+            raise Unavailable("we are closing our connections")
         call = self._session.request(method, url, headers=headers, data=body, allow_redirects=False)
         try:
             async with asyncio.timeout(timeout_s), call as response:

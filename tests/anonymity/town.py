@@ -98,11 +98,11 @@ class _Lenient(Core):
     """The recorded pace is the same at any load, and so is the length of a part."""
 
     def _objection(
-        self, ask: polls.Ask, members: list[Volunteer], goes_first: bool
+        self, ask: polls.Ask, members: list[Volunteer], now_s: float, goes_first: bool
     ) -> Objection | None:
         if not ask.number and ask.answer_length > _LONGEST_PART:
             return Objection(Reason.TOO_LONG, _LONGEST_PART)
-        return super()._objection(ask, members, goes_first) if ask.number else None
+        return super()._objection(ask, members, now_s, goes_first) if ask.number else None
 
 
 class _Unrounded(Query):

@@ -13,9 +13,11 @@ from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import FromGateway, Run, TagMismatch
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Poll, Refusal
+from blindpair.volunteer.pace import Promise
 from blindpair_lab.trial.service import ADAPTED_AFTER_S
 from tests.support import rehearsal
 from tests.support.metered import Metered, SharedProcessor
+from tests.support.mishaps import restart
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -393,3 +395,32 @@ def test_the_standby_carries_all_of_a_full_gateways_answers_within_8_s_of_its_de
     world.finish()
     assert all(person.is_answered for person in people)
     assert world.ledger.writes == 2 * len(people)
+
+
+class OwnProcessors(Rehearsal):
+    """Each host slows with its own load, just as it promises."""
+
+    each_s = 0.01
+
+    def _step(self) -> None:
+        for host in self.volunteers.values():
+            hosted = sum(host in it.committee[:2] for it in self.work[self.core].values())
+            host.pace_s, host.promise = self.each_s * max(1, hosted), Promise(0, self.each_s)
+        super()._step()
+
+
+def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answers() -> None:
+    world = OwnProcessors(volunteers=4, seats=32)
+    accepted = [world.ask() for _ in range(8)]
+    world.run(4)
+    world.down.add(world.core)
+    world.run(48)
+    restart(world)
+    world.run(4)
+    while not all(person.request.is_over for person in accepted):
+        world.ask(100)
+        world.run(STEP_S)
+    assert [person.request.error for person in accepted if not person.is_answered] == []
+    later = world.ask(100)
+    world.finish()
+    assert later.is_answered

@@ -41,8 +41,9 @@ def committee(hosts, dealers=None, token_us=(15_000, 2400), **advert):
 def objection(members, prompt, answer, name="tiny", is_retry=False, model=None):
     rules = with_model(Rules("", bytes(32)), catalogue.load(name))
     ask = Ask(1, 0, Committee((b"", b""), (b"", b""), ()), answer, 88, is_retry, prompt, model)
-    judge = admission.objection_to_retry if is_retry else admission.objection_to_newcomer
-    return judge(members, ask, rules)
+    if is_retry:
+        return admission.objection_to_retry(members, ask, rules)
+    return admission.objection_to_newcomer(members, ask, rules, now_s=1)
 
 
 def lending(**limits):

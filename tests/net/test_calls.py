@@ -116,3 +116,14 @@ async def test_a_server_that_pours_replies_into_an_idle_connection_loses_it() ->
         assert await get(caller, f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}") == b"1"
         is_idle.set()
         await asyncio.wait_for(was_dropped.wait(), 15)  # sooner than an idle connection expires
+
+
+async def test_a_call_that_begins_while_its_pool_closes_fails_like_any_other() -> None:
+    """A relay's last batch of polls does so, when the relay is stopped."""
+    async with scripted([raw_reply(200, b"ab"), None]) as url, Caller() as caller:
+        await get(caller, url)
+        closing = asyncio.create_task(caller.__aexit__())
+        await asyncio.sleep(0)
+        with pytest.raises(Unavailable):
+            await get(caller, url)
+        await closing
