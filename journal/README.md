@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 124 | 101 | 4 | 2 | 17 |
-| Of 0.5.0 | 206 | 154 | 3 | 0 | 49 |
+| New | 125 | 102 | 4 | 2 | 17 |
+| Of 0.5.0 | 206 | 156 | 3 | 0 | 47 |
 
 ### Wrong answers, and who can read
 
@@ -323,6 +323,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
 - [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. Fixed.
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.** *Not reached.*
+- [N-relay-1](bug-n-relay-1-a-short-stall-became-long.md): a gateway's short stall became one of 5 s for everyone behind nginx. Fixed.
 - [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six could stop the service. Fixed.
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
 - [L10](bug-l10-one-key-ended-the-issuers.md): one issuer ended or hung the others. Fixed.
@@ -411,6 +412,7 @@ The decisions, reviews and runs that go with them:
 - [Chance in the suite, and checks that were eased](chance-and-eased-checks.md)
 - [Chance in the tests of the page and the client](chance-in-the-browser-tests.md)
 - [Two sets of fixes that wait to be merged](fixes-that-wait.md)
+- [Keys that live for an hour](keys-that-live-for-an-hour.md)
 - [One state for a replica](one-state-for-a-replica.md)
 - [The promises that 0.5.0 replaced, weakened or dropped](promises-that-0-5-0-changed.md)
 - [Receipts in tickets](receipts-in-tickets.md)
@@ -471,10 +473,10 @@ The decisions, reviews and runs that go with them:
 - [K-43](bug-k-43-the-page-left-or-hid-unasked.md): selecting text set off the quick exit, and the page went blank in mid-answer. Fixed.
 - [K-44](bug-k-44-false-counts-and-forged-turns.md): `serve` reported false counts, and let a role forge a turn. Fixed.
 - [T-answers-2](bug-t-answers-2-tickets-before-they-open.md): the ledger's gate takes tickets before they open, so a wrong or lying gateway gives a token more answers in 90 s than the table allows. Fixed.
-- [T-answers-3](bug-t-answers-3-keys-that-never-change.md): a gateway's key never changes, so one later theft opens every poll that a relay has recorded. **Open.** *Not reached.*
+- [T-answers-3](bug-t-answers-3-keys-that-never-change.md): a gateway's key never changes, so one later theft opens every poll that a relay has recorded. Fixed.
 - [T-answers-4](bug-t-answers-4-tokens-that-buy-nothing.md): an issuer sells a standard Privacy Pass client tokens that no gateway takes. Fixed.
 - [T-answers-6](bug-t-answers-6-half-a-gateway-keeps-its-clients.md): a gateway that is cut from the dealers, or from half of the pairs, keeps its clients and fails them. **Partly fixed.** *Not reached.*
-- [T-answers-7](bug-t-answers-7-a-service-that-is-back.md): a gateway or relay that has come back is no spare for up to five minutes, so servicing two in turn stops everyone. **Open.** *Not reached.*
+- [T-answers-7](bug-t-answers-7-a-service-that-is-back.md): a gateway or relay that has come back is no spare for up to five minutes, so servicing two in turn stops everyone. Fixed.
 - [T-answers-8](bug-t-answers-8-a-pause-rested-two-honest-hosts.md): a host that was paused put itself and its honest partner out for an hour. Fixed.
 - [T-answers-9](bug-t-answers-9-a-fast-clock-kept-its-askers.md): a gateway whose clock was a minute fast served nobody, and kept its askers. Fixed.
 - [T-answers-10](bug-t-answers-10-a-slow-clock-refuses-tickets.md): a gateway with a slow clock refuses tickets that have opened. Fixed.

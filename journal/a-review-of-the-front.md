@@ -11,7 +11,7 @@ So the longest silent still goes, unless less than half of the memory has been w
 **Chromium sent a preflight before every poll.** We could have let it keep one, but the relay chooses for how long, and might know a later visit by that. Polls now name no content type, and need none.
 A visit fell from 3.8 MB to 3.28, and a relay gets half the calls. The aim of 3 is still missed: 0.43 MB are headers, and 0.66 rosters.
 
-**A gateway's short stall becomes a long one behind nginx (N-relay-1, open).** Each refusal halves a crowded address's share, and in a stall they come at once. Of 2,000 people at one address, 0.4 s of refusals cost 81% their polls for 5 s.
+**A gateway's short stall becomes a long one behind nginx (N-relay-1).** Each refusal halves a crowded address's share, and in a stall they come at once. Of 2,000 people at one address, 0.4 s of refusals cost 81% their polls for 5 s.
 We tried letting the share grow with each answered poll ([the script](a-review-of-the-front/curb.py)). That ends the stall within its second, but shields others less from a flood, so it is not adopted. The choice deserves a quiet machine.
 
 | Growth for each answer | Polls lost to the stall | Of 4,800 other people's, lost beside a flood |

@@ -36,3 +36,17 @@ The cure would be an epoch that lists a service anew and keeps the pairs. It nee
 ## Later
 
 [The agreement was rebuilt](the-roster-in-four-phases.md) for what this entry left open.
+
+## A group that every committee needs
+
+**How it showed.** Such a group withdrew its volunteers and brought them back, and had a new draw each time, up to 30 in three minutes.
+
+**Cause.** Any roster without a committee called for a draw, whether or not a draw could give one, and whether or not the old draw could.
+
+**Narrowed.** While the volunteers that are left are of too few groups for any committee, the draw stands. When the absent ones return, a renewal gives them their old seats at once.
+Our first try missed that among four machines the loss of one was an upheaval, so one group's losses now never are.
+Two tests in `registry/test_timetable.py` fail without that (`test_nor_can_a_group...`, `test_nor_by_staying_away...`).
+
+**Still open.** The group gets a draw if it returns under new keys (`test_nor_by_coming_back_under_new_keys`, expected to fail), or, by our reading, if it has its machines separated or benched until no committee is left.
+We weighed two cures and built neither. To make newcomers wait for the next draw would stop a small federation for up to five minutes after an honest reinstallation. To draw again with the same randomness would let the group choose its keys to suit it.
+A third is left to try: a newcomer takes over a seat of its own group. It must not undo the rule that a seat stays empty for one listing, which keeps quarrels dear.

@@ -6,4 +6,12 @@
 
 **Cause.** Each is made once, and is part of its machine's enrolment.
 
-**Open.** No fix has been run. No test shows it yet.
+**Fix.** Gateways, volunteers and judges replace their key within an hour, keep it out of their folders, and erase it once its last committee and dispute are over ([the design](keys-that-live-for-an-hour.md)). Each erases its lasting key at its first start.
+Both clients take a gateway's key from their newest roster for each poll, and a member's for each attempt. A session used to keep its gateway's first entry.
+
+**Tests.** `net/test_sealing_keys.py` plays six hours on paper, with restarts, with the registries down, and with a wrong clock. `lab/test_changing_keys.py` has one client ask without a break while every key of a real network changes, with a worker at each gateway, and while each gateway in turn loses its keys. A poll from before then opens nowhere. `web/test/session.test.ts` has the page's half.
+The original script exits 0. Erasure by age was seen on real processes only by that script, across a restart. The page was not run in a browser through a change of key, and the units were not run under systemd.
+
+**Cost.** After a reboot a machine needs a new listing, so it cannot serve while the registries or the ledger lack a majority. A volunteer then waits as any that was away. While a gateway has two keys, a poll to the older one, or junk, costs it two key agreements.
+
+**What is left.** Copies of a folder from before the upgrade hold the lasting key. Outside systemd, a role that is stopped while in service leaves its last keys in `/dev/shm` until it runs again or the machine restarts.

@@ -5,5 +5,4 @@ Neither has passed the whole suite or an independent test. Each is kept in the h
 
 | Tip | What it holds |
 |---|---|
-| 5335912e | T-answers-3, T-answers-7 and N-relay-1 are fixed, and F7 is narrowed. Its cost: after a reboot a machine needs a new listing |
 | defd7c6d | L9, N-gate-1 and the issuer's half of L3 are narrowed. Against a lying replica it has only a prototype, which ran out of time. Its journal has the design, the numbers, and proofs for K-6 and K-7 |

@@ -35,3 +35,9 @@ def _sigterm_as_it_was():
     yield
     if signal.getsignal(signal.SIGTERM) != before:
         signal.signal(signal.SIGTERM, before)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def runtime_directory(tmp_path_factory: pytest.TempPathFactory) -> None:
+    """Or each node that a test kills would leave its sealing keys in the machine's memory."""
+    os.environ["RUNTIME_DIRECTORY"] = str(tmp_path_factory.mktemp("runtime"))

@@ -18,13 +18,15 @@ from blindpair.protocol.envelopes import (
 )
 from blindpair.protocol.evidence import Expose, expose
 from blindpair.protocol.polls import Fetch, Offer, Stream
+from blindpair.protocol.roster import Roster
 
 
 class Attempt:
     """An attempt at the tokens that follow `given`, up to `stop`.
 
     No other attempt has had `master` or `input_key`. Raises `PeerFault` if a member has published a
-    key that nothing can be sealed to.
+    key that nothing can be sealed to. The keys are the `newest` roster's, since a machine may have
+    lost those of the committee's own epoch.
     """
 
     def __init__(
@@ -38,19 +40,21 @@ class Attempt:
         master: bytes,
         *,
         input_key: bytes = b"",
+        newest: Roster | None = None,
     ) -> None:
         roster, committee = choice.roster, choice.committee
         self._asker = asker = query.asker(given, stop, master)
         terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
-        sealing_keys = [roster[member].sealing_key for member in committee.members]
-        sealed = seal_question(
-            terms, holder, sealing_keys, master, asker.masked_input, input_key=input_key
-        )
+
+        def keys_of(machines: tuple[bytes, ...]) -> list[bytes]:
+            return [((newest or roster).machine(it) or roster[it]).sealing_key for it in machines]
+
+        keys, judges = keys_of(committee.members), keys_of(committee.judges)
+        sealed = seal_question(terms, holder, keys, master, asker.masked_input, input_key=input_key)
         self.start, self.stop, self.choice = len(given), stop, choice
         self.question, self.manifest = sealed.question, sealed.question.manifest.id()
         self._reply_keys, self._holder = sealed.reply_keys, holder
         self._tag_openings = sealed.tag_openings
-        judges = [roster[judge].sealing_key for judge in committee.judges]
         exposure = partial(expose, self.manifest, holder, master, sealed.input_key, judges)
         self._expose = exposure if query.is_canary else lambda: None
         self.is_spoilt = False  # by a wrong token, after which nothing more is read

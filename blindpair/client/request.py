@@ -365,6 +365,7 @@ class Request:
                 self.book.holder,
                 draft.master,
                 input_key=draft.input_key,
+                newest=self._shortlist.roster,
             )
         except PeerFault:
             self._offered = None

@@ -38,6 +38,10 @@ class Route:
     relay: Machine
     gateway: Machine
 
+    def as_in(self, roster: Roster) -> "Route":
+        """A gateway's key changes. A session that kept to the old one would be known by it."""
+        return Route(*(roster.machine(it.key) or it for it in (self.relay, self.gateway)))
+
 
 class Session:
     """`now_s` is Unix time, since all sessions must end on the same boundaries.
@@ -54,9 +58,8 @@ class Session:
         is_early: bool = False,
     ) -> None:
         self._rules = roster.config.rules
-        self._linger_s = 0.0
         self._is_early, self._slow_relays = is_early, set[bytes]()
-        self._is_quiet_day = False
+        self._is_quiet_day, self._linger_s = False, 0.0
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.
         self._random = random
         self._moved_at_s: list[float] = []  # within the last deadline
@@ -68,8 +71,7 @@ class Session:
         first = next(iter(in_order(roster)), None) if is_early else roster.machine(gateway)
         first = first or self._pick_gateway(roster)
         self.route = Route(self._pick_relay(roster), first)
-        self.next_at_s = now_s
-        self.ends_at_s = now_s
+        self.next_at_s = self.ends_at_s = now_s
         self.prolong(now_s)
 
     @property
@@ -115,7 +117,7 @@ class Session:
         probe = self._look_around(roster) if self._unanswered >= patience else None
         self._unanswered += 1
         self._has_failed = False
-        return self.route, probe
+        return self.route.as_in(roster), probe.as_in(roster) if probe else None
 
     def recheck(self, roster: Roster) -> list[Route]:
         """Idle polls to send half a period after the first error, so that the next poll can move.
@@ -127,7 +129,7 @@ class Session:
             return []
         self._has_failed = False  # One relay's word is not enough.
         probe = self._look_around(roster)
-        return [self.route, probe] if probe else []
+        return [self.route.as_in(roster), probe.as_in(roster)] if probe else []
 
     def answered(self, route: Route) -> None:
         """A gateway replied, and by its status it can serve."""
@@ -137,12 +139,12 @@ class Session:
             self._probed.append(route.gateway)
 
     def failed(self, route: Route) -> None:
-        if route == self.route:
+        if (route.relay.key, route.gateway.key) == (self.route.relay.key, self.route.gateway.key):
             self._has_failed = True
 
     def slowed(self, roster: Roster, route: Route) -> None:
         """A poll took longer than the time between two. Each relay is left only once for that."""
-        if self._is_early and route == self.route:
+        if self._is_early and route.as_in(roster) == self.route.as_in(roster):
             self._slow_relays.add(route.relay.key)
             if others := [m for m in roster.serving(Role.RELAY) if m.key not in self._slow_relays]:
                 relay = least_tried(roster, others, self._slow_relays, self._random)

@@ -93,6 +93,7 @@ class Unlinked(Message, tag="unlinked"):
 
 class Pong(Message, tag="pong"):
     status: GatewayStatus
+    secrets: tuple[Bytes32, ...] = ()  # all that open polls from now on
 
 
 class Answer(Message, tag="answer"):

@@ -28,11 +28,11 @@ from blindpair.ledger import reports
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
-from blindpair.net.folder import Folder
 from blindpair.net.links import Link, split_address
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
+from blindpair.net.sealing_keys import erase_lasting_keys
 from blindpair.protocol import evidence, ohttp
 from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import Tell
@@ -66,8 +66,8 @@ class Settings(MemberSettings, kw_only=True):
 
 async def run(settings: Settings) -> None:
     """Serve until cancelled, then drain. A second cancellation stops it at once."""
-    key = ohttp.GatewayKey(Folder(settings.dir).secret("ohttp"))
-    member = make_member(settings, Role.GATEWAY, url=settings.url, ohttp_config=key.config.encode())
+    member = make_member(settings, Role.GATEWAY, url=settings.url)
+    erase_lasting_keys(member.folder)
     async with Store(settings.store) as store, asyncio.TaskGroup() as tasks:
         gateway = Gateway(member, store, tasks)
         REGISTRY.register(CoreCollector(gateway.core))
@@ -76,7 +76,7 @@ async def run(settings: Settings) -> None:
             addresses = (settings.http_listen, settings.listen)
             serving = workers.running(gateway, setup, addresses, settings.workers)
         else:
-            serving = _own_server(settings, gateway, member, key)
+            serving = _own_server(settings, gateway, member)
         async with (
             serving,
             belong(member, settings.metrics_listen),
@@ -91,12 +91,13 @@ async def run(settings: Settings) -> None:
 
 @contextlib.asynccontextmanager
 async def _own_server(
-    settings: Settings, gateway: "Gateway", member: Member, key: ohttp.GatewayKey
+    settings: Settings, gateway: "Gateway", member: Member
 ) -> AsyncIterator[None]:
     def tell(message: messages.ToCore) -> None:
         gateway.take(server.obey, [message])
 
-    server = Server(member.config.rules, member.signer.public, key, tell)
+    held = member.sealing_secrets.values()
+    server = Server(member.config.rules, member.signer.public, ohttp.GatewayKey(*held), tell)
     tls = http.server_tls(settings.tls)
     async with (
         member.links.serve(settings.listen, server.serve_volunteer),
@@ -175,7 +176,8 @@ class Gateway:
                 for report in reports:
                     self.core.hear(volunteer, report, now_s)
             case messages.Ping():
-                server(messages.Pong(self.core.status))
+                secrets = tuple(self._member.sealing_secrets.values())
+                server(messages.Pong(self.core.status, secrets))
             case messages.Dialled(link, peer):
                 self._tasks.create_task(self._let_in(server, link, peer))
             case messages.Linked(link, volunteer):

@@ -121,6 +121,8 @@ class Server:
                 self._replies[message.number] = message.reply
         elif isinstance(message, messages.Pong):
             self._status = message.status
+            if message.secrets and message.secrets != self._key.secrets:
+                self._key = ohttp.GatewayKey(*message.secrets)
             self._count_pings(-1)
         elif visit := self._visits.get(message.link):
             _attend(visit, message)
@@ -164,10 +166,9 @@ class Server:
         return is_due
 
     def _try_to_open(self, body: bytes) -> _Opened | None:
-        try:
+        with contextlib.suppress(ClientFault):
             return self._key.open_request(body)
-        except ClientFault:
-            return None
+        return None
 
     async def _answer(self, opened: list[_Opened], is_due: asyncio.Event) -> list[bytes]:
         numbers = [next(self._numbers) for _ in opened]

@@ -213,12 +213,15 @@ def main() -> None:
 
 
 async def _serve(setup: Setup, end: socket.socket) -> None:
-    folder = Folder(setup.dir)
-    signer = folder.signer()
+    signer = Folder(setup.dir).signer()
     rules = decode_config(read_file(setup.config)).rules
     pipe = await Pipe[messages.ToServer].over(end, messages.ToServer, _GATHER_S)
-    key = GatewayKey(folder.secret("ohttp"))
+    pipe.post(messages.Ping())
+    _, [pong] = await pipe.receive()
+    assert isinstance(pong, messages.Pong), "the core only answers"
+    key = GatewayKey(*pong.secrets)
     server = Server(rules, signer.public, key, pipe.post, Replays(setup.replays))
+    del pong, key  # or our first keys would stay in memory for good
     for_polls, for_links = (socket.socket(fileno=each) for each in setup.listeners)
     async with (
         Links(signer).serve(for_links, server.serve_volunteer),

@@ -52,7 +52,7 @@ async def run(settings: Settings) -> None:
 
 
 async def _keep_voting(member: Member, store: Store) -> None:
-    voter = Voter(member.folder.path, member.signer.public, member.sealing_secret)
+    voter = Voter(member.folder.path, member.signer.public, member.folder.secret("sealing"))
     while True:
         with contextlib.suppress(Unavailable):
             roster = member.follower.roster

@@ -16,13 +16,13 @@ from prometheus_client import Counter
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
+from blindpair.judge import kept_canaries
 from blindpair.judge.exhibits import Exhibits
 from blindpair.judge.rulings import rule_on_canary
 from blindpair.judge.standing import Case, Heard, admit, admit_canary
 from blindpair.judge.waiting import DisputeQueue, Witnesses, limited_to
 from blindpair.model.model import Model
 from blindpair.mpc.job import Side, check_job
-from blindpair.net.folder import write_if_room
 from blindpair.net.judges import MAX_MESSAGE_BYTES, JudgeCall, keeping_alive
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
@@ -102,6 +102,7 @@ class Node:
         self._computing = WeakValueDictionary[str, asyncio.Lock]()  # by the bringer's group
 
     async def run(self) -> None:
+        kept_canaries.give_up_lasting_key(self.member.folder)
         self.member.publish_again()
         try:
             async with (
@@ -318,9 +319,8 @@ class Node:
         async with self._canaries.take_turn(gateway.operator) as turn:
             await link.send(encode(evidence.Proceed(0)))
             depositions = await link.receive(_DEPOSITIONS_S, evidence.MAX_DEPOSITIONS_BYTES)
-            rule = partial(
-                self._rule_on_canary, await self._model_for(canary.manifest), canary, depositions
-            )
+            model, held = await self._model_for(canary.manifest), self.member.sealing_secrets
+            rule = partial(self._rule_on_canary, model, canary, depositions, *held.values())
             culprits = await asyncio.get_running_loop().run_in_executor(self._rerunner, rule)
             turn.was_upheld = bool(culprits)
         grounds = digest("canary's evidence", canary.manifest.id(), depositions)
@@ -328,18 +328,18 @@ class Node:
         convictions = [notices.convict(roster, each, grounds, (), manifest) for each in culprits]
         await link.send(encode([(each, self.member.attest(each)) for each in convictions]))
 
-    def _rule_on_canary(self, model: Model, canary: Canary, encoded: bytes) -> list[bytes]:
-        """The case is kept as it came, with the question still sealed to this judge."""
+    def _rule_on_canary(
+        self, model: Model, canary: Canary, encoded: bytes, *sealing_secrets: bytes
+    ) -> list[bytes]:
         culprits = []
         # An unsound case gets its answer too, or the gateway would bring it again and again.
         with contextlib.suppress(PeerFault):
-            secrets = evidence.open_canary(canary, self.member.sealing_secret)
+            secrets = evidence.open_canary(canary, *sealing_secrets)
             depositions = evidence.decode_depositions(encoded)
             culprits = rule_on_canary(model, canary.manifest, secrets, depositions)
         for culprit in culprits:
             log(Colluded(culprit))
-            path = self.member.folder.path / "canaries" / culprit.hex()
-            write_if_room(path, encode((canary, depositions)))
+            kept_canaries.keep(self.member.folder, culprit, canary, depositions, secrets)
         if not culprits:
             log(FalseAlarm())
         return culprits

@@ -16,6 +16,8 @@ from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, PeerFault, Unavailable
 from blindpair.base.hashing import digest
@@ -145,7 +147,8 @@ class Follower:
         self.letters: asyncio.Queue[tuple[bytes, bytes]] = asyncio.Queue(
             MAX_LETTERS
         )  # with senders
-        self._links, self._enrolment = links, enrolment
+        self._links, self.enrolment = links, enrolment
+        self.sealing_keys: tuple[bytes, ...] = ()  # all that it holds, if its role replaces them
         self._reads_log = enrolment.machine.role in LOG_READERS
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
@@ -310,7 +313,7 @@ class Follower:
 
     async def _join(self, link: Link) -> None:
         ruling = await link.call(
-            heartbeat.Join(self._enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S
+            heartbeat.Join(self.enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S
         )
         self.objection = ruling.objection if isinstance(ruling, heartbeat.Ruling) else ""
         if self.objection:
@@ -353,9 +356,13 @@ class Follower:
         # A registry of release 0.4.0 would hang up on one, before its roster had shown us why.
         await self.until(lambda: not self.directory.latest.awaits_upgrade)
         newest = self.directory.newest.signed.certificate if self.directory.rosters else None
+        told: tuple[bytes, ...] = ()
         while True:
             is_leaving = self.draining or time.monotonic() < self.away_until_s
             beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness(), newest)
+            if told != self.sealing_keys:
+                told = self.sealing_keys
+                beat = replace(beat, enrolment=self.enrolment, sealing_keys=told)
             session.link.post(encode(beat))
             newest = None
             # The registries go by an amendment's rules a little before it is in force.
@@ -404,12 +411,12 @@ class Follower:
             self.letters.put_nowait((letter.sender, letter.body))
 
     def _was_partner(self, key: bytes) -> bool:
-        own = self._enrolment.machine.key
+        own = self.enrolment.machine.key
         return any(roster.partner(own) == key for roster in self.directory.rosters.values())
 
     def _is_for_us(self, letter: Letter) -> bool:
         roster = self.directory.rosters[letter.epoch]
-        return roster.partner(letter.sender) == self._enrolment.machine.key
+        return roster.partner(letter.sender) == self.enrolment.machine.key
 
     def _take_log(self, session: Session, update: heartbeat.Update) -> None:
         before = self.directory.log.changes, self.has_read_log
@@ -434,7 +441,7 @@ class Follower:
 
     def _turn_s(self, session: Session) -> float:
         """Each machine orders the registries its own way, which spreads the downloads evenly."""
-        key, rosters = self._enrolment.machine.key, self.directory.rosters
+        key, rosters = self.enrolment.machine.key, self.directory.rosters
         order = sorted(self._sessions, key=lambda each: digest("download order", key, each.key))
         rank = [self._sessions[registry] for registry in order].index(session)
         listed = len(self.directory.newest.listing.machines) if rosters else 0
@@ -450,7 +457,7 @@ class Follower:
         self._announce()
 
     def _note_removal(self) -> None:
-        key = self._enrolment.machine.key
+        key = self.enrolment.machine.key
         for roster in self.directory.rosters.values():
             if roster.machine(key):
                 self.removal = roster.removals.get(key)

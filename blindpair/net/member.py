@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping
 from enum import Enum
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ from nacl.bindings import crypto_scalarmult_base
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, ModelFault, PeerFault
 from blindpair.base.signing import Signer
+from blindpair.net import sealing_keys
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.follower import Follower
@@ -22,15 +23,23 @@ from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, log
 from blindpair.net.metrics import serve_metrics
-from blindpair.protocol import notices
+from blindpair.net.sealing_keys import SealingKeys
+from blindpair.protocol import notices, ohttp
 from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.enrolment import Enrolment, check_enrolment, decode_credential, enrol
+from blindpair.protocol.enrolment import (
+    Credential,
+    Enrolment,
+    check_enrolment,
+    decode_credential,
+    enrol,
+)
 from blindpair.protocol.evidence import Charge, decode_judgement
 from blindpair.protocol.roster import Machine, Removal
 
 STATUS_FILE = "status.json"
 _SAVE_AGAIN_S = 1.0
+_TEND_KEYS_EVERY_S = 1.0
 
 Prepare = Callable[[Config], Awaitable[object]]
 
@@ -87,10 +96,11 @@ class Member:
     config_file: Path
     folder: Folder
     signer: Signer
-    sealing_secret: bytes  # X25519
-    enrolment: Enrolment
+    credential: Credential
+    enrolment: Enrolment  # as it started. The follower has the one with its newest sealing key.
     links: Links
     follower: Follower
+    keys: SealingKeys | None = None  # in the roles that askers seal to
     declined: dict[int, str] = dataclasses.field(default_factory=dict)  # why, by version
 
     @property
@@ -99,13 +109,21 @@ class Member:
         return self.follower.directory.config
 
     @property
+    def sealing_secrets(self) -> Mapping[bytes, bytes]:
+        """By public key. It changes in place."""
+        return self.keys.secrets if self.keys else {}
+
+    @property
     def files(self) -> Files:
         return Files(self.folder.path)
 
     @property
     def state(self) -> State:
         """Later listings simply leave out a machine that rests."""
-        state = _state(self.follower.directory, self.enrolment.machine)
+        state = _state(directory := self.follower.directory, self.enrolment.machine)
+        has_lost_key = self.keys and directory.lists_lost_key(self.signer.public, self.keys.secrets)
+        if state is State.SERVING and has_lost_key:
+            return State.WAITING
         is_resting = state is State.WAITING and self.follower.removal is Removal.SUSPENDED
         return State.SUSPENDED if is_resting else state
 
@@ -134,13 +152,15 @@ def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
     """Load or make the keys. `entry` holds further fields of the `Machine`, such as `url`."""
     config, folder = read_config(settings.config), Folder(settings.dir)
     credential = decode_credential(read_file(settings.credential))
-    signer, sealing_secret = folder.signer(), folder.secret("sealing")
-    sealing_key = crypto_scalarmult_base(sealing_secret)
+    signer, keys = folder.signer(), SealingKeys(folder) if role in sealing_keys.ROLES else None
+    if keys:
+        keys.tend(config.rules, None)
+    sealing_key = keys.newest if keys else crypto_scalarmult_base(folder.secret("sealing"))
     operator = credential.invitation.terms.operator
     machine = Machine(
         signer.public, sealing_key, operator, role, settings.address, settings.region, **entry
     )
-    enrolment = enrol(credential, signer, machine)
+    enrolment = enrol(credential, signer, _with_key(machine, sealing_key))
     try:
         check_enrolment(config, enrolment)
     except PeerFault as fault:
@@ -148,7 +168,15 @@ def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
     links = Links(signer)
     keeper = None if role is Role.VOLUNTEER else Keeper(folder.path, config)
     follower = Follower(config, links, enrolment, keeper)
-    return Member(Path(settings.config), folder, signer, sealing_secret, enrolment, links, follower)
+    return Member(
+        Path(settings.config), folder, signer, credential, enrolment, links, follower, keys
+    )
+
+
+def _with_key(machine: Machine, public: bytes) -> Machine:
+    """Polls are all that is sealed to a gateway."""
+    config = ohttp.KeyConfig(public).encode() if machine.role is Role.GATEWAY else b""
+    return msgspec.structs.replace(machine, sealing_key=public, ohttp_config=config)
 
 
 @contextlib.asynccontextmanager
@@ -161,6 +189,8 @@ async def belong(
     `prepare` loads what the role needs under a configuration. The registries wait for that.
     """
     directory, keeping = member.follower.directory, [_keep_saved(member)]
+    if member.keys:
+        keeping.append(_keep_keys(member, member.keys))
     if keeper := member.follower.keeper:
         (saved := SavedNotices(member.folder.path / "notices")).load_into(directory)
         keeping += keeper.follow(directory), saved.follow(directory)
@@ -212,6 +242,23 @@ async def _keep_status(member: Member) -> None:
     while True:
         write_status(member.folder, status_of(directory, machine.key, member.state))
         await member.follower.changed()
+
+
+async def _keep_keys(member: Member, keys: SealingKeys) -> None:
+    """In short steps, since the loop's timers stand still while the machine sleeps."""
+    follower, directory = member.follower, member.follower.directory
+    try:
+        while True:
+            keys.tend(directory.config.rules, directory.newest if directory.rosters else None)
+            if (machine := follower.enrolment.machine).sealing_key != keys.newest:
+                machine = _with_key(machine, keys.newest)
+                follower.enrolment = enrol(member.credential, member.signer, machine)
+            follower.sealing_keys = tuple(sorted(keys.secrets))
+            await asyncio.sleep(_TEND_KEYS_EVERY_S)
+    finally:
+        # Out of service, it needs a new listing anyway. It may never run again to erase them.
+        if directory.rosters and not directory.newest.is_serving(member.signer.public):
+            keys.erase_file()
 
 
 async def _keep_prepared(member: Member, prepare: Prepare | None) -> None:

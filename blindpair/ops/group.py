@@ -21,6 +21,7 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger.credentials import Credentials, consent
 from blindpair.ledger.founding import start_afresh, supersede_former_ledgers
 from blindpair.ledger.store import StoreSettings
+from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
 from blindpair.net.keeper import Keeper
@@ -390,8 +391,9 @@ class GroupFolder(Anchored):
             write_atomically(folder / sites.CREDENTIAL_FILE, encode(credential))
             # Now, so that a copy of the folder has them. A role that came back from that copy with
             # new keys could not be used until the next epoch.
-            for secret in ("signing", "sealing", "ohttp"):
-                Folder(folder).secret(secret)
+            Folder(folder).signer()
+            if Role(role) not in sealing_keys.ROLES:
+                Folder(folder).secret("sealing")
 
     def _move(self, role: str) -> None:
         """Have its settings say where it now is. Whatever else their owner has edited stays."""

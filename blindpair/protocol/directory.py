@@ -233,6 +233,11 @@ class Directory:
         entries = (roster.machine(key) for roster in reversed(self.rosters.values()))
         return next((machine for machine in entries if machine), None)
 
+    def lists_lost_key(self, machine: bytes, held: Container[bytes]) -> bool:
+        """Whether others seal to that machine under a key that is not among those `held`."""
+        listed = self.machine(machine)
+        return listed is not None and listed.sealing_key not in held
+
     def verdict_on(self, machine: Machine) -> Verdict | None:
         """The verdict that keeps it out, if any. A convicted key stays out under any operator."""
         for verdict in self._by_operator.get(machine.operator, ()):

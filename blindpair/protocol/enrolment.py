@@ -8,6 +8,7 @@ import re
 from functools import lru_cache
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
 from nacl.bindings import crypto_scalarmult
 from nacl.exceptions import CryptoError
 
@@ -89,6 +90,13 @@ def check_enrolment(config: Config, enrolment: Enrolment) -> None:
         raise PeerFault("the machine's address is malformed")
     if machine.url and not may_serve_at(config, machine.url):
         raise PeerFault("the machine's URL must be https, and not on loopback")
+
+
+def is_same_but_for_keys(machine: Machine, other: Machine | None) -> bool:
+    """Its sealing key changes every hour, and that makes it no newcomer."""
+    return other is not None and machine == replace(
+        other, sealing_key=machine.sealing_key, ohttp_config=machine.ohttp_config
+    )
 
 
 def may_serve_at(config: Config, url: str) -> bool:

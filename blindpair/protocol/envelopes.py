@@ -186,16 +186,16 @@ def seal_question(
     return Sealed(question, keys, input_key, (of_a, of_b))
 
 
-def open_as_dealer(part: Part, sealing_secret: bytes) -> bytes:
+def open_as_dealer(part: Part, *sealing_secrets: bytes) -> bytes:
     """The master seed, from which both of the manifest's host seeds derive."""
-    master = _open(part, sealing_secret, SECRET_BYTES)
+    master = _open(part, sealing_secrets, SECRET_BYTES)
     if not part.manifest.commits_to_master(master):
         raise ClientFault("the hosts' seeds do not derive from the master")
     return master
 
 
-def open_as_host(part: Part, sealing_secret: bytes) -> HostSecrets:
-    contents = _open(part, sealing_secret, 2 * SECRET_BYTES)
+def open_as_host(part: Part, *sealing_secrets: bytes) -> HostSecrets:
+    contents = _open(part, sealing_secrets, 2 * SECRET_BYTES)
     seed, input_key = contents[:SECRET_BYTES], contents[SECRET_BYTES:]
     if not part.manifest.commits_to_seed(part.seat.side, seed):
         raise ClientFault("the seed is not the manifest's")
@@ -242,15 +242,15 @@ def seal(sealing_key: bytes, context: bytes, contents: bytes) -> bytes:
     return hpke.seal(sealing_key, context, contents)[0]
 
 
-def _open(part: Part, sealing_secret: bytes, size: int) -> bytes:
+def _open(part: Part, sealing_secrets: Sequence[bytes], size: int) -> bytes:
     _check_signature(part.manifest, part.signature)
-    return unseal(sealing_secret, _context(part.manifest.id(), part.seat), part.envelope, size)
+    return unseal(sealing_secrets, _context(part.manifest.id(), part.seat), part.envelope, size)
 
 
-def unseal(sealing_secret: bytes, context: bytes, envelope: bytes, size: int) -> bytes:
+def unseal(sealing_secrets: Sequence[bytes], context: bytes, envelope: bytes, size: int) -> bytes:
     if len(envelope) != hpke.ENC_BYTES + size + hpke.TAG_BYTES:
         raise ClientFault("the envelope has the wrong size")
-    return hpke.Recipient(sealing_secret).open(context, envelope)[0]
+    return hpke.open_with_any(map(hpke.Recipient, sealing_secrets), context, envelope)[0]
 
 
 # Masked tokens on their way from a host, through the gateway, to the client.

@@ -242,18 +242,21 @@ def check_consent(manifest: Manifest, consent: bytes) -> None:
         raise ClientFault("the asker did not give this question up")
 
 
-def open_canary(canary: Canary, sealing_secret: bytes) -> Secrets:
+def open_canary(canary: Canary, *sealing_secrets: bytes) -> Secrets:
     """The secrets are checked against the manifest, so they are those that the committee had."""
     manifest = canary.manifest
     check_consent(manifest, canary.consent)
-    context = _context(manifest.id())
-    contents = envelopes.unseal(sealing_secret, context, canary.envelope, 2 * SECRET_BYTES)
+    contents = unseal_canary(manifest.id(), canary.envelope, *sealing_secrets)
     master, input_key = contents[:SECRET_BYTES], contents[SECRET_BYTES:]
     if not manifest.commits_to_master(master):
         raise ClientFault("the master seed is not the manifest's")
     return Secrets(
         master, input_key, envelopes.open_input(manifest, input_key, canary.sealed_input)
     )
+
+
+def unseal_canary(manifest: bytes, envelope: bytes, *sealing_secrets: bytes) -> bytes:
+    return envelopes.unseal(sealing_secrets, _context(manifest), envelope, 2 * SECRET_BYTES)
 
 
 def _context(manifest: bytes) -> bytes:

@@ -23,6 +23,7 @@ from blindpair.protocol.roster import Certificate, SignedRoster
 MAX_REQUEST_BYTES = 2**17
 MAX_FILE_BYTES = 2**26
 MAX_NOTICES_PER_REPLY = 64
+MAX_SEALING_KEYS = 8  # that a machine holds at once. It has two at most, unless epochs are short.
 MAX_WORDS_PER_REPLY = 128  # so many of the largest proofs fit in a frame
 FRAMES_PER_CHECK = 30  # what checking a notice against a large roster takes from a link's rate
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
@@ -41,6 +42,10 @@ class Heartbeat(Message, tag="heartbeat"):
     fullness: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0  # of a host's seats, in percent
     # Only in a link's first, in case the registry has lost all record of signing it.
     newest: Certificate | None = None
+    # Only in a link's first, and when they change: the entry for the next listing, and every
+    # sealing key that the machine holds. Only its keys may differ from the entry that it joined by.
+    enrolment: Enrolment | None = None
+    sealing_keys: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SEALING_KEYS)] = ()
 
 
 class Download(Message, tag="download"):

@@ -4,7 +4,9 @@ Only the labels and their order are ours. The tests hold them to the RFC's vecto
 with which a poll would cost a gateway 27% more (journal/pyhpke-and-aiohttp.md).
 """
 
+import contextlib
 import functools
+from collections.abc import Iterable
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -71,6 +73,16 @@ class Recipient:
             return cipher.decrypt(nonce, sealed[ENC_BYTES:], None), context
         except (CryptoError, InvalidTag):
             raise ClientFault("the message does not open with this key") from None
+
+
+def open_with_any(
+    recipients: Iterable[Recipient], info: bytes, sealed: bytes
+) -> tuple[bytes, Context]:
+    """Each is tried in turn, so that nothing outside the seal need say which key it is for."""
+    for recipient in recipients:
+        with contextlib.suppress(ClientFault):
+            return recipient.open(info, sealed)
+    raise ClientFault("the message does not open with this key")
 
 
 def _agree(secret: bytes, public: bytes) -> bytes:

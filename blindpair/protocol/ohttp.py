@@ -110,18 +110,23 @@ def seal_request(config: KeyConfig, plaintext: bytes) -> tuple[bytes, Exchange]:
 
 
 class GatewayKey:
-    """The gateway's half, from 32 secret bytes."""
+    """The gateway's half, from the secrets that it holds. The first is the roster's.
 
-    def __init__(self, secret: bytes) -> None:
-        self._recipient = hpke.Recipient(secret)
-        self.public = self._recipient.public
+    All have the same identifier, which a relay can read. So it cannot see who has the next key.
+    """
+
+    def __init__(self, *secrets: bytes) -> None:
+        self.secrets, self._recipients = secrets, list(map(hpke.Recipient, secrets))
+        self.public = self._recipients[0].public
         self.config = KeyConfig(self.public)
         self._header = self.config.header()
 
     def open_request(self, data: bytes) -> tuple[bytes, Exchange]:
         if not data.startswith(self._header):
             raise ClientFault("the request names a key or suite that this gateway does not have")
-        plaintext, context = self._recipient.open(_info(self._header), data[_HEADER_BYTES:])
+        plaintext, context = hpke.open_with_any(
+            self._recipients, _info(self._header), data[_HEADER_BYTES:]
+        )
         return plaintext, Exchange(context)
 
 

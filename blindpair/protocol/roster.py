@@ -180,9 +180,10 @@ class Roster:
         keys = [machine.key for machine in self.listing.machines]
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
-        self.is_thin = _is_thin(config.rules, self.listing)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
         self._seated = {*self._partners, *self.dealers}
+        hosts = [self[key] for key in self._partners]
+        self.is_thin = is_thin(config.rules, hosts, [self[key] for key in self._seated])
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
@@ -341,10 +342,8 @@ def check_listing(config: Config, listing: Listing) -> None:
         raise PeerFault("the roster has a host that cannot be reached")
 
 
-def _is_thin(rules: Rules, listing: Listing) -> bool:
+def is_thin(rules: Rules, hosts: Sequence[Machine], workers: Sequence[Machine]) -> bool:
     """Whoever can keep honest machines from the registries would be left with its friends."""
-    hosts = [listing.machines[at] for pair in listing.pairs for at in pair]
-    workers = [*hosts, *(listing.machines[at] for at in listing.dealers)]
     return (
         len({each.operator for each in workers}) < rules.min_operators
         or len({each.group for each in workers}) < rules.min_groups

@@ -14,6 +14,7 @@ from blindpair.protocol.enrolment import (
     MAX_VOLUNTEERS_PER_GROUP,
     Enrolment,
     check_enrolment,
+    is_same_but_for_keys,
 )
 from blindpair.protocol.roster import (
     Certificate,
@@ -50,6 +51,10 @@ class Presence:
     config_version: int = 1  # the latest that it is ready for
     fullness: int = 0  # of its seats for hosting, in percent
     ousted: tuple[bytes, ...] = ()  # the last few keys whose place it has taken
+    sealing_keys: tuple[bytes, ...] = ()  # all that it holds, once it has told us
+
+    def can_open_as(self, listed: Machine) -> bool:
+        return not self.sealing_keys or listed.sealing_key in self.sealing_keys
 
 
 class Attendance:
@@ -104,7 +109,8 @@ class Attendance:
         presence = self.presences.get(machine.key)
         if presence and presence.draining and machine.role is not Role.JUDGE:  # It may be needed.
             return Removal.DRAINING
-        return Removal.GONE if self._is_silent(machine) else None
+        has_lost_key = presence and not presence.can_open_as(machine)
+        return Removal.GONE if has_lost_key or self._is_silent(machine) else None
 
     def is_staying(self, key: bytes) -> bool:
         """Whether we hear that machine, and it has not asked to leave."""
@@ -176,6 +182,16 @@ class Attendance:
         self._require_invited(presence.enrolment.machine)
         presence.heard_s, presence.draining = self.clock_s, draining
         presence.config_version, presence.fullness = config_version, fullness
+
+    def note_keys(self, presence: Presence, enrolment: Enrolment, held: Iterable[bytes]) -> None:
+        """The next listing will have its new key. Until then it serves under the one before."""
+        if enrolment != (joined := presence.enrolment):
+            is_same = is_same_but_for_keys(enrolment.machine, joined.machine)
+            if not is_same or enrolment.invitation != joined.invitation:
+                raise PeerFault("the machine must enrol again")
+            check_enrolment(self.directory.latest, enrolment)
+            presence.enrolment = enrolment
+        presence.sealing_keys = (enrolment.machine.sealing_key, *held)
 
     def is_admitted(self, presence: Presence) -> bool:
         """A machine may join under an amendment that is not yet in force."""

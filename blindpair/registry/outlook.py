@@ -12,7 +12,7 @@ from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.roster import Listing, Machine, Roster
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.demand import Demand
-from blindpair.registry.timetable import Timetable
+from blindpair.registry.timetable import Haste, Timetable
 from blindpair.registry.votes import Vote
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
@@ -23,6 +23,7 @@ class Outlook:
         self.attendance, self._directory = attendance, attendance.directory
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
         self._demand = Demand()
+        self._hastes: set[Haste] = set()
         self._rested_s: dict[bytes, float] = {}  # since when we have known each to rest
         self._overdue: set[bytes] = set()  # those of them that the roster is to leave out
         self._spent: Counter[str] = Counter()  # their seats, by group
@@ -124,7 +125,10 @@ class Outlook:
                 if (it := each.enrolment.machine).role is not Role.VOLUNTEER
                 or it.group not in fallen
             ]
-        return Timetable(rosters, fit, now_s, self.attendance.is_starting)
+        is_starting, benched = self.attendance.is_starting, self._directory.standing.benched
+        timetable = Timetable(rosters, fit, now_s, is_starting, self._hastes, benched)
+        self._hastes = timetable.hastes
+        return timetable
 
     def _rests_to_vote(self) -> tuple[tuple[bytes, str, int], ...]:
         """Of a quarrel that is in our log alone, only its maker's. A host can tell each registry

@@ -322,6 +322,12 @@ class Server:
             match request:
                 case heartbeat.Heartbeat(draining, config_version, fullness, newest):
                     self._attendance.hear(presence, draining, config_version, fullness)
+                    if request.enrolment:
+                        is_new = request.enrolment != presence.enrolment
+                        self._attendance.note_keys(
+                            presence, request.enrolment, request.sealing_keys
+                        )
+                        await rate_limit.pay(is_new * heartbeat.FRAMES_PER_CHECK)
                     if newest:
                         self._attendance.note_signed(newest)
                         await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
@@ -345,7 +351,7 @@ class Server:
         def take(frame: bytes) -> float:
             nonlocal heard_s
             beat, heard_s = heartbeat.decode_request(frame), clock.time()
-            if not isinstance(beat, heartbeat.Heartbeat) or beat.newest:
+            if not isinstance(beat, heartbeat.Heartbeat) or beat.newest or beat.enrolment:
                 others.append(frame)
                 return math.inf
             attendance.require_current(presence)

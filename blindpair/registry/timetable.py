@@ -1,7 +1,8 @@
 """When one registry wishes for a new listing, and whether that is a new draw. There is no I/O here.
 
 A draw lasts for `epoch_s`. Whoever could end it sooner would go on until it liked the pairs. So it
-ends early only if there is no committee, or for a cause that no one group can bring about.
+ends early only for a committee that nothing else can give, or for a cause that no one group can
+bring about.
 
 For a lesser cause there is a *renewal*: a listing with the same draw, which takes in the services
 and the seated volunteers that have come back.
@@ -9,15 +10,17 @@ and the seated volunteers that have come back.
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from blindpair.protocol.assignment import has_committee
+from blindpair.protocol.assignment import MEMBERS, has_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS
 from blindpair.protocol.draw import BROKEN_SHARE
-from blindpair.protocol.roster import Roster
+from blindpair.protocol.enrolment import is_same_but_for_keys
+from blindpair.protocol.roster import Removal, Roster, is_thin
 from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
 
@@ -27,21 +30,57 @@ LISTED_PER_SECOND = 250
 # Machines keep only so many rosters, so after this many in quick succession they are spaced out.
 _HASTY_EPOCHS = MAX_EPOCHS - 8
 _SPACED_EPOCHS = 6
-_PROMPT_RENEWALS = 2  # of one draw. Before any further one, the last listing stands for a deadline.
+# Of one draw: for the volunteers, and for each role of each group, so that none can use up
+# another's. Before any further one, the last listing stands for a deadline.
+_PROMPT_RENEWALS = 2
+
+
+class Haste(NamedTuple):
+    """We wished to end that epoch at once, to list a service. It counts even if that then hid."""
+
+    epoch: int
+    service: tuple[str, Role]  # its group and role
+
+
+class _Supposed(Roster):
+    """As if just the `present` were in service. Nobody has signed it, so it is only to plan by."""
+
+    def __init__(self, real: Roster, present: set[bytes], separated: set[frozenset[bytes]]) -> None:
+        vars(self).update(vars(real))
+        self.removals = dict.fromkeys(self._by_key.keys() - present, Removal.GONE)
+        self.separated = separated
+        self._whole_pairs = list(filter(self.allows, self.pairs))
+        self.dealers_by_group = self._group_dealers()
 
 
 class Timetable:
-    """At one moment. `rosters` are those kept, oldest first, and `fit` those whom we would list."""
+    """At one moment. `rosters` are those kept, oldest first, and `fit` those whom we would list.
+
+    `hastes` are those of the last timetable. The `benched` are too slow to work in this draw.
+    """
 
     def __init__(
-        self, rosters: Sequence[Roster], fit: Sequence[Presence], now_s: float, is_starting: bool
+        self,
+        rosters: Sequence[Roster],
+        fit: Sequence[Presence],
+        now_s: float,
+        is_starting: bool,
+        hastes: Collection[Haste] = (),
+        benched: Collection[bytes] = (),
     ) -> None:
         self._rosters, self._newest, self._now_s = rosters, rosters[-1], now_s
         self._rules, self._fit, self._is_starting = self._newest.config.rules, fit, is_starting
-        randomness = self._newest.listing.randomness
+        randomness, self._benched = self._newest.listing.randomness, benched
         self._of_draw = [each for each in rosters if each.listing.randomness == randomness]
         self._age_s = now_s - self._newest.listing.starts_at_s
         self._waiting = [it.enrolment.machine for it in fit if not _is_listed(self._newest, it)]
+        # A mirror serves without being listed.
+        unhurried = Role.MIRROR, Role.VOLUNTEER
+        self._services = {(it.group, it.role) for it in self._waiting if it.role not in unhurried}
+        self.hastes = {each for each in hastes if each.epoch >= self._of_draw[0].epoch}
+        had = Counter(each.service for each in self.hastes if each.epoch < self._newest.epoch)
+        self._prompt = [each for each in self._services if had[each] < _PROMPT_RENEWALS]
+        self.hastes.update(Haste(self._newest.epoch, each) for each in self._prompt)
 
     def is_listing_due(self) -> bool:
         if has_run_out(self._newest, self._now_s):
@@ -78,19 +117,40 @@ class Timetable:
         )
 
     def _is_draw_due(self) -> bool:
-        newest = self._newest
         if has_run_out(self._newest, self._now_s) or (self._is_starting and self._waiting):
             return True
-        has_changed = newest.separated or any(
-            each.role is Role.VOLUNTEER
-            for each in (
-                *self._waiting,
-                *map(newest.__getitem__, filter(newest.is_seated, newest.removals)),
-            )
+        return self._needs_draw_for_committee() or self._has_lost_judges() or self._is_upheaval()
+
+    def _needs_draw_for_committee(self) -> bool:
+        """Not while a group that every committee needs is away, nor when it comes back."""
+        drawn, newest = self._of_draw[0], self._newest
+        waiting = [each for each in self._waiting if each.role is Role.VOLUNTEER]
+        has_changed = waiting or newest.separated or any(map(newest.is_seated, newest.removals))
+        if not (has_changed or len(self._of_draw) > 1):
+            return False
+        if has_committee(newest) or self._is_committee_back():
+            return False
+        fit = [each for each in self._fit if each.enrolment.machine.role is Role.VOLUNTEER]
+        workers = [each.enrolment.machine for each in fit]
+        hosts = [each.enrolment.machine for each in fit if each.reachable]
+        are_few = len({it.group for it in workers}) < MEMBERS or is_thin(
+            self._rules, hosts, workers
         )
-        if (has_changed or len(self._of_draw) > 1) and not has_committee(newest):
-            return True
-        return _has_lost_judges(newest) or self._is_upheaval()
+        return not (are_few and all(drawn.is_seated(each.key) for each in waiting))
+
+    def _is_committee_back(self) -> bool:
+        """Whether there is none, but the draw has one with the volunteers that have returned."""
+        drawn, newest = self._of_draw[0], self._newest
+        if not any(drawn.is_seated(each.key) for each in self._waiting) or has_committee(newest):
+            return False
+        reached = {each.enrolment.machine.key: each.reachable for each in self._fit}
+        present = {key for key in reached if reached[key] or not drawn.partner(key)}
+        return has_committee(_Supposed(drawn, present.difference(self._benched), newest.separated))
+
+    def _has_lost_judges(self) -> bool:
+        """Committees can do without one group's. For one that is back, a renewal will do."""
+        lost = self._newest.removals.keys() - {each.key for each in self._waiting}
+        return len({each.group for each in self._newest.listed(Role.JUDGE) if each.key in lost}) > 1
 
     def _is_upheaval(self) -> bool:
         """Whether a quarter of the draw's volunteers or pairs have changed. A group can make up any
@@ -102,12 +162,16 @@ class Timetable:
             it.key: it.group for it in seated if not (newest.is_serving(it.key) or it.key in back)
         }
         new = (
-            it for it in self._waiting if it.role is Role.VOLUNTEER and drawn.machine(it.key) != it
+            it
+            for it in self._waiting
+            if it.role is Role.VOLUNTEER and not is_same_but_for_keys(it, drawn.machine(it.key))
         )
         changed = Counter([*gone.values(), *(machine.group for machine in new)])
         idle = Counter(gone.get(a) or gone[b] for a, b in drawn.pairs if a in gone or b in gone)
+        # Among four machines, a single one is a quarter.
+        has_one_group_left = len(changed) == 1 and changed.total() == len(gone)
         return (
-            _is_widespread(changed, len(seated))
+            (_is_widespread(changed, len(seated)) and not has_one_group_left)
             or (len(idle) > 1 and _is_widespread(idle, len(drawn.pairs)))
             or self._are_many_parted()
         )
@@ -122,12 +186,12 @@ class Timetable:
 
     def _is_renewal_due(self) -> bool:
         drawn, newest = self._of_draw[0], self._newest
-        if len(self._of_draw) > _PROMPT_RENEWALS and self._age_s < self._rules.deadline_s:
-            return False
-        # A mirror serves without being listed.
-        services = {each.role for each in self._waiting} - {Role.MIRROR, Role.VOLUNTEER}
-        if not all(map(newest.serving, services)):
+        has_stood = self._age_s >= self._rules.deadline_s
+        if self._prompt or (self._services and has_stood) or self._is_committee_back():
             return True
+        ended = {it.epoch for it in self._of_draw[:-1]} - {it.epoch for it in self.hastes}
+        if len(ended) >= _PROMPT_RENEWALS and not has_stood:
+            return False
         idle = sum(a in newest.removals or b in newest.removals for a, b in newest.pairs)
         back = sum(bool(drawn.partner(each.key)) for each in self._waiting)
         return max(idle, back) >= max(1, BROKEN_SHARE * len(newest.pairs))
@@ -151,15 +215,11 @@ def _is_widespread(changes_by_group: Counter[str], total: int) -> bool:
     return sum(min(count, math.ceil(enough / 2)) for count in changes_by_group.values()) >= enough
 
 
-def _has_lost_judges(roster: Roster) -> bool:
-    """Committees can do without one group's."""
-    lost = {judge.group for judge in roster.listed(Role.JUDGE) if judge.key in roster.removals}
-    return len(lost) > 1
-
-
 def _is_listed(roster: Roster, presence: Presence) -> bool:
     machine = presence.enrolment.machine
     if not roster.is_serving(machine.key):
         return False
     listed = roster[machine.key]
-    return listed == machine or (not presence.reachable and listed == replace(machine, address=""))
+    if not (presence.reachable or listed.address):
+        machine = replace(machine, address="")
+    return is_same_but_for_keys(listed, machine) and presence.can_open_as(listed)

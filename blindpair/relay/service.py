@@ -5,6 +5,8 @@ choose them could have the asker's browser call it directly.
 """
 
 import asyncio
+import math
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -78,9 +80,11 @@ BATCHES_FROM_IN_FLIGHT = 16  # about 100 polls a second; with fewer, most batche
 _GATEWAY_TIMEOUT_S = 5.0
 _BUSY_RETRY_S = 1.0
 # An overloaded gateway refuses whole batches, and cannot tell whose polls are the flood. We can. So
-# for a while, an address with over this many polls under way there may have only half as many.
+# an address with over this many polls under way there may then have only half as many.
 CURBED_ABOVE = 128
-_CURB_S = 5.0
+# Refusals come at once, so each finds fewer polls under way. One stall must not halve many times.
+_HALVED_EVERY_S = 0.5
+_DOUBLED_EVERY_S = 4.0  # By degrees, so that a flood does not return all at once.
 _BYTES = "application/octet-stream"
 _UNREAD = "the gateway could not read the request"
 _NO_ANSWER = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway did not answer")
@@ -97,6 +101,7 @@ class Relay:
         self._in_flight: Counter[bytes] = Counter()
         self._batcher: dict[str, PollBatcher] = {}  # by URL, while any poll is in flight there
         self._curbs: dict[str, int] = {}  # by URL: the polls that an address may have under way
+        self._curbed_at_s: dict[str, float] = {}
         self.models: dict[bytes, bytes] = {}  # the files that clients replay, by SHA-256
 
     def routes(self) -> list[Route]:
@@ -128,7 +133,7 @@ class Relay:
         gateway = _named_gateway(self._roster(), request.path)
         if gateway is None:
             return Reply.error(HTTPStatus.NOT_FOUND, "the roster has no such gateway")
-        is_curbed = request.crowd > self._curbs.get(gateway.url, request.crowd)
+        is_curbed = gateway.url in self._curbs and self._is_curbed(gateway.url, request.crowd)
         if is_curbed or self._in_flight[gateway.key] >= self._in_flight_max:
             raise Refused("the gateway is not keeping up", _BUSY_RETRY_S)
         self._in_flight[gateway.key] += 1
@@ -143,9 +148,12 @@ class Relay:
         return reply
 
     def _curb(self, url: str, most: int) -> None:
-        if url not in self._curbs:
-            asyncio.get_running_loop().call_later(_CURB_S, self._curbs.pop, url)
-        self._curbs[url] = min(most, self._curbs.get(url, most))
+        if time.monotonic() - self._curbed_at_s.get(url, -math.inf) >= _HALVED_EVERY_S:
+            self._curbs[url], self._curbed_at_s[url] = most, time.monotonic()
+
+    def _is_curbed(self, url: str, crowd: int) -> bool:
+        doublings = (time.monotonic() - self._curbed_at_s[url]) / _DOUBLED_EVERY_S
+        return crowd * math.exp2(-doublings) > self._curbs[url]
 
     async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
         is_busy = self._in_flight[gateway.key] >= BATCHES_FROM_IN_FLIGHT

@@ -77,7 +77,7 @@ class Equipment:
     """All that a volunteer has before it meets anyone."""
 
     signer: Signer
-    sealing_secret: bytes
+    sealing_secrets: Mapping[bytes, bytes]  # by public key: they come and go
     models: Mapping[bytes, Model]  # by digest: an amendment can bring another
     capacity: Capacity
     engine: Engine
@@ -101,7 +101,7 @@ class Volunteer:
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
         self._complaints = complaints = Complaints(context, equipment.unix_time)
         self._disputes = Disputes(context, seats, complaints)
-        self._openings = Openings(context, equipment.sealing_secret, self._disputes, complaints)
+        self._openings = Openings(context, equipment.sealing_secrets, self._disputes, complaints)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context, complaints)
         self._advertiser = Advertiser(
@@ -272,12 +272,12 @@ class Volunteer:
             return
         model, now_s = self._own.models[terms.model], self._clock.now_s()
         request = Request(manifest, part.manifest, model, part.seat, gateway, now_s)
-        self._requests[manifest] = request
+        self._requests[manifest], secrets = request, self._own.sealing_secrets.values()
         with self._confined_to_request(request):
             if request.seat.is_host:
-                self._hosting.start(request, open_as_host(part, self._own.sealing_secret))
+                self._hosting.start(request, open_as_host(part, *secrets))
             else:
-                master = open_as_dealer(part, self._own.sealing_secret)
+                master = open_as_dealer(part, *secrets)
                 self._disputes.keep_dealt(request, master)
                 self._dealing.start(request, master)
             self._end_predecessor(request)
@@ -294,7 +294,9 @@ class Volunteer:
 
     def _refusal(self, manifest: bytes, terms: Terms, seat: Seat) -> Outcome | None:
         is_for_us = terms.committee.members[seat] == self._own.signer.public
-        if not (is_for_us and terms.model in self._own.models):
+        # Then it is not the client's fault that we cannot open its envelope.
+        is_lost = self._directory.lists_lost_key(self._own.signer.public, self._own.sealing_secrets)
+        if is_lost or not (is_for_us and terms.model in self._own.models):
             return Outcome.DECLINED
         if not _is_lawful(self._directory, terms) or self._has_accused_member(terms):
             return Outcome.DECLINED

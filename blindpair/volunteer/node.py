@@ -21,6 +21,7 @@ from blindpair.mpc.schedule import engine_for
 from blindpair.net import clock
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
+from blindpair.net.sealing_keys import erase_lasting_keys
 from blindpair.protocol.config import Config, Role, model_to_run
 from blindpair.volunteer.capacity import USUAL_JOB, Capacity, capacity_for, dearness
 from blindpair.volunteer.channels import TICK_S, Engine
@@ -85,10 +86,11 @@ class Node:
         self.member = member = make_member(
             settings, Role.VOLUNTEER, capacity=capacity.usual_answers
         )
+        erase_lasting_keys(member.folder)
         self._models: dict[bytes, Model] = {}
         equipment = Equipment(
             member.signer,
-            member.sealing_secret,
+            member.sealing_secrets,
             self._models,
             capacity,
             engine or Engine(),

@@ -13,7 +13,7 @@ The letters are sealed, because a registry may not learn which attempts a pair h
 """
 
 import hmac
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from typing import Annotated
@@ -60,10 +60,14 @@ class _Wait:
 
 class Openings:
     def __init__(
-        self, context: Context, sealing_secret: bytes, disputes: Disputes, complaints: Complaints
+        self,
+        context: Context,
+        sealing_secrets: Mapping[bytes, bytes],
+        disputes: Disputes,
+        complaints: Complaints,
     ) -> None:
         self._context, self._clock = context, context.clock
-        self._sealing_secret = sealing_secret
+        self._sealing_secrets = sealing_secrets
         self._disputes, self._complaints = disputes, complaints
         self._started_at_s = self._ticked_at_s = self._clock.real_s()
         self.awaited: dict[bytes, _Wait] = {}  # by manifest
@@ -90,7 +94,15 @@ class Openings:
 
     def take_letter(self, partner: bytes, sealed: bytes) -> None:
         """Raises `PeerFault` if it cannot be read."""
-        letter = _decode_letter(hpke.Recipient(self._sealing_secret).open(_SEALED_AS, sealed)[0])
+        recipients = map(hpke.Recipient, self._sealing_secrets.values())
+        try:
+            letter = _decode_letter(hpke.open_with_any(recipients, _SEALED_AS, sealed)[0])
+        except PeerFault:
+            # A restart has lost us the key, and with it any opening that the letter asks for.
+            directory, key = self._context.directory, self._context.signer.public
+            if self._has_just_started() and directory.lists_lost_key(key, self._sealing_secrets):
+                self._context.outbox.step_out(GIVE_UP_S)
+            raise
         ours = [own for theirs in letter.results if (own := self._finish(partner, theirs))]
         if letter.owed and ours:
             self._write(partner, _Letter(tuple(ours), None), lambda _: None)
@@ -121,12 +133,14 @@ class Openings:
         else:
             self._context.outbox.pass_on(partner, sealed, then)
 
+    def _has_just_started(self) -> bool:
+        return self._clock.real_s() < self._started_at_s + GIVE_UP_S
+
     def _was_lost_in_restart(self, owed: SignedStatement) -> bool:
         """Then we leave, rather than rest for it. No other host may, or any partner could have it
         leave, by asking for an opening that it has forgotten."""
-        is_fresh = self._clock.real_s() < self._started_at_s + GIVE_UP_S
         is_lost = self._disputes.hosted_part(owed.statement.manifest) is None
-        return is_fresh and is_lost and owed.is_from(self._context.signer.public)
+        return self._has_just_started() and is_lost and owed.is_from(self._context.signer.public)
 
     def _finish(self, partner: bytes, theirs: Result) -> Result | None:
         """Our own result, if theirs has finished that check."""

@@ -66,6 +66,7 @@ def _play(order: Order, seed: int, folder: Path) -> NoReturn:
     gc.disable()  # otherwise a finaliser could run at a moment that the seed does not decide
     faulthandler.register(signal.SIGPROF, chain=True)  # to say where it loops
     signal.setitimer(signal.ITIMER_PROF, _PROCESSOR_LIMIT_S)
+    os.environ["RUNTIME_DIRECTORY"] = str(folder)  # for the nodes' sealing keys
     try:
         schedule = draw_schedule(seed)
         if order.alteration:

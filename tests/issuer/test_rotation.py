@@ -317,7 +317,7 @@ def test_a_ballot_that_lands_late_does_not_replace_a_newer_one(election: Electio
     issuer, ledger, federation = election.issuers[0], SlowLedger(), election.federation
     member = mock.Mock(signer=federation.signers[issuer.key])
     member.folder.path = election.folder / issuer.key.hex()
-    member.sealing_secret = election._secrets[issuer.key]
+    member.folder.secret.return_value = election._secrets[issuer.key]
     member.follower.roster = federation.roster()
 
     async def play() -> None:

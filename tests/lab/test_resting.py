@@ -17,7 +17,7 @@ def test_a_machine_says_that_it_rests_until_it_is_listed_again(tmp_path: Path) -
     town = Town()
     federation, machine = town.federation, town.volunteers[0]
     follower = Follower(federation.config, Mock(), enrolment := federation.enrolment(machine))
-    member = Member(tmp_path, Folder(tmp_path), Mock(), b"", enrolment, Mock(), follower)
+    member = Member(tmp_path, Folder(tmp_path), Mock(), Mock(), enrolment, Mock(), follower)
     removed = federation.sign(town.directory.newest.listing, {machine.key: Removal.SUSPENDED})
     follower._take_roster(removed)
     town.leave(0)

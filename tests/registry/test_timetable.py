@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from blindpair.protocol.assignment import has_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import enrol
@@ -132,12 +133,40 @@ def test_a_group_that_keeps_withdrawing_its_hosts_ends_few_epochs() -> None:
     assert town.roster.pairs == pairs
 
 
-@known_bug("F7", "one group has the draw repeated")
 def test_nor_can_a_group_that_every_committee_needs_have_the_draw_repeated() -> None:
     town = Town(Federation([""] * 4).populate(16, operators=4))
     drawn = town.roster.listing.randomness
     town.run(10, lambda roster: (it.key for it in roster.listing.machines if it.group == "gate"))
     assert town.roster.listing.randomness == drawn, "one group has the draw repeated"
+
+
+def test_nor_by_staying_away_a_while_and_its_return_brings_committees_back_at_once() -> None:
+    town = Town(Federation([""] * 4).populate(16, operators=4))
+    drawn = town.roster
+    theirs = [each.key for each in drawn.listed(Role.VOLUNTEER) if each.group == "gate"]
+    for _ in range(4):
+        town.remove(theirs, for_good=True)
+        town.run(5)
+        assert not has_committee(town.roster)
+        for key in theirs:
+            town.attendance.presences[key].draining = False
+        town.run(3)
+        assert has_committee(town.roster)
+        assert town.roster.listing.randomness == drawn.listing.randomness
+        assert town.roster.pairs == drawn.pairs
+
+
+@known_bug("F7", "one group has the draw repeated")
+def test_nor_by_coming_back_under_new_keys() -> None:
+    town = Town(federation := Federation([""] * 4).populate(16, operators=4))
+    drawn = town.roster
+    theirs = [each for each in drawn.listed(Role.VOLUNTEER) if each.group == "gate"]
+    town.remove((each.key for each in theirs), for_good=True)
+    town.join(federation.add(Role.VOLUNTEER, theirs[0].operator, address="y:1"))
+    town.run(10)
+    assert has_committee(town.roster)
+    is_kept = town.roster.listing.randomness == drawn.listing.randomness
+    assert is_kept, "one group has the draw repeated"
 
 
 def test_losses_of_many_groups_end_each_epoch_at_once() -> None:

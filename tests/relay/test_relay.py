@@ -25,11 +25,10 @@ from blindpair.protocol.roster import (
     decode_certificate,
     open_roster,
 )
-from blindpair.relay import node
+from blindpair.relay import node, service
 from blindpair.relay.service import CURBED_ABOVE, Relay
 from tests.support import relays
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 from tests.support.web import PATIENCE_S, exchange, raw_post, raw_reply, recorder
 
 
@@ -119,6 +118,14 @@ async def test_a_frozen_gateway_uses_up_only_its_own_share() -> None:
     assert len(stuck) == 2
 
 
+@pytest.fixture
+def clock(monkeypatch: pytest.MonkeyPatch) -> Mock:
+    """The relay's, which stands still."""
+    monkeypatch.setattr(service, "time", Mock(monotonic=(now := Mock(return_value=0.0))))
+    return now
+
+
+@pytest.mark.usefixtures("clock")
 async def test_an_overloaded_gateway_is_spared_the_address_that_floods_it() -> None:
     federation = Federation()
     async with recorder(raw_reply(503, b"", "Retry-After: 2")) as (port, seen), Caller() as caller:
@@ -132,8 +139,9 @@ async def test_an_overloaded_gateway_is_spared_the_address_that_floods_it() -> N
     assert (statuses, len(seen)) == ([502, 502, 503, 502, 502], 4)
 
 
-@known_bug("N-relay-1", "only 64 of 1,000 still pass")
-async def test_a_gateways_short_stall_costs_a_shared_address_half_of_its_polls_at_most() -> None:
+async def test_a_gateways_short_stall_costs_a_shared_address_half_of_its_polls_at_most(
+    clock: Mock,
+) -> None:
     """Refusals come at once, so ever fewer are under way. All who use nginx share one address."""
     federation = Federation()
     async with recorder(raw_reply(503, b"", "Retry-After: 2")) as (port, _), Caller() as caller:
@@ -143,7 +151,10 @@ async def test_a_gateways_short_stall_costs_a_shared_address_half_of_its_polls_a
         for crowd in (1000, 400, CURBED_ABOVE + 1):
             await answer(relay.routes()[0], Request(path, b"x", "", crowd=crowd))
         most = min(relay._curbs.values(), default=1000)
+        clock.return_value = 4.0
+        later = await answer(relay.routes()[0], Request(path, b"x", "", crowd=1000))
     assert most >= 500, f"only {most} of 1,000 still pass"
+    assert later.status == 502, "the relay still refuses it"
 
 
 @pytest.mark.parametrize("is_replayed", [True, False])

@@ -12,6 +12,7 @@ from playwright.async_api import Browser, Page, Request, Route, expect
 
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
+from blindpair.net.sealing_keys import SealingKeys
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
@@ -230,7 +231,7 @@ class Meddler:
 
     def __init__(self, visit: Visit) -> None:
         folders = [Folder(node.dir) for node in visit.network.nodes("gateway")]
-        self._keys = {f.signer().public: ohttp.GatewayKey(f.secret("ohttp")) for f in folders}
+        self._folders = {f.signer().public: f for f in folders}
         GATEWAY_SIGNERS.update({f.signer().public: f.signer() for f in folders})
         self._visit, self._rules = visit, visit.network.config().rules
         self.plaintexts: list[bytes] = []
@@ -257,7 +258,8 @@ class Meddler:
 
     def _open(self, poll: Request) -> tuple[bytes, bytes, ohttp.Exchange]:
         gateway = bytes.fromhex(poll.url.rpartition("/")[2])
-        return gateway, *self._keys[gateway].open_request(poll.post_data_buffer or b"")
+        key = ohttp.GatewayKey(*SealingKeys(self._folders[gateway]).secrets.values())
+        return gateway, *key.open_request(poll.post_data_buffer or b"")
 
     async def _meddle(self, route: Route) -> None:
         gateway, plaintext, exchange = self._open(route.request)

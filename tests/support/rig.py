@@ -52,7 +52,7 @@ class Machine:
         self.sent: list[tuple[Channel, Message | bytes]] = []
         equipment = Equipment(
             rig.federation.signers[key],
-            rig.sealing_secrets[key],
+            {crypto_scalarmult_base(secret := rig.sealing_secrets[key]): secret},
             {MODEL.digest: MODEL},
             Capacity(SEATS, SEATS),
             engine,

@@ -66,6 +66,7 @@ LONG = (
     "tests/lab/test_fleet.py",
     "tests/registry/test_amended.py",
     "tests/lab/test_upgrade.py",
+    "tests/lab/test_changing_keys.py",
     "tests/client/test_credit.py",
     "tests/client/test_client.py",
     "tests/ledger/test_unchecked_copies.py",

@@ -155,3 +155,19 @@ test("if an answer could come in parts, every session outlasts the longest try",
     [false, true],
   );
 });
+
+test("a session takes its gateway's new key with the roster", () => {
+  const session = new Session(roster, 0);
+  const [before] = session.depart(roster, 0);
+  const later = rosterOf();
+  const ohttpConfig = Uint8Array.of(7);
+  for (const gateway of later.listed("gateway")) Object.assign(gateway, { ohttpConfig });
+  for (const nowS of [1, 2]) {
+    session.answered(before);
+    const [{ gateway }, probe] = session.depart(later, nowS);
+    assert.deepEqual([gateway, probe], [{ ...before.gateway, ohttpConfig }, null]);
+  }
+  session.failed(before);
+  const again = session.recheck(later).map(({ gateway }) => gateway.ohttpConfig);
+  assert.deepEqual(again, [ohttpConfig, ohttpConfig]);
+});

@@ -43,7 +43,7 @@ export class Attempt {
   objection: TagMismatch | null = null;
 
   constructor(
-    { query, model, replay }: Occasion,
+    { query, model, replay, shortlist }: Occasion,
     given: string,
     stop: number,
     choice: Choice,
@@ -67,8 +67,9 @@ export class Attempt {
     this.#holder = holder;
     this.stop = stop;
     this.choice = choice;
+    // A member may have lost the key that it had in the committee's own epoch.
     this.question = this.#sealed
-      .question(members.map(({ sealingKey }) => sealingKey))
+      .question(members.map((member) => shortlist.roster.entryFor(member).sealingKey))
       .catch((error) => {
         expected(error);
         return null;

@@ -110,7 +110,8 @@ export class Session {
     const probe = this.#unanswered >= patience ? this.#lookAround(roster) : null;
     this.#unanswered++;
     this.#hasFailed = false;
-    return [this.route, probe];
+    this.route = asIn(roster, this.route);
+    return [this.route, probe && asIn(roster, probe)];
   }
 
   /**
@@ -121,7 +122,7 @@ export class Session {
     if (!this.#hasFailed || this.#tried.size) return [];
     this.#hasFailed = false; // One relay's word is not enough.
     const probe = this.#lookAround(roster);
-    return probe ? [this.route, probe] : [];
+    return probe ? [asIn(roster, this.route), asIn(roster, probe)] : [];
   }
 
   /** A gateway replied, and by its status it can serve. */
@@ -201,4 +202,9 @@ export class Session {
 function longestTryS(rules: Rules): number {
   const mayBeSplit = alwaysWhole(rules.exchangesPerToken) < USUAL_MAX_TOKENS;
   return mayBeSplit ? MEMORY_S : acceptanceS(rules) + rules.deadlineS;
+}
+
+/** A gateway's key changes. A session that kept to the old one would be known by it. */
+function asIn(roster: Roster, { relay, gateway }: Route): Route {
+  return { relay: roster.entryFor(relay), gateway: roster.entryFor(gateway) };
 }

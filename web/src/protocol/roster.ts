@@ -198,6 +198,11 @@ export class Roster {
     this.adopt(certificate);
   }
 
+  /** Our entry for a machine of an earlier roster, or that one's if we have none. */
+  entryFor(machine: Machine): Machine {
+    return this.listed(machine.role).find(({ key }) => key === machine.key) ?? machine;
+  }
+
   /** Fixed for the epoch: it includes those removed. */
   listed(role: Role): Machine[] {
     return this.listing.machines.filter((machine) => machine.role === role);
