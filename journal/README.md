@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 125 | 102 | 4 | 2 | 17 |
-| Of 0.5.0 | 206 | 156 | 3 | 0 | 47 |
+| Of 0.5.0 | 207 | 156 | 3 | 0 | 48 |
 
 ### Wrong answers, and who can read
 
@@ -634,4 +634,5 @@ The decisions, reviews and runs that go with them:
 - [U-tally-1](bug-u-tally-1-a-crash-loses-unsigned-tokens.md): a crash lost the tokens that had yet to sign. Fixed.
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.
+- [U-tally-4](bug-u-tally-4-small-hosts-strand-a-paid-question.md): small hosts strand a paid, long question that loses a member. **Open.** *Not reached.*
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.

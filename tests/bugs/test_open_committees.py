@@ -83,17 +83,32 @@ def test_forgers_that_a_persons_device_catches_are_put_out():
     assert is_acted_on, "both forgers stay in service"
 
 
-@known_bug("K-38", "refused beside able hosts")
-def test_small_hosts_take_none_of_a_long_questions_places():
-    world = Rehearsal(volunteers=40)
+def long_question_with_small_hosts(world, places):
     person = world.ask(50, prompt="x" * 1500)
     person.is_present = False
     [own] = (it for it in vars(person.request).values() if isinstance(it, Shortlist))
     ahead = Shortlist(world.roster, own.secret)
-    small = {ahead.choose(at, set(), 0).committee.hosts[0] for at in range(MAX_COMMITTEES)}
+    small = {ahead.choose(at, set(), 0).committee.hosts[0] for at in places}
     for key, volunteer in world.volunteers.items():
         volunteer.means = means(**SMALL) if key in small else means()
     world.run(1)
     person.is_present = True
+    return person
+
+
+@known_bug("K-38", "refused beside able hosts")
+def test_small_hosts_take_none_of_a_long_questions_places():
+    world = Rehearsal(volunteers=40)
+    person = long_question_with_small_hosts(world, range(MAX_COMMITTEES))
     world.finish()
     assert person.is_answered, f"refused beside able hosts: {person.request.error}"
+
+
+@known_bug("U-tally-4", "stranded beside able hosts")
+def test_a_paid_long_question_outlives_a_host_though_some_others_are_small():
+    world = Rehearsal(volunteers=40)
+    person = long_question_with_small_hosts(world, range(1, MAX_COMMITTEES))
+    world.run_until(lambda: person.request.book.is_charged)
+    world.kill(world.committee_of(person)[0])
+    world.finish()
+    assert person.is_answered, f"stranded beside able hosts: {person.request.error}"
