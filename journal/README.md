@@ -25,7 +25,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 - Tickets: [the rule and the client](tickets.md), [a gateway of four states](a-gateway-of-four-states.md), [tickets at the gate](tickets-at-the-gate.md), [admitting parts](admitting-parts.md), [checking tickets](checking-tickets.md), and [a later ticket that marks its asker](a-later-ticket-marks-its-asker.md).
 - The servers: [admission by the committee](admission-by-the-committee.md), which overturns [one limit](one-limit.md).
-- The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a full ledger](a-full-ledger.md), [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md), and [trying to break them](breaking-five-replicas.md).
+- The ledger: [five replicas](five-replicas.md), [the design without a leader](signed-rows.md), [a lying replica](a-lying-replica.md), [a full ledger](a-full-ledger.md), [a restore that keeps the token keys](a-restore-keeps-the-token-keys.md), and [trying to break them](breaking-five-replicas.md).
 - The clients: [one agent for each folder](one-agent-for-each-folder.md), [a wait and an hour online](a-wait-and-an-hour-online.md), [where the replay runs](where-the-replay-runs.md), and [an independent review](a-review-of-the-python-client.md).
 - Cheaters: [one for one](one-for-one.md), which overturns say, allowances and rumours; [what a host says](what-a-host-says.md); and [what a rest does to running attempts](what-a-rest-does-to-running-attempts.md).
 - The federation: [upgrading without founding again](upgrading-without-founding-again.md), and [ten groups or a pilot](ten-groups-or-a-pilot.md).
@@ -204,7 +204,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. Fixed.
-- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while standard clients are served. *Tried and failed:* a gateway that withholds pay. *Not reached:* four replicas, and signed draws.
+- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* each seat's own books, and signed draws for cover.
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.** *Tried and failed.*
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.

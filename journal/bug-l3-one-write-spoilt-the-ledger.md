@@ -52,3 +52,30 @@ It found [N-ledger-1](bug-n-ledger-1-out-of-step.md), which comparing values mak
 The quota's test in `test_one_bad_write.py` had come to be refused for its keys. It now writes what the gate allows, must reach the quota, and fails at 82 MB without the gate's limit.
 
 A second independent review held each of the office's writes against its narrowed rights, on paper, and found none that the gate refuses.
+
+## In protocol 7
+
+**The replica's half is open.** [A cure](a-lying-replica.md) passed its trials, and time ran out before it was part of the system.
+
+**Members now sign their draws,** since standard clients are no longer served. A new code has 40 letters. The last 20 are the same for the whole group, and make its signing key. An issuer is shown a hash of the code, and a signature of the draw's id, count and key number.
+The office writes the group's public key to the ledger, as its *mandate*. The gate takes a draw only with that signature, under its own id, and not below the floor, where the fold would have deleted an earlier copy.
+
+| Option | |
+|---|---|
+| A key for each member | The replicas would learn who draws |
+| The group's key, sealed under each code and handed out by issuers | Codes stay short, but it takes another call, and another format for the codes |
+| Signatures from the codes that members already have | Impossible: an issuer has seen all of such a code, so it can do whatever the member can |
+| **The group's key as half of the code** | Chosen |
+
+So old codes go on working, and **a group that had credit under an earlier release is protected only after `office revoke-short-codes`.** At first any grant ended the short codes if the office saw none. That shut out codes that only the issuers know, as after a restore, or in an old local network. After a restore from a backup without the group's mandate, the command must be run again. Until then an honest issuer leaves signatures out, or the ledger could tell the few new members' draws from the rest.
+
+**Tests.** `issuer/test_signed_draws.py`, and the former expected failure in `ledger/test_gate.py`. Eight cases failed with the gate's check taken out.
+
+**Cost.** A code is twice as long to type. A signed draw takes 100 bytes more, and a signature check at the issuer and at the gate. The office has one more secret, `codes.key`. If that is lost, it adds a second key to the mandate.
+
+**What remains of the issuer's half.**
+
+- Cover's codes are short, so an issuer can still spend cover's balance.
+- An issuer that gets hold of one of a group's codes, even a revoked one, can debit that group. Nothing yet replaces a group's key. A member who enters only the last 20 letters shows them, since they look like a short code.
+- An issuer can keep a signed draw that it refused, and enter it later, once.
+- An issuer can still mint. `Audit.minted` and `office payouts` give the least that it has: charges beyond all draws. Tokens are blind, so each one that lies unspent hides one more, as does the allowance after a restore.

@@ -37,3 +37,17 @@ A gateway keeps its rights for 180 s after it has lost its role.
 **Still open**, and expected to fail: two tests in `bugs/ledger/test_gaps_on_paper.py`, one for each part of what remains.
 
 A later independent review read the groups' signatures on their keys, and the replicas' names, and found no further way in.
+
+## In protocol 7
+
+**Neither the office nor a former replica can answer a caller, a witness or a supervisor.** A gate signs each reply, with the call, a nonce and the caller's name, and sends its certificate along (`ledger/seals.py`). The caller checks the group's signature on that key against its own configuration. No clock is involved, which had shut honest machines out in the second fix. A supervisor checks the certificate of each one that it dials.
+
+**Tests.** Four in `ledger/test_gaps_on_paper.py`, which failed with the caller's check taken out.
+
+**Cost.** A signature and its check for each call. A write to five seats took a median of 39 and 50 ms, against 38 and 77 ms before, so the machine's noise hid it. A caller that starts while an amendment waits does not believe the replica that it replaces, and uses the others.
+
+**Still open.**
+
+- etcd dials its peers itself, and checks only the office's signature. It reads Raft's messages from the peer that it dialled. So the office, if it can divert the traffic *between replicas*, can do what a lying replica can. No test shows it. [The cure for that replica](a-lying-replica.md) trusts etcd with nothing but order.
+- An impostor still reads the request that it cannot answer.
+- The rewound replica. Its test cannot pass as it stands: the folder is, byte for byte, one from before the amendment, which had to admit that peer. A fix must bring the amendment from another machine, and be tested with one running.

@@ -51,7 +51,17 @@ The review found four holes. Each is fixed, and has a test in `ledger/test_gate.
 A third found, on paper, no way to dodge a share by leaving a write unanswered: every try that reaches etcd is counted first, and only etcd's own reply refunds it.
 An outage can still count a few tries, since each gate counts its own, and holds the next back only once etcd has given up on one.
 
-**Made-up machines stay open in protocol 7.** Two cures were weighed, and neither was built.
+**Made-up machines, in protocol 7.** Two cures were weighed, and at first neither was built.
 
 - **The fold pays only machines that were listed.** The ledger holds only a roster from each change of token key, so it would have to note every epoch's. Any epoch that it missed would cost honest volunteers their pay for good, which is worse than the bug.
-- **The gate takes only tickets whose members a signed roster lists.** That loses no pay, since no committee starts on an unsaved ticket. Each gateway would leave its attempts' rosters in the ledger, or a gate that lacked one would hold an honest answer up. This is the one to build.
+- **The gate takes only tickets whose members a signed roster lists.** That loses no pay, since no committee starts on an unsaved ticket. Each gateway would leave its attempts' rosters in the ledger, or a gate that lacked one would hold an honest answer up. This seemed the one to build.
+
+**The first was then built after all,** since it adds nothing to an answer's path. A registry leaves its roster in the ledger whenever that seats a new machine. The gate that takes it opens an empty payout for each (`ledger/payroll.py`). The fold pays only those, and adds all other shares into `accounts/unlisted`, so the audit still adds up. Charges from before the first such roster's end pay as they did, so an upgrade or an old backup loses nothing.
+
+At first the registries left their rosters in the background, and every replica looked every 2 s. A review found that a machine then lost its pay if every roster that seated it was missed, as when an outage ended. So the steps now wait for each other: the gate opens the payouts before it passes the write on, and the registry gives the roster out only after that write. No roster can be missed.
+
+**Tests.** `ledger/test_payroll.py`, and the former expected failure in `ledger/test_gate.py`, which now has a roster seat one machine first. Both failed with the fold's check taken out. `test_nobody_is_seated_before_the_ledger_has_seen_the_roster` fails if a registry does not wait.
+
+**Cost.** A roster with a new machine comes out two reads and two writes later. Each registry writes up to one roster an epoch. Each machine that was ever seated keeps a key, even if it earned nothing, so a lender that keeps changing keys adds as many in each epoch as it has seats.
+
+**Still open:** only 160 verdicts of the largest size fit a registry's pages.

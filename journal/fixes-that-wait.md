@@ -5,4 +5,3 @@ Neither has passed the whole suite or an independent test. Each is kept in the h
 
 | Tip | What it holds |
 |---|---|
-| defd7c6d | L9, N-gate-1 and the issuer's half of L3 are narrowed. Against a lying replica it has only a prototype, which ran out of time. Its journal has the design, the numbers, and proofs for K-6 and K-7 |

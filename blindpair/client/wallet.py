@@ -36,6 +36,7 @@ from blindpair.net import clock
 from blindpair.net.calls import Caller, Rejected
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.config import Role
+from blindpair.protocol.drawing import authorization
 from blindpair.protocol.privacy_pass import Credit, Draw, Keyring, keyring
 from blindpair.protocol.roster import Roster
 
@@ -276,23 +277,26 @@ class Wallet:
         if self._latest_code:
             with contextlib.suppress(BlindpairError, OSError):
                 self._code = _plain_code(await asyncio.to_thread(self._latest_code))
-        requests = draw.requests()
+        requests, ring = draw.requests(), _keyring(roster)
+        key = next(each for each in ring.keys if each.encoded == draw.key)
+        draw_id = privacy_pass.draw_id(key, key.blinded_messages(requests))
+        bearer = authorization(self._code, ring.key_epoch(key), draw.count, draw_id)
         failures: list[BlindpairError] = []
         for url in _issuer_urls(roster):
             try:
-                return draw.finalize(await self._post(url, draw, requests))
+                return draw.finalize(await self._post(url, draw, requests, bearer))
             except BlindpairError as failure:
                 failures.append(failure)
         raise _most_telling(failures)
 
-    async def _post(self, url: str, draw: Draw, requests: bytes) -> bytes:
+    async def _post(self, url: str, draw: Draw, requests: bytes, bearer: str) -> bytes:
         return await self._caller.post(
             url + privacy_pass.BATCH_PREFIX + _key_id(draw).hex(),
             privacy_pass.BATCH_REQUEST_TYPE,
             requests,
             timeout_s=_ISSUER_TIMEOUT_S,
             max_bytes=draw.count * privacy_pass.RESPONSE_BYTES,
-            authorization=f"Bearer {self._code}",
+            authorization=bearer,
         )
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.issuer.members import code_hash
+from blindpair.issuer.members import code_hash, shown_hash
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.codes import REVOKED, awaiting_cover, is_barred, merged
 from blindpair.net.folder import write_atomically
@@ -94,10 +94,10 @@ class IssuerFolder:
     def has_saved(self, public: TokenKey) -> bool:
         return _key_path(self._folder, public).exists() and self.holds(public)
 
-    def group_of(self, code: str, covering: Iterable[bytes] = ()) -> str | None:
-        """`covering` are the keys of the groups that run cover."""
+    def group_of(self, shown: str, covering: Iterable[bytes] = ()) -> str | None:
+        """By what is `shown` of a code. `covering` are the keys of the groups that run cover."""
         self._refresh_members()
-        group = self._members.get(code_hash(code))
+        group = self._members.get(shown_hash(shown))
         if group and is_barred(group) and group in map(awaiting_cover, covering):
             return COVER_ACCOUNT
         return None if group is None or is_barred(group) else group

@@ -9,10 +9,11 @@ from blindpair.base.errors import ClientFault, Refused, Unavailable
 from blindpair.issuer.copier import CodeCopier
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
-from blindpair.ledger.records import NoCredit, TokenExpired
+from blindpair.ledger.records import NoConsent, NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.config import Role
+from blindpair.protocol.drawing import read_authorization
 from blindpair.protocol.privacy_pass import IssuerKey, Keyring, keyring
 from blindpair.protocol.roster import Roster
 
@@ -71,7 +72,7 @@ class Issuer:
     async def _draw(self, request: Request) -> Reply:
         ring = self._keyring()
         key = {privacy_pass.BATCH_PREFIX + it.id.hex(): it for it in ring.keys}.get(request.path)
-        code = request.authorization.removeprefix("Bearer ")
+        code, signature = read_authorization(request.authorization)
         if self._group_of(code) is None:  # It may have been made just now.
             await self._copier.await_next_look()
         if (group := self._group_of(code)) is None:
@@ -81,8 +82,10 @@ class Issuer:
         try:
             messages = key.blinded_messages(request.body)
             private_key = self._folder.key(key)
-            signed = await self._sell(code, group, private_key, ring.key_epoch(key), messages)
-        except _Revoked:
+            signed = await self._sell(
+                code, group, private_key, ring.key_epoch(key), messages, signature
+            )
+        except (_Revoked, NoConsent):
             return _UNKNOWN_CODE
         except ClientFault as error:
             return Reply.error(HTTPStatus.UNPROCESSABLE_ENTITY, str(error))
@@ -95,7 +98,13 @@ class Issuer:
         return Reply(signed, privacy_pass.BATCH_RESPONSE_TYPE)
 
     async def _sell(
-        self, code: str, group: str, key: IssuerKey, key_epoch: int, messages: list[bytes]
+        self,
+        code: str,
+        group: str,
+        key: IssuerKey,
+        key_epoch: int,
+        messages: list[bytes],
+        signature: bytes,
     ) -> bytes:
         """Nothing is signed until the ledger has the debit, and the ledger hears only the group."""
         if len(messages) > self._room_for(group):
@@ -106,7 +115,7 @@ class Issuer:
             if self._group_of(code) != group:
                 raise _Revoked
             draw_id = privacy_pass.draw_id(key.public, messages)
-            await self._accounts.draw(group, len(messages), draw_id, key_epoch)
+            await self._accounts.draw(group, len(messages), draw_id, key_epoch, signature)
             return b"".join([await _sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)

@@ -6,12 +6,13 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.base.hashing import digest
 from blindpair.ledger import records
 from blindpair.ledger.connection import PATIENCE_S, Full
-from blindpair.ledger.records import Group, NoCredit, Transfer
+from blindpair.ledger.records import Group, NoConsent, NoCredit, Transfer
 from blindpair.ledger.store import ABSENT, Store, Transaction
 
 COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
@@ -57,14 +58,20 @@ class Accounts:
 
     async def grant(self, group: str, count: int, grant_id: bytes) -> tuple[str, bytes]:
         """Returns its name under `records.GRANTS`, and what is stored there."""
-        name, transfer = _name(group, grant_id), _transfer(group, count)
+        name, transfer = records.transfer_name(group, grant_id), _transfer(group, count)
         await self._store.transact(partial(_move, records.GRANTS + name, transfer, is_grant=True))
         return name, encode(transfer)
 
-    async def draw(self, group: str, count: int, draw_id: bytes, epoch: int) -> None:
-        """Pay for `count` tokens under key number `epoch`. Raises `NoCredit` or `TokenExpired`."""
-        key = f"{records.DRAWS}{epoch}/{_name(group, draw_id)}"
-        draw = _Draw(key, _transfer(group, count), epoch)
+    async def draw(
+        self, group: str, count: int, draw_id: bytes, epoch: int, signature: bytes = b""
+    ) -> None:
+        """Pay for `count` tokens under key number `epoch`, with the member's `signature` if any.
+
+        Raises `NoCredit`, `NoConsent` or `TokenExpired`.
+        """
+        consent = (draw_id, signature) if signature else None
+        transfer = replace(_transfer(group, count), consent=consent)
+        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch)
         self._waiting[group].append(draw)
         try:
             async with asyncio.timeout(2 * PATIENCE_S), self._turns[group]:
@@ -117,12 +124,21 @@ class Accounts:
 
 async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
     """Draws of one group, as if one after another, with everything fetched in one round trip."""
-    keys = {records.GROUPS + draws[0].transfer.group, *(draw.key for draw in draws)}
-    floor, *_ = await transaction.read(records.FLOOR, *sorted(keys))
+    group = draws[0].transfer.group
+    keys = {records.GROUPS + group, *(draw.key for draw in draws)}
+    transaction.shown = (records.FLOOR, records.MANDATES + group)
+    floor, stored, *_ = await transaction.read(*transaction.shown, *sorted(keys))
+    mandate = records.mandate(stored)
     for draw in draws:
         try:
             records.require_current(draw.epoch, floor)
-            await _move(draw.key, draw.transfer, transaction, is_grant=False)
+            if not mandate.allows(draw.transfer, draw.epoch):
+                raise NoConsent("the group's key has not signed that draw")
+            # Among short codes, a signature would tell the ledger that one of a few has drawn.
+            kept = (
+                replace(draw.transfer, consent=None) if mandate.has_short_codes else draw.transfer
+            )
+            await _move(draw.key, kept, transaction, is_grant=False)
             draw.refusal = None
         except BadInput as refusal:
             draw.refusal = refusal
@@ -133,7 +149,7 @@ async def _move(key: str, transfer: Transfer, transaction: Transaction, *, is_gr
     group_key = records.GROUPS + transfer.group
     earlier, stored = await transaction.read(key, group_key)
     if earlier is not None:
-        if records.decode_transfer(earlier) != transfer:
+        if records.decode_transfer(earlier).count != transfer.count:
             raise BadInput("that id was already used for another amount")
         return
     group = records.decode_group(stored) if stored else Group()
@@ -150,7 +166,3 @@ def _transfer(group: str, count: int) -> Transfer:
     if not 0 < count <= _MAX_COUNT:
         raise BadInput("a number of credits must be positive, and within reason")
     return Transfer(group, count)
-
-
-def _name(group: str, transfer_id: bytes) -> str:
-    return digest("ledger transfer", group.encode(), transfer_id).hex()

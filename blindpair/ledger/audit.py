@@ -33,6 +33,7 @@ class Audit:
     excess: int = 0  # the most charges without a draw that restores can account for
     spoilt: Mapping[str, bytes] = field(default_factory=dict)  # by key, and in none of the above
     sheets: Mapping[str, bytes] = field(default_factory=dict)  # of stubs, by key
+    unlisted: int = 0  # folded shares of machines that no roster seated
 
     @property
     def granted(self) -> int:
@@ -70,6 +71,12 @@ class Audit:
         return self.drawn - self.charged
 
     @property
+    def minted(self) -> int:
+        """The least that issuers have signed unpaid. Tokens are blind, so each that lies unspent
+        in a wallet hides one more."""
+        return max(0, -self.unspent - self.excess)
+
+    @property
     def payouts(self) -> Counter[bytes]:
         """Shares earned by each machine's key."""
         shares = Counter(self.folded_payouts)
@@ -88,8 +95,9 @@ class Audit:
         yield all(group.balance >= 0 for group in groups), "a group is overdrawn"
         yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
-        yield self.unspent + self.excess >= 0, "more tokens are charged than were drawn"
-        yield self.payouts.total() == COMMITTEE_SIZE * self.paid, "payouts do not match the output"
+        yield not self.minted, "more tokens are charged than were drawn"
+        shares = self.payouts.total() + self.unlisted
+        yield shares == COMMITTEE_SIZE * self.paid, "payouts do not match the output"
         yield all(map(self._is_signed, self.tokens)), "a ticket is not its holder's"
 
     def _is_signed(self, token: TokenId) -> bool:
@@ -124,6 +132,7 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         return found
 
     totals = under(records.TOTALS, str, records.decode_totals)
+    unlisted = under(records.UNLISTED, str, records.decode_unlisted)
     tokens = under(records.TOKENS, TokenId.from_key, _read_token)
     return Audit(
         revision=revision,
@@ -137,6 +146,7 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         old_tokens={token: each for token, each in tokens.items() if isinstance(each, Counter)},
         excess=under(records.EXCESS, str, records.number).get("", 0),
         sheets=under(records.STUBS, lambda rest: records.STUBS + rest, stubs.checked),
+        unlisted=sum(each.shares for each in unlisted.values()),
         spoilt=spoilt,
     )
 

@@ -31,7 +31,7 @@ _MOST_EPOCHS = 32  # to look at, since a gateway can make any number look crowde
 _KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
 
 # A fold moves the first into the others, and into the totals.
-_FOLDED = (records.TOKENS, records.STUBS, records.PAYOUTS)
+_FOLDED = (records.TOKENS, records.STUBS, records.PAYOUTS, records.UNLISTED)
 _BALANCES = (records.GROUPS, records.GRANTS, records.FLOOR, records.TOTALS, records.EXCESS)
 _OTHERS = (layout.CODES, BALLOTS, layout.NOTICES, layout.UPHELD, layout.RESTORED_FROM)
 RESTORED = (*_FOLDED, records.DRAWS, *_BALANCES, *_OTHERS)
@@ -67,6 +67,7 @@ class Sums:
     charged: int
     paid: int
     payouts: Counter[bytes]
+    minted: int  # See `Audit.minted`.
 
 
 @dataclass(frozen=True)
@@ -100,7 +101,10 @@ async def add_up(store: Store) -> Sums:
             part = read_audit(0, _values(entries))
             charged, paid = charged + part.charged, paid + part.paid
             payouts += part.payouts
-        return Sums(charged, paid, payouts)
+        # After the tokens, so that each of them has been drawn.
+        accounts = await read(store, records.GROUPS, records.EXCESS)
+        totals = {records.TOTALS: encode(records.Totals(charged=charged))}
+        return Sums(charged, paid, payouts, read_audit(0, accounts | totals).minted)
 
     return await _between_folds(store, once)
 
@@ -157,7 +161,7 @@ class _Reading:
         self.first = read_audit(0, _values(first))
 
     async def under(self, *prefixes: str) -> AsyncIterator[dict[str, Entry]]:
-        """In short ranges: a gateway can make up any number of machines to be paid, for one."""
+        """In short ranges, since any kind may be crowded."""
         for prefix in prefixes:
             if prefix == records.TOKENS:
                 epochs = {self.first.folded.folded_below, self.first.floor}

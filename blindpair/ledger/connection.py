@@ -11,7 +11,8 @@ import grpc
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.credentials import Credentials, replica_name
+from blindpair.ledger.credentials import Credentials, Holder, replica_name
+from blindpair.ledger.seals import SavedSeats, SealedChannel
 
 GATE_SERVICE = "blindpair.Gate"  # calls that are not etcd's: see membership.py and witness.py
 MAX_REQUEST_BYTES = 8 << 20
@@ -121,12 +122,25 @@ class Services:
 class Replica(Services):
     """One replica's gate."""
 
-    def __init__(self, address: str, credentials: Credentials, seat: str = "") -> None:
-        """`seat` is its address in the configuration, if it is dialled at another."""
+    def __init__(
+        self,
+        address: str,
+        credentials: Credentials,
+        seat: str = "",
+        admits: Callable[[Holder], bool] | None = None,
+    ) -> None:
+        """`seat` is its address in the configuration, if it is dialled at another.
+
+        `admits` says who the members are, if we know better than the file beside our certificate.
+        """
+        seat, is_member = seat or address, admits or SavedSeats(credentials).admits
         files = (credentials.trusted_replicas, credentials.key, credentials.certificate)
         tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
-        name = ("grpc.ssl_target_name_override", replica_name(seat or address))
-        super().__init__(grpc.aio.secure_channel(address, tls, (*_CHANNEL_OPTIONS, name)))
+        name = ("grpc.ssl_target_name_override", replica_name(seat))
+        channel = grpc.aio.secure_channel(address, tls, (*_CHANNEL_OPTIONS, name))
+        super().__init__(
+            SealedChannel(channel, credentials, lambda it: it.has_seat(seat) and is_member(it))
+        )
         self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
         self.testify = self._channel.unary_unary(f"/{GATE_SERVICE}/Testify")
 

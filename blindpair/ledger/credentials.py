@@ -14,11 +14,12 @@ import datetime
 import functools
 import ipaddress
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
@@ -29,11 +30,18 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.config import Config, Role
 
+CONFIG_FILE = "config"  # A replica's is the one in force.
+
 _LIFETIME = datetime.timedelta(days=3650)
 _CLOCK_SLACK = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
 _POINT = serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
 _CURVE = ec.SECP256R1()
+_ECDSA = ec.ECDSA(hashes.SHA256())
+_MALFORMED = (
+    *(ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion),
+    *(x509.DuplicateExtension, x509.UnsupportedGeneralNameType),
+)
 _HOLDER_FIELDS = (x509.NameOID.COMMON_NAME, x509.NameOID.ORGANIZATION_NAME)
 _CONSENT = x509.ObjectIdentifier("2.25.1650552930")  # an extension of our own
 _PURPOSE = "ledger key"
@@ -49,6 +57,9 @@ class Holder(NamedTuple):
     group: str = ""
     group_key: bytes = b""
     place: bytes = b""  # a registry's key, or a replica's address for clients
+
+    def has_seat(self, address: str) -> bool:
+        return self.role == "ledger" and self.place == address.encode()
 
 
 OFFICE = Holder("office")
@@ -110,6 +121,17 @@ def name_of(certificate: bytes) -> str:
     return digest("ledger key", key).hex()
 
 
+def signer_of(certificate: bytes, signature: bytes, message: bytes) -> Holder:
+    """The certificate may come from anybody. So its holder counts only if a configuration names
+    it, which the office's never is."""
+    with contextlib.suppress(InvalidSignature, *_MALFORMED):
+        key = _load_certificate(certificate).public_key()
+        if isinstance(key, ec.EllipticCurvePublicKey):
+            key.verify(signature, message, _ECDSA)
+            return holder_of(certificate)
+    return NOBODY
+
+
 class Admission(Message):
     """What the authority hands back for a node's public key. Each is PEM, and none is secret."""
 
@@ -126,6 +148,7 @@ class Credentials:
         self.certificate = Path(folder, "ledger-certificate.pem")
         self.trusted_replicas = Path(folder, "ledger-replicas.pem")
         self.trusted_callers = Path(folder, "ledger-callers.pem")  # Only a replica has this one.
+        self.config = Path(folder, CONFIG_FILE)
 
     def public_key(self) -> bytes:
         """The private key is made on first use, and never leaves the folder."""
@@ -136,6 +159,10 @@ class Credentials:
 
     def name(self) -> str:
         return name_of(self.certificate.read_bytes())
+
+    def signer(self) -> Callable[[bytes], bytes]:
+        key = _load_key(self.key)
+        return lambda message: key.sign(message, _ECDSA)
 
     def install(self, admission: Admission) -> None:
         write_atomically(self.certificate, admission.certificate)

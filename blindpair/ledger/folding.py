@@ -6,6 +6,7 @@ voided and none can be spent again.
 """
 
 import contextlib
+import dataclasses
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout, records, stubs
-from blindpair.ledger.audit import read_audit
+from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Store, Transaction, slices, span_of
 from blindpair.protocol.tickets import MARK_BYTES, TICKETS, Stub, decode_record
@@ -196,9 +197,7 @@ async def _add_up(
     found: dict[str, bytes], totals: records.Totals, transaction: Transaction
 ) -> None:
     part = read_audit(0, found)
-    payouts = {records.payout_key(machine): shares for machine, shares in part.payouts.items()}
-    for key, earlier in zip(payouts, await transaction.read(*payouts), strict=True):
-        transaction.write[key] = encode(records.number(earlier) + payouts[key])
+    await _pay(part, transaction)
     totals = records.Totals(
         folded_below=totals.folded_below,
         drawn=totals.drawn + sum(draw.count for draw in part.draws),
@@ -206,3 +205,20 @@ async def _add_up(
         paid=totals.paid + part.paid,
     )
     transaction.write |= {**dict.fromkeys(found), records.TOTALS: encode(totals)}
+
+
+async def _pay(part: Audit, transaction: Transaction) -> None:
+    """Those whose payouts `payroll.py` has opened. All the others' shares go into one sum."""
+    due = part.payouts
+    stored, *payouts = await transaction.read(records.UNLISTED, *map(records.payout_key, due))
+    held = dict(zip(due, payouts, strict=True))
+    if stored is not None and None in payouts:
+        unlisted = records.decode_unlisted(stored)
+        early = {name: it for name, it in part.tokens.items() if it.charged_at_s < unlisted.since_s}
+        excused = dataclasses.replace(part, tokens=early).payouts
+        made_up = [each for each in held if held[each] is None and each not in excused]
+        shares = unlisted.shares + sum(map(due.pop, made_up))
+        transaction.write[records.UNLISTED] = encode(replace(unlisted, shares=shares))
+    for machine, earned in due.items():
+        total = records.number(held[machine]) + earned
+        transaction.write[records.payout_key(machine)] = encode(total)

@@ -13,6 +13,7 @@ from pathlib import Path
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.ledger.connection import Replica, call_once
+from blindpair.ledger.credentials import CONFIG_FILE as CONFIG_FILE
 from blindpair.ledger.credentials import OFFICE, Holder, holders
 from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import read_config
@@ -22,7 +23,6 @@ from blindpair.protocol.config import Replica as Seat
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Certificate, Roster, check_certificate
 
-CONFIG_FILE = "config"  # the one in force
 _SIGNED_FILE = "signed-configs"  # later ones
 _INFORM_EVERY_S = 1.0
 

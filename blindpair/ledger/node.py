@@ -11,6 +11,7 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.connection import REDIAL_OPTIONS, Services
 from blindpair.ledger.folding import CROWDED_SHARE, fold_retired_epoch, fold_settled_records
 from blindpair.ledger.membership import Membership
+from blindpair.ledger.payroll import Payroll
 from blindpair.ledger.replica.disk import Disk, alone_in
 from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.replica.gate import guarding
@@ -41,33 +42,34 @@ async def run(settings: Settings) -> None:
         peers = Peers(settings, membership)
         stack.push_async_callback(peers.close)
         supervisor = Supervisor(settings, disk, peers, own)
+        ours = StoreSettings((settings.listen.client,), settings.folder)
+        store = await stack.enter_async_context(Store(ours, [settings.advertised.client]))
+        payroll = Payroll(stack.enter_context(store.lane()), lambda: membership.latest)
         for service in (
-            guarding(settings, etcd, membership, supervisor.standing, peers.witnesses),
+            guarding(settings, etcd, membership, supervisor.standing, peers.witnesses, payroll),
             guarding_peers(settings, membership, supervisor.standing),
             peers.publishing(lambda: supervisor.report),
         ):
             await stack.enter_async_context(service)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(supervisor.run())
-            tasks.create_task(_fold_while_leading(settings, own, membership))
+            tasks.create_task(_fold_while_leading(store, own, membership))
 
 
-async def _fold_while_leading(settings: Settings, own: Services, membership: Membership) -> None:
+async def _fold_while_leading(store: Store, own: Services, membership: Membership) -> None:
     """Two replicas may fold at once without harm. Leaving it to the leader only saves work."""
-    ours = StoreSettings((settings.listen.client,), settings.folder)
-    async with Store(ours, [settings.advertised.client]) as store:
-        due_at_s, young = 0.0, ""
-        while True:
-            if await own.leads():
-                try:
-                    life_s = membership.latest.rules.token_key_s
-                    young = await fold_retired_epoch(store, life_s, young)
-                    is_crowded = await store.size_bytes() > CROWDED_SHARE * quota_bytes()
-                    if is_crowded and time.monotonic() >= due_at_s:
-                        await fold_settled_records(store, time.time())
-                        due_at_s = time.monotonic() + _MAKE_ROOM_EVERY_S
-                except Unavailable:
-                    pass
-                except PeerFault:
-                    log(FoldBlocked("the floor, the totals, a payout or a stub cannot be read"))
-            await asyncio.sleep(_FOLD_EVERY_S)
+    due_at_s, young = 0.0, ""
+    while True:
+        if await own.leads():
+            try:
+                life_s = membership.latest.rules.token_key_s
+                young = await fold_retired_epoch(store, life_s, young)
+                is_crowded = await store.size_bytes() > CROWDED_SHARE * quota_bytes()
+                if is_crowded and time.monotonic() >= due_at_s:
+                    await fold_settled_records(store, time.time())
+                    due_at_s = time.monotonic() + _MAKE_ROOM_EVERY_S
+            except Unavailable:
+                pass
+            except PeerFault:
+                log(FoldBlocked("the floor, the totals, a payout or a stub cannot be read"))
+        await asyncio.sleep(_FOLD_EVERY_S)

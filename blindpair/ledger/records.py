@@ -1,11 +1,14 @@
 """What the accounts keep, and under which keys. docs/protocol/federation.md has the same."""
 
+import contextlib
 from typing import Annotated, NamedTuple, Self
 
 import msgspec
 
-from blindpair.base.codec import Decoder, Message
-from blindpair.base.errors import BadInput
+from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message
+from blindpair.base.errors import BadInput, PeerFault
+from blindpair.base.hashing import digest
+from blindpair.protocol.drawing import is_draw_signed
 
 Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
 
@@ -21,6 +24,8 @@ TOKENS = ROOT + "token/"
 STUBS = ROOT + "stub/"  # See stubs.py.
 BARS = ROOT + "bar/"  # Protocol 5 wrote them. They mean nothing now, and are only folded away.
 PAYOUTS = ROOT + "payout/"
+UNLISTED = ROOT + "unlisted"
+MANDATES = "codes/mandate/"  # Like the codes, they are the office's to rewrite.
 # These go after their token key is retired. Stubs go first, since a record can follow one.
 BY_EPOCH = (STUBS, TOKENS, BARS, DRAWS)
 
@@ -34,6 +39,10 @@ class NoCredit(BadInput):
 
 class TokenExpired(BadInput):
     """The token's key has been retired."""
+
+
+class NoConsent(BadInput):
+    """The group pays only for draws that its key has signed."""
 
 
 class TokenId(NamedTuple):
@@ -67,6 +76,20 @@ class Transfer(Message):
 
     group: str
     count: Amount
+    consent: tuple[Bytes32, Bytes64] | None = None  # a draw's id, and its group's signature
+
+
+class Mandate(Message):
+    """The office's word on which draws a group pays for. Without one, it pays for any."""
+
+    keys: tuple[Bytes32, ...] = ()  # There is a second only if the office has lost its secret.
+    has_short_codes: bool = True  # They cannot sign, so an issuer's word must do.
+
+    def allows(self, draw: Transfer, epoch: int) -> bool:
+        if self.has_short_codes or not draw.consent:
+            return self.has_short_codes
+        draw_id, signature = draw.consent
+        return any(is_draw_signed(key, signature, epoch, draw.count, draw_id) for key in self.keys)
 
 
 class Totals(Message):
@@ -78,9 +101,18 @@ class Totals(Message):
     paid: Amount = 0  # output tokens
 
 
+class Unlisted(Message):
+    """What folded tickets gave to machines that no roster seated. See payroll.py."""
+
+    since_s: Amount  # Unix time. Nobody knows who was seated before, so earlier charges pay all.
+    shares: Amount = 0
+
+
+decode_unlisted: Decoder[Unlisted] = Decoder(Unlisted)
 decode_group: Decoder[Group] = Decoder(Group)
 decode_transfer: Decoder[Transfer] = Decoder(Transfer)
 decode_totals: Decoder[Totals] = Decoder(Totals)
+_decode_mandate: Decoder[Mandate] = Decoder(Mandate)
 _decode_number: Decoder[int] = Decoder(Amount)
 
 
@@ -90,6 +122,28 @@ def number(stored: bytes | None) -> int:
 
 def totals(stored: bytes | None) -> Totals:
     return decode_totals(stored) if stored else Totals()
+
+
+def mandate(stored: bytes | None) -> Mandate:
+    return _decode_mandate(stored) if stored else Mandate()
+
+
+def joined_mandate(*stored: bytes | None) -> Mandate:
+    """Every key stays, since members have its codes. Short codes that have ended stay so."""
+    found = []
+    for each in stored:
+        with contextlib.suppress(PeerFault):
+            found.append(mandate(each))
+    keys = sorted({key for each in found for key in each.keys})
+    return Mandate(tuple(keys), all(each.has_short_codes for each in found))
+
+
+def transfer_name(group: str, transfer_id: bytes) -> str:
+    return digest("ledger transfer", group.encode(), transfer_id).hex()
+
+
+def draw_key(group: str, draw_id: bytes, epoch: int) -> str:
+    return f"{DRAWS}{epoch}/{transfer_name(group, draw_id)}"
 
 
 def require_current(epoch: int, stored_floor: bytes | None) -> None:

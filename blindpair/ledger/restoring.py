@@ -88,6 +88,10 @@ class Restore:
                 )
             for key in (key for key in other.values if key.startswith(records.GROUPS)):
                 values.setdefault(key, encode(Group()))
+            # Its records may pay machines that were first seated after the furthest was copied.
+            for key in (key for key in other.values if key.startswith(records.PAYOUTS)):
+                values.setdefault(key, encode(0))
+            _add_mandates(values, other.values)
             _add_signed_sets(values, other.values)
             values = codes.restored(values, codes.among(other.values))
         self._values = values if members is None else codes.restored(values, members)
@@ -180,6 +184,11 @@ def _add_transfers(values: dict[str, bytes], other: Mapping[str, bytes], prefix:
 
 def _halves(key: str, prefix: str) -> tuple[str, ...]:
     return (key[-64:-32], key[-32:]) if key.startswith(prefix) and len(key) > 64 else ()
+
+
+def _add_mandates(values: dict[str, bytes], other: Mapping[str, bytes]) -> None:
+    for key in (key for key in other if key.startswith(records.MANDATES)):
+        values[key] = encode(records.joined_mandate(values.get(key), other[key]))
 
 
 def _add_signed_sets(values: dict[str, bytes], other: Mapping[str, bytes]) -> None:

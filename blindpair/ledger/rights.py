@@ -145,6 +145,20 @@ def _check_draws(part: Part) -> None:
     for key, after in accounts.items():
         before = records.decode_group(_before(part, key) or b"")
         _require(after == before.less(counts[key]), "an account does not match its draws")
+    for key, value in part.writes.items():
+        if key.startswith(records.DRAWS):
+            _check_consent(part, key, records.decode_transfer(payload(value or b"")))
+
+
+def _check_consent(part: Part, key: str, draw: records.Transfer) -> None:
+    """A signature fits one key, and that key is deleted only below the floor. So it counts once."""
+    mandate = records.mandate(_before(part, records.MANDATES + draw.group))
+    epoch = records.TokenId.from_key(key).epoch
+    _require(mandate.allows(draw, epoch), "the group's key has not signed that draw")
+    if draw.consent:
+        is_in_place = key == records.draw_key(draw.group, draw.consent[0], epoch)
+        is_current = epoch >= records.number(_before(part, records.FLOOR))
+        _require(is_in_place and is_current, "a signed draw is filed by its id, under a live key")
 
 
 def _check_grants(part: Part) -> None:

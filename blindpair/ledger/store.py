@@ -238,6 +238,7 @@ class Transaction:
         self._seen: dict[str, Entry | None] = {}
         self.expect: dict[str, int] = {}
         self.write: dict[str, bytes | None] = {}
+        self.shown: Sequence[str] = ()  # keys that are only read, whose values the gate must see
 
     async def read(self, *keys: str) -> list[bytes | None]:
         """The values with our own writes applied. Each key is fetched only once."""
@@ -250,7 +251,8 @@ class Transaction:
 
     def change(self) -> Change:
         replaced = (key for key, value in self.write.items() if value is not None)
-        before = {key: entry.stored for key in replaced if (entry := self._seen.get(key))}
+        shown = (*replaced, *self.shown)
+        before = {key: entry.stored for key in shown if (entry := self._seen.get(key))}
         return Change(self.expect, self.write, before)
 
 

@@ -7,19 +7,21 @@ from collections.abc import Iterator, Mapping, Sequence
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.issuer.folder import amend_members, read_members
-from blindpair.issuer.members import code_hash, new_code
+from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, new_code
 from blindpair.ledger import backup, codes, layout, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.connection import Full
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import Store
-from blindpair.net.folder import write_if_room
+from blindpair.ledger.store import Store, Transaction
+from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.lasting import decode_notice
 from blindpair.ops.backups import Backup, Draft
 from blindpair.ops.founding import Application, Enclosure, check_name, cover_nodes, running
 from blindpair.ops.office import Office
 from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.config import Config, Role
+from blindpair.protocol.drawing import signer_of
 from blindpair.protocol.notices import Verdict, check_notice
 from blindpair.protocol.progress import Proofs
 from blindpair.protocol.roster import decode_signed_roster
@@ -47,6 +49,7 @@ class Treasurer:
         if group == COVER_ACCOUNT:
             await self._accounts.open(group)
             await self.follow_cover()
+        await self._try_to_renew_mandate(group)
         name, stored = await self._accounts.grant(group, count, reference.encode())
         write_if_room(self.office.path / _GRANTS / name, stored)  # A backup lacks the latest.
         return await self._accounts.balance(group)
@@ -73,7 +76,8 @@ class Treasurer:
         if group == COVER_ACCOUNT:
             raise BadInput("a cover node makes its own code, as its group applies")
         await self._require_group(group)
-        made = [new_code() for _ in range(count)]
+        shared = await self._renew_mandate(group)
+        made = [f"{new_code()}-{shared}" for _ in range(count)]
         await self._put_codes({code_hash(code): group for code in made})
         return made
 
@@ -82,6 +86,16 @@ class Treasurer:
         known = await self._codes.list()
         await self._put_codes({code_hash(code): codes.REVOKED})
         return known.get(code_hash(code))
+
+    async def revoke_short_codes(self, group: str) -> int:
+        """Returns how many there were. From then on no issuer can debit the group by itself."""
+        if group == COVER_ACCOUNT:
+            raise BadInput("a cover node has no other kind of code")
+        await self._require_group(group)
+        short = await self._short_codes(group)
+        await self._put_codes(dict.fromkeys(short, codes.REVOKED))
+        await self._renew_mandate(group, ends_short_codes=True)
+        return len(short)
 
     async def balances(self) -> dict[str, records.Group]:
         stored = {
@@ -113,6 +127,8 @@ class Treasurer:
         floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
         try:
             floor = await restore.run(self.store, floor)
+            for account in await self.store.list(records.GROUPS):
+                await self._try_to_renew_mandate(account.removeprefix(records.GROUPS))
         except Unavailable:
             raise Unavailable("the new ledger does not answer: start all its replicas") from None
         office.open_ledger(floor)
@@ -120,6 +136,37 @@ class Treasurer:
     def _take(self, *copies: Mapping[str, bytes]) -> None:
         found = [each for values in copies for each in _enclosures(values)]
         self.office.take((it.proofs for it in found), (file for it in found for file in it.files))
+
+    async def _short_codes(self, group: str) -> list[str]:
+        known = codes.merged(read_members(self.office.path), await self._codes.list())
+        return [key for key in known if known[key] == group and is_of_short_code(key)]
+
+    async def _try_to_renew_mandate(self, group: str) -> None:
+        """A bad disk here, or a full ledger, must not fail a grant or a restore."""
+        if group != COVER_ACCOUNT:
+            with contextlib.suppress(BadInput, OSError, Full):
+                await self._renew_mandate(group)
+
+    async def _renew_mandate(self, group: str, *, ends_short_codes: bool = False) -> str:
+        """Add our key to it. Returns the half that the group's long codes share.
+
+        A group that had credit before it had a mandate may have codes that only issuers know.
+        """
+        shared = groups_half(Folder(self.office.path).secret("codes"), group)
+
+        async def renew(transaction: Transaction) -> None:
+            old, account = await transaction.read(key, records.GROUPS + group)
+            del transaction.expect[records.GROUPS + group]  # Draws keep changing it.
+            has_short = not ends_short_codes and records.joined_mandate(old).has_short_codes
+            if has_short and old is None and account in (None, encode(records.Group())):
+                has_short = bool(await self._short_codes(group))
+            ours = records.Mandate((signer_of(shared).public,), has_short)
+            if (new := encode(records.joined_mandate(old, encode(ours)))) != old:
+                transaction.write[key] = new
+
+        key = records.MANDATES + group
+        await self.store.transact(renew)
+        return shared
 
     async def _put_codes(self, group_by_hash: Mapping[str, str]) -> None:
         """The office keeps a copy as an issuer does, since a backup lacks the latest changes.

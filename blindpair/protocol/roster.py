@@ -181,9 +181,9 @@ class Roster:
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
-        self._seated = {*self._partners, *self.dealers}
+        self.seated = {*self._partners, *self.dealers}
         hosts = [self[key] for key in self._partners]
-        self.is_thin = is_thin(config.rules, hosts, [self[key] for key in self._seated])
+        self.is_thin = is_thin(config.rules, hosts, [self[key] for key in self.seated])
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
@@ -230,7 +230,7 @@ class Roster:
 
     def is_seated(self, key: bytes) -> bool:
         """Whether the draw made it a host or a dealer, removed or not."""
-        return key in self._seated
+        return key in self.seated
 
     def allows(self, members: Sequence[bytes]) -> bool:
         """Whether all of them are in service, and no two of them have been separated."""

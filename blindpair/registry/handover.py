@@ -14,12 +14,19 @@ from pathlib import Path
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import layout
+from blindpair.ledger.connection import CALL_TIMEOUT_S
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.logs import Event, log
 from blindpair.protocol import rotation
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Publication, decode_publication, decode_signed_roster
+from blindpair.protocol.roster import (
+    Publication,
+    Roster,
+    SignedRoster,
+    decode_publication,
+    decode_signed_roster,
+)
 from blindpair.protocol5.rosters import TokenKeys, token_keys_in
 from blindpair.registry.archive import ROSTERS_FOLDER
 from blindpair.registry.pages import READING_S
@@ -41,6 +48,7 @@ class Handover:
         self._folder, self._store, self._directory = folder, store, directory
         self._first_keys = first_keys
         self._logged: dict[str, Entry] = {}
+        self._enrolled_listing, self._enrolled = b"", set[bytes]()
 
     async def take(self) -> None:
         """Adopt the newest roster that any registry has left, and leave our own.
@@ -71,17 +79,30 @@ class Handover:
             # More have left one than could be lying. Fewer must not be able to hold us up.
             raise Unavailable("no handover can be read")
 
-    async def leave(self) -> bool:
-        """Whether ours is now of our newest epoch, or of a later one.
+    async def enrol(self, signed: SignedRoster) -> None:
+        """Before we give a roster out. Replicas pay only machines that they have seen seated."""
+        if (listing := signed.certificate.version.listing_digest) == self._enrolled_listing:
+            return
+        roster = Roster(self._directory.latest, signed)
+        if not roster.seated <= self._enrolled:
+            if not await self.leave(roster):
+                raise Unavailable("our handover has just been replaced")
+            self._enrolled = roster.seated
+        self._enrolled_listing = listing
+
+    async def leave(self, roster: Roster | None = None) -> bool:
+        """Whether ours is now of that epoch, by default our newest, or of a later one.
 
         A roster under an amendment also shows a replica with an old disk that it is in force.
         """
-        key, newest = layout.HANDOVERS + self._store.name, self._directory.newest
-        entry = await self._store.get(key)
-        if entry and newest.epoch <= _place(entry)[0] < math.inf:
-            return True
-        version = entry.version if entry else ABSENT
-        return await self._store.compare_and_set(key, version, encode(newest.signed))
+        key, newest = layout.HANDOVERS + self._store.name, roster or self._directory.newest
+        pages = 1 + len(newest.signed.listing) // layout.PAGE_BYTES
+        with self._store.lane(pages * CALL_TIMEOUT_S) as store:
+            entry = await store.get(key)
+            if entry and newest.epoch <= _place(entry)[0] < math.inf:
+                return True
+            version = entry.version if entry else ABSENT
+            return await store.compare_and_set(key, version, encode(newest.signed))
 
     def _of_earlier_protocol(self, data: bytes) -> TokenKeys | None:
         with contextlib.suppress(PeerFault):

@@ -342,7 +342,10 @@ class Node:
                 return hashlib.sha256(page).digest()
             await asyncio.sleep(TICK_S)
 
-    def _publish(self, chain: Chain, signed: SignedRoster) -> None:
+    async def _publish(self, chain: Chain, bare: SignedRoster) -> None:
+        signed = SignedRoster(bare.listing, bare.certificate, chain)
+        with contextlib.suppress(PeerFault):
+            await self._handover.enrol(signed)
         is_first = not self._news.gives_rosters
         self._news.gives_rosters = True
         version = signed.certificate.version
@@ -351,7 +354,7 @@ class Node:
             return
         before = copy.copy(known)
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
-            self._directory.add_roster(SignedRoster(signed.listing, signed.certificate, chain))
+            self._directory.add_roster(signed)
             self._archive.note_roster()
             self._news.announce(is_new_epoch=is_first or not known)
             self._log_change(before)

@@ -6,7 +6,7 @@ Nothing that is read from the ledger is believed without its signatures.
 import asyncio
 import contextlib
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -40,6 +40,7 @@ from blindpair.registry.timetable import has_run_out
 from blindpair.registry.votes import Vote, open_vote, vote_digest
 
 T = TypeVar("T")
+Publish = Callable[[SignedRoster], Awaitable[None]]
 
 LOST_EPOCH_FILE = "lost-epoch"  # from the bundle of a restore
 
@@ -92,7 +93,7 @@ class Seat:
         """Whether a later configuration has been in force. Then nothing more begins under ours."""
         return self._progress.extent.in_force > self._config.version
 
-    async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
+    async def run(self, page_hash: bytes, publish: Publish) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
         keys = _keys(layout.AGENDAS, self._config) + _keys(layout.STATEMENTS, self._config)
         last, changed_s, thought_s = None, 0.0, 0.0
@@ -116,7 +117,7 @@ class Seat:
         self,
         entries: Sequence[Entry | None],
         page_hash: bytes,
-        publish: Callable[[SignedRoster], None],
+        publish: Publish,
     ) -> tuple[int, bytes] | None:
         """`entries` are the agendas, then the statements. Returns which to replace, and how."""
         agreement, count = self._agreement, len(self._config.registries)
@@ -127,7 +128,7 @@ class Seat:
         agreement.read(written, statements, time.time(), known)
         await self._load_votes()
         if signed := agreement.certified():
-            publish(signed)
+            await publish(signed)
         self.has_read = True
         if self._may_call():
             agreement.wish(agreement.phase is Phase.IDLE and await self._wants_new_epoch())

@@ -131,6 +131,8 @@ def found(
     write_atomically(folder / sites.PUBLICATION_FILE, encode(publication))
     write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, config.mirrors))
     office = LocalOffice(folder)
+    # Or an `office grant` would find no short code, and have the group pay for signed draws alone.
+    issuer_folder.add_members(folder, {code: group for group, code in office.code_by_group.items()})
     _found_ledger(folder, config, replicas)
     _admit(office, [site for site in machines if site.role != "ledger"])
     return office

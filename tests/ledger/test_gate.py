@@ -36,7 +36,7 @@ from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import CLOCK_SLACK_S, OPENS_AFTER_S, TICKETS, Record
 from blindpair_lab.bench.books import Book
 from tests.support.backups import copy_of
-from tests.support.charges import enter, issued, publish_keys, with_quota
+from tests.support.charges import enter, issued, publish_keys, seat, with_quota
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, LocalLedger
 from tests.support.ledger_fuzz import CLIENTS, fuzz
@@ -45,6 +45,7 @@ BOOK = issued()
 RECORD, SHEET = records.token_key(BOOK.id), stubs.sheet_key(BOOK.id)
 DRAW, ACCOUNT = f"{records.DRAWS}0/{0:064}", records.GROUPS + "a"
 GRANT, AGENDA = f"{records.GRANTS}{0:064}", layout.AGENDAS + "alder:1"
+MANDATE = records.MANDATES + "a"
 OURS, THEIRS = "1" * 64, "2" * 64
 
 
@@ -56,10 +57,10 @@ def is_allowed(role: str, *parts: Any) -> bool:
 
 
 def step(steps: dict[str, tuple[object, object]]) -> Any:
-    """For each key, the old value or None, and the new."""
+    """For each key, the old value or None, and the new, or None if it is only compared."""
     expect = {key: int(old is not None) for key, (old, _) in steps.items()}
     before = {key: bytes(8) + encode(old) for key, (old, _) in steps.items() if old is not None}
-    writes = {key: encode(new) for key, (_, new) in steps.items()}
+    writes = {key: encode(new) for key, (_, new) in steps.items() if new is not None}
     return _transaction(Change(expect, writes, before), bytes(8))
 
 
@@ -87,7 +88,8 @@ async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_pat
     ],
 )
 def test_an_account_changes_only_by_new_draws(after: Group, draw: Any, may: bool) -> None:
-    assert is_allowed("issuer", step({ACCOUNT: (Group(10, 2), after), DRAW: draw})) == may
+    steps = {ACCOUNT: (Group(10, 2), after), DRAW: draw, MANDATE: (None, None)}
+    assert is_allowed("issuer", step(steps)) == may
 
 
 def test_one_comparison_cannot_vouch_for_two_writes() -> None:
@@ -377,9 +379,9 @@ async def test_the_log_keeps_to_a_mean_size_of_entry(unshared: LocalLedger, wher
     assert logged_bytes < most_bytes, f"{entries} entries took {logged_bytes >> 20} MiB"
 
 
-@known_bug("N-gate-1", "400 made-up machines are on the books")
 async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger) -> None:
     """Their gateway has tokens of its own. Every later backup must read what is left."""
+    await seat(unshared, listed := os.urandom(32))
     async with Store(unshared.settings_of("gateway")) as rogue, Store(unshared.settings) as keeper:
         uses = {}
         for book in (issued() for _ in range(100)):
@@ -388,7 +390,7 @@ async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger
         await write_batch(rogue, uses, int(time.time()))
         await Accounts(keeper).raise_floor(1)
         await fold_retired_epoch(keeper)
-        left = len(await keeper.list(records.PAYOUTS))
+        left = len((await keeper.list(records.PAYOUTS)).keys() - {records.payout_key(listed)})
     assert not left, f"{left} made-up machines are on the books"
 
 
@@ -403,7 +405,9 @@ async def test_a_replica_cannot_erase_a_charge_through_its_own_etcd(unshared: Lo
         assert await gateway.get(RECORD), "on one replica's word alone"
 
 
-@known_bug("L3", "on the issuer's word alone")
 def test_an_issuer_cannot_spend_a_balance_on_a_draw_that_no_member_made() -> None:
     spent = step({ACCOUNT: (Group(10, 0), Group(10, 10)), DRAW: (None, Transfer("a", 10))})
+    assert not is_allowed("issuer", spent), "on the issuer's word alone"
+    mandate = records.Mandate((BOOK.holder.public,), has_short_codes=False)
+    spent.compare.extend(step({MANDATE: (mandate, None)}).compare)
     assert not is_allowed("issuer", spent), "on the issuer's word alone"

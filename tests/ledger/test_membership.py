@@ -179,6 +179,7 @@ async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_th
     old = running.settings_of("registry").credentials
     office, holder = Authority(Path(running.settings.credentials)), registry_of(amended(running))
     office.admit_client(new, holder, running.signers["registry"])
+    running.inform(new)
 
     async def show(proof: Proof) -> None:
         for address in running.settings.replicas:

@@ -76,6 +76,8 @@ def put(key: str) -> Any:
         before[ACCOUNT] = bytes(8) + encode(records.Group(1, 0))
     writes = {each: encode(value) for each, value in values.items()}
     expect = dict.fromkeys([RECORD, SHEET, records.FLOOR] if key == RECORD else values, ABSENT)
+    if key in (ACCOUNT, DRAW):
+        expect[records.MANDATES + "alder"] = 0
     return nested(_transaction(Change(expect, writes, before), bytes(8)))
 
 

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import astuple, replace
 
 from blindpair.base.codec import encode
+from blindpair.base.errors import Unavailable
 from blindpair.ledger import layout
 from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder
@@ -25,6 +26,7 @@ from blindpair.protocol.roster import (
 )
 from blindpair.registry.amendments import CHAIN_FILE
 from tests.support.amending import amended
+from tests.support.federation import operator_of
 from tests.support.issuers import issuer_key
 from tests.support.ledger import LocalLedger
 from tests.support.registries import Registries
@@ -116,3 +118,29 @@ async def test_keys_that_a_restore_voided_stay_void(stopped: Stopped) -> None:
     stopped.put_on_disk(stopped.old_roster(9, keys(4)))
     stopped.registries.publish(restored := Publication(token_key_floor=5), *ALL)
     assert replace(await stopped.first_keys(stopped.start()), retired_keys=()) == restored
+
+
+async def test_nobody_is_seated_before_the_ledger_has_seen_the_roster(
+    ledger: LocalLedger, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or a machine could work, and a fold would take it for a made-up one."""
+    write, refused = Store.compare_and_set, list[str]()
+
+    async def lose_handovers(store: Store, key: str, version: int, value: bytes) -> bool:
+        if key.startswith(layout.HANDOVERS):
+            refused.append(key)
+            raise Unavailable("it was lost")
+        return await write(store, key, version, value)
+
+    def is_any_seated() -> bool:
+        return any(each.seated for each in directory.rosters.values())
+
+    monkeypatch.setattr(Store, "compare_and_set", lose_handovers)
+    async with await ledger.empty_store(), Registries(tmp_path, ledger.settings) as registries:
+        directory = registries.join(Role.GATEWAY, "gate").follower.directory
+        for index in range(8):
+            registries.join(Role.VOLUNTEER, operator_of(index))
+        await registries.until(lambda: len(refused) > 30 or is_any_seated())
+        assert not is_any_seated()
+        monkeypatch.undo()
+        await registries.until(is_any_seated)

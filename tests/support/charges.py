@@ -2,15 +2,18 @@
 
 import functools
 import time
+from collections.abc import Sequence
 
 from blindpair.base.codec import encode
 from blindpair.ledger import layout
 from blindpair.ledger.charging import Found, write_batch
 from blindpair.ledger.store import Store
+from blindpair.protocol.config import Role
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import (
     Certificate,
     Listing,
+    Machine,
     Publication,
     RosterVersion,
     SignedRoster,
@@ -42,9 +45,17 @@ def publication(*epochs: int) -> Publication:
     return Publication(keys, token_key_floor=epochs[0])
 
 
-def signed_roster(ledger: LocalLedger, *epochs: int, signer: str = "registry") -> bytes:
-    """With these token keys, and no machine."""
-    listing = encode(Listing(1, 0, 0, bytes(32), publication(*epochs), (), (), ()))
+def signed_roster(
+    ledger: LocalLedger,
+    *epochs: int,
+    signer: str = "registry",
+    seated: Sequence[bytes] = (),
+    since_s: int = 0,
+) -> bytes:
+    """With these token keys, and those machines as dealers."""
+    machines = tuple(Machine(key, key, "lenders/ana", Role.VOLUNTEER) for key in seated)
+    dealers = tuple(range(len(machines)))
+    listing = encode(Listing(1, 0, since_s, bytes(32), publication(*epochs), machines, (), dealers))
     version = RosterVersion(1, 0, listing_digest(listing))
     signature = sign_version(ledger.config, ledger.signers[signer], version)
     return encode(SignedRoster(listing, Certificate(version, ((0, signature),))))
@@ -54,6 +65,13 @@ async def publish_keys(ledger: LocalLedger, *epochs: int) -> None:
     """As a registry does. By default, the first two."""
     async with Store(ledger.settings_of("registry")) as registry:
         roster = signed_roster(ledger, *epochs or (0, 1))
+        await registry.put(layout.HANDOVERS + registry.name, roster)
+
+
+async def seat(ledger: LocalLedger, *machines: bytes, since_s: int = 0) -> None:
+    """As a registry does."""
+    async with Store(ledger.settings_of("registry")) as registry:
+        roster = signed_roster(ledger, 0, 1, seated=machines, since_s=since_s)
         await registry.put(layout.HANDOVERS + registry.name, roster)
 
 

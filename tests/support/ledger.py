@@ -98,6 +98,11 @@ class LocalLedger:
         folder, seat = Path(self.settings.credentials), self.config.replicas[index]
         holder = holder_in(self.config, "ledger", seat.operator, seat.client.encode())
         Authority(folder).admit_client(folder, holder, self.signers[seat.operator])
+        self.inform(folder)
+
+    def inform(self, folder: Path) -> None:
+        """A caller believes only the replicas that the configuration in its folder names."""
+        write_atomically(folder / CONFIG_FILE, encode(self.config))
 
     def settings_of(self, role: str, machine: str = "") -> StoreSettings:
         """`settings` have a replica's rights, and may do anything. A role's group has its name."""
@@ -107,6 +112,7 @@ class LocalLedger:
         Authority(office).admit_client(
             folder := office / f"{role}{machine}", holder, self.signers.get(role)
         )
+        self.inform(folder)
         return StoreSettings(self.settings.replicas, str(folder))
 
     def __enter__(self) -> Self:
@@ -149,8 +155,9 @@ class LocalLedger:
         self.config = replace(self.config, replicas=self._seats(), previous=lineage(self.config))
         authority = Authority(Path(self.settings.credentials))
         equip_replica(authority, self.replicas[index], self.config, self.signers)
-        for each in self.replicas:
-            write_atomically(Path(each.folder, CONFIG_FILE), encode(self.config))
+        callers = (each.parent for each in Path(self.settings.credentials).rglob(CONFIG_FILE))
+        for each in (*callers, *(Path(each.folder) for each in self.replicas)):
+            self.inform(each)
 
     def said(self, index: int) -> str:
         return Path(self.replicas[index].folder, "log").read_text()

@@ -96,6 +96,9 @@ class Fuzzer:
         keys_read = [*writes, records.FLOOR] if self._role == "gateway" else list(writes)
         tokens = (key for key in writes if key.startswith(records.TOKENS) and layout.kind_of(key))
         keys_read += [stubs.sheet_key(records.TokenId.from_key(key)) for key in tokens]
+        if self._role == "issuer":
+            accounts = (key for key in writes if key.startswith(records.GROUPS))
+            keys_read += [key.replace(records.GROUPS, records.MANDATES) for key in accounts]
         found = {key: self.state.get(key) for key in keys_read if random.random() < 0.9}
         expect = {key: entry.version if entry else 0 for key, entry in found.items()}
         before = {key: entry.stored for key, entry in found.items() if entry}

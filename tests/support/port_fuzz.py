@@ -111,7 +111,15 @@ _ON_LINKS = (
 )
 _IN_ACCOUNTS = (
     *("gateway", "issuer", "office", tickets.Record, HourlyReport, rotation.Ballot),
-    *(records.Group, records.Transfer, records.Totals, Proof, witness.Question),
+    *(
+        records.Group,
+        records.Transfer,
+        records.Totals,
+        records.Unlisted,
+        records.Mandate,
+        Proof,
+        witness.Question,
+    ),
 )
 _IN_REGISTRIES = (
     *("registry", votes.Vote, shelf.Copy, agenda.Statement, agenda.Agenda, Lasting, Upheld),
@@ -717,11 +725,13 @@ class Fuzzer:
             (gateway, layout.REPORTS + gateway.name, HourlyReport),
             (gateway, f"{records.TOKENS}{epoch}/{name}", tickets.Record),
             (gateway, records.TOTALS, records.Totals),
+            (gateway, records.UNLISTED, records.Unlisted),
             (issuer, records.GROUPS + _ACCOUNT, records.Group),
             (issuer, f"{records.DRAWS}{epoch}/{name}", records.Transfer),
             (issuer, layout.COVER_DREW_AT, int),
             (office, records.GRANTS + name, records.Transfer),
             (office, layout.CODE_HASHES + rng.choice((name, "", "zz")), str),
+            (office, records.MANDATES + name, records.Mandate),
             (office, layout.CODES_CHANGED, bytes),
         ]
         await asyncio.gather(

@@ -32,6 +32,7 @@ from blindpair.ledger.connection import (
 )
 from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
 from blindpair.ledger.membership import Membership, Proof, decode_proof
+from blindpair.ledger.payroll import Payroll
 from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.replica.proposer import Proposer
@@ -39,6 +40,7 @@ from blindpair.ledger.replica.settings import Settings
 from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_question
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.room import needs_room
+from blindpair.ledger.seals import Sealer
 from blindpair.ledger.shapes import Part
 from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import payload, span_of
@@ -103,6 +105,7 @@ async def guarding(
     membership: Membership,
     standing: Standing,
     others: Callable[[], Sequence[Replica]],
+    payroll: Payroll,
 ) -> AsyncIterator[None]:
     """Serve the replica's client address, from the channel `etcd`. Calls fail while it is stopped.
 
@@ -115,9 +118,9 @@ async def guarding(
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
     shares = Shares(quota_bytes(), len(settings.replicas))
     witnesses = Witnesses(etcd, others, standing.doubt)
-    gate = _Gate(etcd, membership, shares, standing, witnesses)
+    gate = _Gate(etcd, membership, shares, standing, witnesses, payroll)
     server = grpc.aio.server(options=_SERVER_OPTIONS)
-    server.add_generic_rpc_handlers(gate.handlers())
+    server.add_generic_rpc_handlers(gate.handlers(Sealer(credentials)))
     try:
         server.add_secure_port(settings.listen.client, tls)
     except RuntimeError:  # gRPC gives no cause.
@@ -149,8 +152,9 @@ class _Gate:
         shares: Shares,
         standing: Standing,
         witnesses: Witnesses,
+        payroll: Payroll,
     ) -> None:
-        self._etcd, self._membership = etcd, membership
+        self._etcd, self._membership, self._payroll = etcd, membership, payroll
         self._standing, self._witnesses = standing, witnesses
         propose = partial(call_once, etcd.unary_unary("/etcdserverpb.KV/Txn"))
         self.proposer = Proposer(propose, shares, time.monotonic)
@@ -158,20 +162,18 @@ class _Gate:
         self._knows_members = self._is_full = False
         self._quiet_until_s: dict[Holder, float] = {}
 
-    def handlers(self) -> list[Any]:
+    def handlers(self, sealer: Sealer) -> list[Any]:
+        def handler(path: str, call: _Call) -> Any:
+            answer = partial(self._pass_on, self._etcd.unary_unary(path), call)
+            return sealer.handler(path, answer, call.request.FromString)
+
         services = {
-            service: {
-                name: grpc.unary_unary_rpc_method_handler(
-                    partial(self._pass_on, self._etcd.unary_unary(f"/{service}/{name}"), call),
-                    call.request.FromString,
-                )
-                for name, call in calls.items()
-            }
+            service: {name: handler(f"/{service}/{name}", call) for name, call in calls.items()}
             for service, calls in _SERVICES.items()
         }
         services[GATE_SERVICE] = {
-            "Amend": grpc.unary_unary_rpc_method_handler(self._amend),
-            "Testify": grpc.unary_unary_rpc_method_handler(self._testify),
+            name: sealer.handler(f"/{GATE_SERVICE}/{name}", answer)
+            for name, answer in (("Amend", self._amend), ("Testify", self._testify))
         }
         return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
 
@@ -258,6 +260,7 @@ class _Gate:
             if parts:
                 for complaint in await vet(request, parts, self._token_keys, time.time()):
                     self._note_refusal(holder, complaint)
+                await self._payroll.open_for(parts)
             send: Any = partial(call_once, upstream)
             if isinstance(request, rpc.TxnRequest) and request.success:  # so it enters the log
                 send = partial(self.proposer.submit, caller.name, parts)

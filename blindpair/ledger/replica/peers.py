@@ -47,7 +47,9 @@ class Peers:
         """The others' gates, by seat."""
         others = self._others()
         for address in {each.client for each in others.values()} - self._dialled.keys():
-            self._dialled[address] = Replica(address, self._credentials)
+            self._dialled[address] = Replica(
+                address, self._credentials, admits=self._membership.admits
+            )
         return {seat: self._dialled[each.client] for seat, each in others.items()}
 
     def witnesses(self) -> list[Replica]:
@@ -120,6 +122,9 @@ class Peers:
                     *split_address(address), ssl=self._tls, server_hostname=name
                 )
                 with contextlib.closing(writer):
+                    holder = caller_of(writer)
+                    if not (holder.has_seat(asked.client) and self._membership.admits(holder)):
+                        return b""
                     writer.write(request)
                     while more := await reader.read(_MAX_REPLY_BYTES - len(reply)):
                         reply += more

@@ -151,6 +151,13 @@ def revoke(
 
 
 @app.command()
+def revoke_short_codes(group: GroupName, folder: Folder) -> None:
+    """Stop all of a group's codes of 20 letters, once its members have those of 40."""
+    count = _in_ledger(folder, lambda treasurer: treasurer.revoke_short_codes(group))
+    typer.echo(f"Revoked {count}. {group} now pays only for draws that its members sign.")
+
+
+@app.command()
 def balances(folder: Folder) -> None:
     """List each group's credit."""
     if _office(folder).is_ledger_closed:
@@ -173,6 +180,8 @@ def payouts(folder: Folder) -> None:
         for key, shares in sums.payouts.items()
     ]
     _table(("operator", "machine", "earned"), sorted(rows))
+    if sums.minted:
+        typer.echo(f"An issuer has made at least {sums.minted} tokens that no group paid for.")
 
 
 @app.command()

@@ -8,6 +8,7 @@
  */
 
 import { BadInput, BlindpairError, expected, Refused, Unavailable } from "../base/errors.ts";
+import { authorization } from "../protocol/drawing.ts";
 import { Keyring, lastingKeys } from "../protocol/keyring.ts";
 import type { Roster } from "../protocol/roster.ts";
 import type { Credit, Draw, TokenKey } from "../protocol/tokens.ts";
@@ -43,7 +44,7 @@ export class Wallet {
   async tryCode(roster: Roster): Promise<void> {
     const key = new Keyring(roster.listing.publication).current;
     await fromAnyIssuer(roster, (url) =>
-      this.#post(url, key, { keyId: key.id, blanks: [] }).catch((error) => {
+      this.#post(url, roster, key, { keyId: key.id, blanks: [] }).catch((error) => {
         // An issuer looks at the code first, and only then objects to the empty request.
         if (!(error instanceof Rejected && error.status === 422)) throw error;
       }),
@@ -136,15 +137,16 @@ export class Wallet {
 
   #buy(roster: Roster, key: TokenKey, draw: Draw): Promise<Credit[]> {
     return fromAnyIssuer(roster, async (url) =>
-      key.finalize(draw, await this.#post(url, key, draw)),
+      key.finalize(draw, await this.#post(url, roster, key, draw)),
     );
   }
 
-  #post(url: string, key: TokenKey, draw: Draw) {
+  #post(url: string, roster: Roster, key: TokenKey, draw: Draw) {
+    const keyEpoch = new Keyring(roster.listing.publication).epochOf(key.id);
     return call(url + BATCH_PREFIX + key.id, {
       headers: {
         "Content-Type": BATCH_REQUEST_TYPE,
-        Authorization: `Bearer ${plainCode(this.#purse.read().code)}`,
+        Authorization: authorization(plainCode(this.#purse.read().code), keyEpoch, draw),
       },
       body: key.requests(draw),
       timeoutS: ISSUER_TIMEOUT_S,

@@ -12,12 +12,18 @@ export class Keyring {
   readonly keys: readonly TokenKey[]; // oldest first
   /** The key to draw under. */
   readonly current: TokenKey;
+  readonly #floor: number;
 
   constructor(publication: Publication) {
     this.keys = publication.tokenKeys.map((encoded) => new TokenKey(encoded));
     const current = this.keys.at(-1);
     if (!current) throw new Refused("the federation has published no token key", RETRY_S);
     this.current = current;
+    this.#floor = publication.tokenKeyFloor;
+  }
+
+  epochOf(keyId: Id): number {
+    return this.#floor + this.keys.findIndex((key) => key.id === keyId);
   }
 
   find(keyId: Id): TokenKey | undefined {

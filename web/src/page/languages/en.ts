@@ -27,7 +27,7 @@ export const en = {
   websiteLead:
     "Open the file that your group gave you. Never type your code or your question into a website.",
   codeLabel: "Your group’s code",
-  codeHint: "Your support group gives you this. It has 20 letters and numbers.",
+  codeHint: "Your support group gives you this. It has 20 or 40 letters and numbers.",
   enter: "Continue",
   checking: "Checking your code…",
 

@@ -28,7 +28,7 @@ export const es: Phrases = {
   websiteLead:
     "Abre el archivo que te dio tu grupo. Nunca escribas tu código ni tu pregunta en un sitio web.",
   codeLabel: "El código de tu grupo",
-  codeHint: "Te lo da tu grupo de apoyo. Tiene 20 letras y números.",
+  codeHint: "Te lo da tu grupo de apoyo. Tiene 20 o 40 letras y números.",
   enter: "Continuar",
   checking: "Comprobando tu código…",
 
