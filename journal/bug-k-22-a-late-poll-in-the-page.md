@@ -14,4 +14,4 @@
 
 **What remains.** A thread that stalls for over 1.3 s misses a poll. Closing the page still shows the relay when, which no page can prevent. The Python client's 6 ms on one core are unchanged.
 
-**Its expected failure** is in `tests/bugs/test_open_page.py`. It shows that a stall of 1 s is enough, and not 1.3 s: the session skips a poll once it is half a period late, though that one could still be booked. By arithmetic the limit is 0.8 s.
+**Its expected failure** is in `tests/bugs/test_open_page.py`. It stalls for 2 s. One run of it showed that 1 s is enough, and not 1.3 s: the session skips a poll once it is half a period late, though that one could still be booked. By arithmetic the limit is 0.8 s.
