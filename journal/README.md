@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 125 | 102 | 4 | 2 | 17 |
-| Of 0.5.0 | 207 | 156 | 3 | 0 | 48 |
+| New | 126 | 103 | 4 | 2 | 17 |
+| Of 0.5.0 | 207 | 156 | 4 | 1 | 46 |
 
 ### Wrong answers, and who can read
 
@@ -278,6 +278,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-disputes-8](bug-n-disputes-8-a-dealer-awaits-its-verdict.md): a lying dealer gets work until its verdict comes. Fixed.
 - [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Partly fixed.** *Not reached.*
 - [N-evidence-1](bug-n-evidence-1-a-lie-held-back.md): a liar that holds its conflict back is only suspended. **Open.** *Not reached.*
+- [N-verdicts-1](bug-n-verdicts-1-an-amendment-overtakes-a-verdict.md): once its judge had left, a lost disk and a lying registry could lift an eviction. Fixed.
 
 ### Accepted requests that fail, and refusals that are not made
 
@@ -456,7 +457,7 @@ The decisions, reviews and runs that go with them:
 - [K-25](bug-k-25-ten-thousand-volunteers.md): with 10,000 volunteers the registries remove living ones, and miss epochs. **Open.** *Not reached.*
 - [K-26](bug-k-26-no-open-ticket.md): after eight attempts, a paid question must wait minutes for its next ticket. **Open.** *Not reached.*
 - [K-27](bug-k-27-a-frozen-replayer.md): a frozen replayer held up every question. Fixed.
-- [K-28](bug-k-28-an-expired-configuration.md): nobody can ask once the configuration has gone two years unamended, and about 350 amendments fill the roster. **Open.** *Not reached.*
+- [K-28](bug-k-28-an-expired-configuration.md): nobody can ask once the configuration has gone two years unamended, and about 350 amendments fill the roster. **Partly fixed.** *Not reached.*
 - [K-29](bug-k-29-a-taken-port.md): `up` cannot start a stopped local network if another program has taken one of its ports. **Open.** *Not reached.*
 - [K-31](bug-k-31-slow-machines-fail-asks.md): accepted asks fail when machines slow down: 11 of 1,279 in starved runs. **Open.** *Not reached.*
 - [K-32](bug-k-32-one-groups-flood.md): one group's flood has all groups refused alike. **Open.** *Not reached.*
@@ -484,7 +485,7 @@ The decisions, reviews and runs that go with them:
 - [T-answers-12](bug-t-answers-12-a-pace-that-the-line-forbids.md): hosts promised a pace that their upload limit forbade. Fixed.
 - [T-answers-13](bug-t-answers-13-a-new-key-after-restarts.md): a resting cheater returns under a new key if two registries restart just before a draw. Fixed.
 - [T-answers-14](bug-t-answers-14-wrong-tags-without-judges.md): a host that signs wrong tags works on while its judges are down. Fixed.
-- [T-answers-15](bug-t-answers-15-output-altered-after-signing.md): a host that alters its output after signing it is caught by the gateway, and stays in service. **Partly fixed.** *Not reached.*
+- [T-answers-15](bug-t-answers-15-output-altered-after-signing.md): a host that alters its output after signing it is caught by the gateway, and stays in service. **Partly fixed.** *Unfixable.*
 - [T-clients-1](bug-t-clients-1-a-fork-swaps-answers.md): a forked child got a cut answer, or its sibling's. Fixed.
 - [T-clients-2](bug-t-clients-2-another-models-text.md): `serve` gave one model's text under the other's name. Fixed.
 - [T-clients-3](bug-t-clients-3-bytes-asked-as-base64.md): a prompt of bytes was answered as its base64. Fixed.
@@ -553,7 +554,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-3](bug-t-record-3-a-restore-debited-twice.md): a restore debited one draw twice. Fixed.
 - [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Not reached.*
 - [T-record-5](bug-t-record-5-admission-ignores-lines.md): admission ignores volunteers' upload limits, so on slow lines a long answer is accepted and then runs out of time. Fixed.
-- [T-record-6, K-30](bug-t-record-6-forgers-keep-their-work.md): forgers that only a person's device catches keep getting work. **Open.** *Not reached.*
+- [T-record-6, K-30](bug-t-record-6-forgers-keep-their-work.md): forgers that only a person's device catches keep getting work. **Open.** *Tried and failed.*
 - [T-record-7](bug-t-record-7-pay-is-taken-back.md): a later ticket takes back an earlier committee's pay: after a change of model, or at a changed client's wish. Fixed.
 - [T-record-8](bug-t-record-8-a-new-model-mixed-the-opinions.md): after a change of model, one operator served both halves of a second opinion. Fixed.
 - [T-record-9](bug-t-record-9-a-gateway-has-no-drain.md): a gateway that is stopped politely drops the answers in hand. Fixed.

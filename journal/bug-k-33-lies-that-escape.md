@@ -6,4 +6,6 @@
 
 **Cause.** The complaint is void, or the proof is lost.
 
-**Open.** No fix has been run. No test shows it yet.
+**Tried and failed.** We let a victim whose complaint is void use its resting partner's one conflict. That cured the first case. But a liar could then use the conflict of an honest partner that rests and has forgotten the attempt, and so have a view opened for nothing. `judge/test_late_conflict.py` caught that. It is worse than the bug, since any liar can be sure of only resting by leaving its lie unsigned.
+
+**Open.** `test_a_liar_that_starts_its_own_quarrel_first_is_still_brought_to_the_judges`, in `registry/test_archive.py`, is expected to fail. No fix was tried for the other cases.

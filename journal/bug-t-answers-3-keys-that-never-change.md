@@ -14,4 +14,6 @@ The original script exits 0. Erasure by age was seen on real processes only by t
 
 **Cost.** After a reboot a machine needs a new listing, so it cannot serve while the registries or the ledger lack a majority. A volunteer then waits as any that was away. While a gateway has two keys, a poll to the older one, or junk, costs it two key agreements.
 
+[On real processes](finds/keys/reboots_in_turn.py), with five people asking, both gateways lost their keys twice in turn, then three judges, and then three volunteers of the eight. All 71 answers were right, none failed or was refused, and the longest took 28 s. Each server was in the client's roster 7 to 10 s after its start. So were two volunteers, and the third was not within 15 s. After all 34 machines were rebooted at once, they were listed in 25 s, and three asks were refused meanwhile. That is one run, on three cores.
+
 **What is left.** Copies of a folder from before the upgrade hold the lasting key. Outside systemd, a role that is stopped while in service leaves its last keys in `/dev/shm` until it runs again or the machine restarts.

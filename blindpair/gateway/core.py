@@ -355,6 +355,7 @@ class Core:
             return self._refusal(Reason.MALFORMED)
         members = self.health.members(committee, now_s, ask.epoch)
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
+        is_up &= not self._rests.avoids(map(roster.__getitem__, committee.members), now_s)
         if members and is_up:
             objection = self._objection(ask, members, now_s, goes_first)
             if objection != admission.NO_ROOM:
@@ -531,8 +532,7 @@ class Core:
                 self._effects += _to_members(attempt, disputes.of_conflict(attempt, fault.index))
             else:
                 self._effects.append(disputes.of_bad_output(attempt, seat.side, self._signer))
-                # That is void once our group has used its quota.
-                self.health.note_failure([attempt.committee.members[seat]], health.BREACH, now_s)
+                self._rests.avoid(attempt.committee.members[seat], attempt.epoch, now_s)
             self.health.note_failure(attempt.committee.hosts, health.BREACH, now_s)
             self._fail(attempt, Ending.MEMBER_QUIT, now_s)
         if attempt.state is State.RUNNING and not attempt.tokens_left:

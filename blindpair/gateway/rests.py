@@ -8,12 +8,13 @@ for that long. A host repeats a void complaint, so a lie in those seconds counts
 journal/what-a-rest-does-to-running-attempts.md has the figures for this and three other ways.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.evidence import PATIENCE_S
-from blindpair.protocol.roster import Removal
+from blindpair.protocol.notices import Conviction, convict
+from blindpair.protocol.roster import Machine, Removal
 
 VERDICT_WAIT_S = PATIENCE_S + 4  # so that a judge's substitute has time to give one
 
@@ -26,6 +27,24 @@ class Rests:
         self._version: tuple[int, ...] = ()  # of the log and the roster that were read last
         self._out_since_s: dict[bytes, float] = {}
         self._beyond_hope: set[bytes] = set()  # whom no verdict would bring back in time
+        self._avoided: dict[str, dict[Conviction, float]] = {}  # by operator, with until when
+
+    def avoid(self, host: bytes, epoch: int, now_s: float) -> None:
+        """We have caught it, and can prove nothing. For the hour we treat it as a convict, whether
+        or not our group's quota lets the other gateways take our word."""
+        if roster := self._directory.rosters.get(epoch):
+            ours = convict(roster, host, bytes(32))
+            earlier = self._avoided.get(ours.operator, {}).items()
+            lasting = {each: until_s for each, until_s in earlier if now_s < until_s}
+            lasting[ours] = now_s + roster.config.rules.suspension_s
+            self._avoided[ours.operator] = lasting
+
+    def avoids(self, members: Iterable[Machine], now_s: float) -> bool:
+        return any(
+            now_s < until_s and conviction.bars(member)
+            for member in members
+            for conviction, until_s in self._avoided.get(member.operator, {}).items()
+        )
 
     def update(self, now_s: float) -> bool:
         """Call it before the questions below. Returns whether their answers may have changed."""

@@ -36,6 +36,7 @@ from blindpair.protocol.notices import (
     Logged,
     Notice,
     Verdict,
+    attest,
     write_letter,
 )
 from blindpair.protocol.roster import Certificate, Machine, Removal, Roster, SignedRoster
@@ -124,10 +125,9 @@ class Session:
             self._replies.put_nowait(reply)
 
 
-async def _offer(session: Session, notice: Notice) -> bool:
-    """Whether that registry took it."""
+async def _accepts(session: Session, request: heartbeat.Request) -> bool:
     with contextlib.suppress(Unavailable):
-        return await session.ask(heartbeat.Report(notice)) == heartbeat.Ruling()
+        return await session.ask(request) == heartbeat.Ruling()
     return False
 
 
@@ -236,7 +236,7 @@ class Follower:
         await self._tell(write_letter(signer, shared[-1], body), enough)
 
     async def _tell(self, notice: Notice, enough: int) -> None:
-        asks = [asyncio.create_task(_offer(each, notice)) for each in self._sessions.values()]
+        asks = [asyncio.create_task(self._offer(each, notice)) for each in self._sessions.values()]
         for ask in asks:
             self._asks.add(ask)
             ask.add_done_callback(self._asks.discard)
@@ -246,6 +246,19 @@ class Follower:
                 raise Unavailable("too few registries took the report")
             await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
             taken = sum(ask.result() for ask in asks if ask.done())
+
+    async def _offer(self, session: Session, notice: Notice) -> bool:
+        """Whether that registry took it. An amendment may have got there before a verdict."""
+        if await _accepts(session, heartbeat.Report(notice)):
+            return True
+        second = self._second(notice)
+        return second is not None and await _accepts(session, second)
+
+    def _second(self, notice: Notice) -> heartbeat.Second | None:
+        if not (isinstance(notice, Verdict) and self.enrolment.machine.role is Role.JUDGE):
+            return None
+        claim = notice.conviction
+        return heartbeat.Second(claim, attest(self._links.signer, self.enrolment, claim))
 
     async def insist(self, notice: Notice) -> None:
         """Report it until a majority has taken it, for a while, or for good if it is a verdict.
@@ -342,12 +355,12 @@ class Follower:
         lacking, pause_s = self.directory.lasting, REPORT_PAUSE_S
         await session.has_shown_all.wait()
         while True:
-            lacking = [
+            lacking = [  # It may have yet to hear of an amendment, or from a second judge.
                 notice
                 for notice in lacking
                 if notice.name not in session.shown
-                and self.directory.would_take(notice)
-                and not await _offer(session, notice)  # It may have yet to hear of an amendment.
+                and (self.directory.would_take(notice) or self._second(notice))
+                and not await self._offer(session, notice)
             ]
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, REFUSED_RETRY_S)

@@ -9,7 +9,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Lasting, MirrorEviction
+from blindpair.protocol.notices import Lasting, MirrorEviction, Verdict, check_past_verdict
 
 decode_notice: Decoder[Lasting] = Decoder(Lasting)
 _LOOK_EVERY_S = 1.0
@@ -31,7 +31,11 @@ class SavedNotices:
     def load_into(self, directory: Directory) -> None:
         for notice in self.read():
             with contextlib.suppress(PeerFault):
-                directory.add_notice(notice, time.time())
+                if isinstance(notice, Verdict):  # We checked it while its judges were in office.
+                    check_past_verdict(directory.latest, notice)
+                    directory.uphold(notice)
+                else:
+                    directory.add_notice(notice, time.time())
                 self._names.add(notice.name)
 
     async def save(self, notice: Lasting) -> bool:

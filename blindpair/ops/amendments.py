@@ -23,6 +23,7 @@ from blindpair.ops.rules import amend_rules, upgrade_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import HOW_TO_UPGRADE, PROTOCOLS, Config, Replica
+from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.registry.amendments import CHAIN_FILE
 
 
@@ -200,6 +201,8 @@ def ratify(copies: Sequence[Amendment], known: Config) -> tuple[Config, Chain]:
         raise BadInput(HOW_TO_UPGRADE)
     if config.version <= known.version:
         raise BadInput(f"the federation already has version {known.version} of its configuration")
+    if len(encode(chain)) > MAX_ROSTER_BYTES * 3 // 4:  # Every roster would carry it, for good.
+        raise BadInput("with that amendment, the chain would leave a roster no room for machines")
     review.check_files(_open(known, first.earlier), config, first.files)
     return config, chain
 

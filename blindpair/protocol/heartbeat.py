@@ -16,7 +16,7 @@ from blindpair.protocol.directory import MAX_EPOCHS
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
 from blindpair.protocol.log import Word
-from blindpair.protocol.notices import Notice
+from blindpair.protocol.notices import Attestation, Conviction, Notice
 from blindpair.protocol.progress import Extent
 from blindpair.protocol.roster import Certificate, SignedRoster
 
@@ -85,6 +85,14 @@ class Report(Message, tag="report"):
     notice: Notice
 
 
+class Second(Message, tag="second"):
+    """A judge's own signature under a verdict that it holds, and that the registry would not take
+    because its first judges have left. Answered by a `Ruling`, which accepts once two have."""
+
+    conviction: Conviction
+    judge: Attestation
+
+
 class Fetched(Message, tag="fetched"):
     roster: SignedRoster | None
 
@@ -106,7 +114,9 @@ class Update(Message, tag="update"):
     is_log_whole: bool | None = None  # it has now told all of it, and every lasting notice
 
 
-Request = Join | Download | Newest | Upholding | Offer | Follow | Heartbeat | Fetch | Report
+Request = (
+    Join | Download | Newest | Upholding | Offer | Follow | Heartbeat | Fetch | Report | Second
+)
 Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)

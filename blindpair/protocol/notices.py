@@ -370,7 +370,7 @@ def _check_revocation(config: Config, revocation: Revocation) -> None:
 
 
 def _check_verdict(config: Config, verdict: Verdict) -> None:
-    first, second = (_judge(config, each, verdict.conviction) for each in verdict.judges)
+    first, second = (check_judge(config, each, verdict.conviction) for each in verdict.judges)
     if first.operator == second.operator:
         raise PeerFault("a verdict needs judges of two operators")
 
@@ -409,7 +409,7 @@ def _check_conflict(notice: ConflictNotice) -> None:
         raise PeerFault("the hosts' statements do not conflict")
 
 
-def _judge(config: Config, attestation: Attestation, claim: Conviction) -> Machine:
+def check_judge(config: Config, attestation: Attestation, claim: Conviction) -> Machine:
     check_enrolment(config, attestation.enrolment)
     machine = attestation.enrolment.machine
     if machine.role is not Role.JUDGE:

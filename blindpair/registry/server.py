@@ -39,7 +39,7 @@ from blindpair.protocol.roster import Machine, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.news import News
-from blindpair.registry.upholding import saved_words
+from blindpair.registry.upholding import Seconds, saved_words
 
 PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
@@ -206,6 +206,7 @@ class Server:
         self._offers = Turns(1, MAX_QUEUED_PER_CALLER)
         self._probes = asyncio.Semaphore(MAX_PROBES)
         self._sessions: dict[bytes, Link] = {}
+        self._seconds = Seconds()
 
     async def handle(self, link: Link) -> None:
         try:
@@ -337,6 +338,9 @@ class Server:
                 case heartbeat.Report(notice):
                     link.post(encode(await self._rule_on(notice, link.peer)))
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
+                case heartbeat.Second():
+                    link.post(encode(await self._rule_on_second(request)))
+                    await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
                 case _:
                     raise PeerFault("that request may be made only once")
 
@@ -384,6 +388,14 @@ class Server:
             # Machines pass these on, and around an amendment they may know of other signers.
             return heartbeat.Ruling(str(fault))
         return heartbeat.Ruling()
+
+    async def _rule_on_second(self, second: heartbeat.Second) -> heartbeat.Ruling:
+        directory, conviction = self._directory, second.conviction
+        with contextlib.suppress(PeerFault):  # Either judge's group may be about to leave.
+            if verdict := self._seconds.add(directory.latest, conviction, second.judge):
+                await self._archive.adopt(verdict)
+        is_held = conviction.key in directory.verdicts
+        return heartbeat.Ruling("" if is_held else "a verdict needs judges of two operators")
 
     def _require_heard(self, recipient: bytes | None) -> None:
         """A letter counts as delivered only to a machine that we would not remove."""

@@ -4,7 +4,8 @@ A former judge's signature proves nothing by itself, as it can sign whatever it 
 gone. So each registry signs for every verdict that it holds. One that is new, or has lost its disk,
 takes a verdict on the word of enough of the others, and then signs for it in its turn.
 
-Any one replica can erase those words from the ledger, so they also travel by link.
+Any one replica can erase those words from the ledger, so they also travel by link. If too few are
+left all the same, two judges that have kept the verdict *second* it, which makes it anew.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
+from blindpair.base.hashing import digest
 from blindpair.base.signing import is_signed
 from blindpair.ledger import layout
 from blindpair.ledger.store import Store
@@ -27,7 +29,13 @@ from blindpair.net.links import Links
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Config, Registry, Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Verdict, check_past_verdict
+from blindpair.protocol.notices import (
+    Attestation,
+    Conviction,
+    Verdict,
+    check_judge,
+    check_past_verdict,
+)
 from blindpair.registry.pages import Pages
 
 PREFIX = layout.UPHELD
@@ -35,6 +43,7 @@ REREAD_S = 30.0
 _LOOK_EVERY_S = 0.5
 _ASKING_S = 5.0
 _MOST_WORDS = 2**14  # in one reply, since each costs a signature check
+_MOST_SECONDED = 1024  # by one judge, and by no other as yet. Judges repeat what is not taken.
 _FOLDER = "upheld"
 _PURPOSE = "upheld verdict"
 
@@ -119,6 +128,25 @@ class Upholder:
                 if not (path := self._folder / convict.hex()).exists() or path.read_bytes() != word:
                     await asyncio.to_thread(write_atomically, path, word)
                 del self._unwritten[convict]
+
+
+class Seconds:
+    """Judges' signatures, each waiting for that of another group's judge."""
+
+    def __init__(self) -> None:
+        self._waiting: dict[str, dict[bytes, Attestation]] = defaultdict(dict)  # by operator
+
+    def add(self, config: Config, conviction: Conviction, word: Attestation) -> Verdict | None:
+        """Raises `PeerFault` unless a judge has signed it. The verdict is still to be checked."""
+        own = self._waiting[check_judge(config, word, conviction).operator]
+        name = digest("conviction", encode(conviction))
+        for theirs in self._waiting.values():
+            if theirs is not own and name in theirs:
+                return Verdict(conviction, (theirs.pop(name), word))
+        own[name] = word
+        if len(own) > _MOST_SECONDED:
+            del own[next(iter(own))]
+        return None
 
 
 def saved_words(folder: Path) -> list[bytes]:

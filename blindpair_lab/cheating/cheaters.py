@@ -2,7 +2,7 @@
 
 import contextlib
 import dataclasses
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from random import Random
 from typing import Any
@@ -30,11 +30,11 @@ from blindpair.mpc.host import (
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.kernel.script import Region, Words
 from blindpair.mpc.replay import Record
-from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.dispatch import Draft, TagMismatch, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import Stream
 from blindpair.volunteer.channels import Engine
-from blindpair_lab.cheating.orders import DEALERS_TRICKS, Orders, Trick
+from blindpair_lab.cheating.orders import DEALERS_TRICKS, DELIVERY_TRICKS, Orders, Trick
 
 
 class Cheater:
@@ -51,6 +51,7 @@ class Cheater:
         self.on_false_output = on_false_output or on_lie
         self.on_withholding = on_lie
         self.dares: Callable[[bytes], bool] = lambda _: True  # to lie in this manifest's attempt
+        self.spoilt: dict[tuple[bytes, bytes], Trick] = {}  # next deliveries, by host and manifest
         self.engine = Engine(partial(CheatingHost, self), partial(CheatingDealer, self))
 
     def pick(self, manifest: bytes, *, as_dealer: bool) -> Trick | None:
@@ -59,6 +60,26 @@ class Cheater:
             return None
         tricks = [trick for trick in orders.tricks if (trick in DEALERS_TRICKS) == as_dealer]
         return self.random.choice(tricks) if tricks else None
+
+    @contextlib.contextmanager
+    def delivering(self) -> Iterator[None]:
+        """The `DELIVERY_TRICKS` take effect only inside this block."""
+        sign = Tokens.signed_together
+
+        def sign_falsely(signer: Signer, drafts: Sequence[Draft]) -> list[Tokens]:
+            def spoil(output: Draft | Tokens, trick: Trick) -> bytes:
+                if self.spoilt.get(name := (signer.public, output.manifest)) is not trick:
+                    return output.sealed
+                del self.spoilt[name]
+                return flipped(output.sealed, SEALED_TOKEN_BYTES - 1)
+
+            if not self.spoilt:
+                return sign(signer, drafts)
+            signed = sign(signer, [it._replace(sealed=spoil(it, Trick.WRONG_TAG)) for it in drafts])
+            return [replace(it, sealed=spoil(it, Trick.ALTERED_OUTPUT)) for it in signed]
+
+        with mock.patch.object(Tokens, "signed_together", staticmethod(sign_falsely)):
+            yield
 
 
 @dataclasses.dataclass
@@ -200,6 +221,8 @@ class CheatingHost(Host):
             del self._plots[manifest]
             return event
         plot.reached = event.index
+        if plot.trick in DELIVERY_TRICKS and self._strikes(manifest, plot.trick):
+            self._cheater.spoilt[self._signer.public, manifest] = plot.trick
         if self._strikes(manifest, Trick.OUTPUT):
             return dataclasses.replace(event, masked=event.masked ^ 1)
         return event

@@ -18,10 +18,15 @@ class Trick(enum.Enum):
     # These corrupt nothing, and only give the attempt up.
     ACCUSATION = "accusation"  # reports a failed check that there was not, and so rests
     DESERTION = "desertion"  # tells the gateway nothing
+    # These spoil a host's output on its way to the gateway, and put that host out alone.
+    WRONG_TAG = "wrong-tag"  # before it is signed
+    ALTERED_OUTPUT = "altered-output"  # afterwards
 
 
 SIGNED_TRICKS = (Trick.OPENING, Trick.CHECK, Trick.OUTPUT, Trick.PREPROCESSING)
 UNSIGNED_TRICKS = (Trick.UNSIGNED, Trick.UNOPENED, Trick.WITHHELD, Trick.UNSIGNED_PREPROCESSING)
+DELIVERY_TRICKS = (Trick.WRONG_TAG, Trick.ALTERED_OUTPUT)
+ENGINE_TRICKS = tuple(each for each in Trick if each not in DELIVERY_TRICKS)
 DEALERS_TRICKS = (Trick.PREPROCESSING, Trick.UNSIGNED_PREPROCESSING)
 
 

@@ -114,7 +114,8 @@ class Program:
         node = volunteer.Node(settings, noting_deals(colluder.engine, notes.note_dealing))
         notes.note_key(node.member.signer.public)
         async with background(_watch(node, notes, CoverManifests(Layout(self.root)))):
-            await node.run()
+            with cheater.delivering():
+                await node.run()
 
     async def _cover(self, settings: cover.Settings) -> None:
         notes, manifests = self._notes, CoverManifests(Layout(self.root))

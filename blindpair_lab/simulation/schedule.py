@@ -4,7 +4,7 @@ import enum
 from dataclasses import dataclass
 from random import Random
 
-from blindpair_lab.cheating.orders import Trick
+from blindpair_lab.cheating.orders import ENGINE_TRICKS, Trick
 from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.workloads.workload import Ask
 
@@ -139,7 +139,7 @@ def _faults(random: Random, is_real: bool) -> list[ScheduledFault]:
     count = random.choice((0, 1, 1, 2, 2, 3, 4, 6))
     faults = [_fault(random, random.uniform(0, 8 + 4 * number)) for number in range(count)]
     for _ in range(random.choice((0, 1, 1, 2)) if is_real else 0):
-        trick: Trick = random.choice([each for each in Trick if each is not Trick.WITHHELD])
+        trick: Trick = random.choice([each for each in ENGINE_TRICKS if each is not Trick.WITHHELD])
         is_withheld = trick is Trick.UNOPENED and count % 2  # They are two forms of one trick.
         trick = Trick.WITHHELD if is_withheld else trick
         faults.append(ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=trick))

@@ -10,7 +10,7 @@ import msgspec
 
 from blindpair.base.errors import BadInput
 from blindpair.net.folder import read_file
-from blindpair_lab.cheating.orders import Trick
+from blindpair_lab.cheating.orders import DELIVERY_TRICKS, Trick
 
 GROUPS = 60
 LONGEST_S = 7 * 24 * 3600
@@ -91,6 +91,8 @@ class Fault(_Line, frozen=True):
             raise ValueError(f"`{self.do}` needs `for_s`")
         if self.do == "cheat" and self.one_in is None:
             raise ValueError("`cheat` needs `one_in`")
+        if self.trick in DELIVERY_TRICKS:
+            raise ValueError("a trial's checker cannot judge that trick")
 
     @property
     def machine_role(self) -> str:

@@ -43,7 +43,7 @@ from blindpair.protocol.dispatch import (
     TokenConflict,
     Tokens,
 )
-from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, TokensDiffer
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, TokensDiffer, is_authentic
 from blindpair.protocol.evidence import (
     DealerCharge,
     HostCharge,
@@ -65,7 +65,7 @@ from blindpair.protocol.notices import (
 from blindpair.volunteer.channels import Channel, Peer, Submission
 from blindpair.volunteer.disputes import MEMORY_S
 from blindpair_lab.cheating.cheaters import Cheater, flipped
-from blindpair_lab.cheating.orders import Orders, Trick
+from blindpair_lab.cheating.orders import DELIVERY_TRICKS, Orders, Trick
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation
 from tests.support.paper import on_paper
@@ -682,3 +682,18 @@ def test_tokens_that_were_signed_with_no_fingerprints_frame_nobody(disputed: Dis
     charge = replace(true.charge, tokens=older)
     with pytest.raises(PeerFault):
         Dossier(charge, true.viewed, true.received, true.seed, true.preprocessing).rule()
+
+
+@pytest.mark.parametrize("trick", DELIVERY_TRICKS)
+def test_the_lab_can_spoil_output_before_it_is_signed_or_after(trick: Trick) -> None:
+    rig, cheater = Rig(), Cheater(lambda: Orders(1, (trick,)), lambda _: None, Random(0))
+    rig.restart(rig.committee().hosts[Side.B], cheater.engine)
+    with cheater.delivering():
+        rig.until((asking := rig.ask()).has_ended)
+    honest, spoilt = (
+        [is_authentic(key, *token) for each in signed for token in each.by_index().items()]
+        for key, signed in zip(asking.sealed.reply_keys, asking.tokens, strict=True)
+    )
+    assert all(honest)
+    is_signed = trick is Trick.WRONG_TAG
+    assert (len(spoilt) == len(honest), spoilt.count(False)) == (is_signed, is_signed)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import pytest
 
-from blindpair_lab.cheating.orders import Trick
+from blindpair_lab.cheating.orders import ENGINE_TRICKS, Trick
 from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
@@ -65,17 +65,19 @@ def test_nor_does_a_false_refusal_cost_the_credit_of_one_who_never_asks_again() 
 
 
 def one_cheater(schedule: Schedule) -> Schedule:
-    trick = list(Trick)[schedule.seed % len(Trick)]
+    trick = ENGINE_TRICKS[schedule.seed % len(ENGINE_TRICKS)]
     asks = [Ask("?", 16, schedule.seed + number, 0) for number in range(4)]
     plain = staged(schedule, asks, ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=trick))
     return dataclasses.replace(plain, is_engine_real=True, volunteers=6)
 
 
-@pytest.mark.parametrize("trick", Trick)
+@pytest.mark.parametrize("trick", ENGINE_TRICKS)
 def test_the_device_stops_nothing_of_one_cheaters_because_the_macs_already_have(
     trick: Trick,
 ) -> None:
-    tally = play(one_cheater, range(list(Trick).index(trick), 3 * len(Trick), len(Trick)))
+    tally = play(
+        one_cheater, range(ENGINE_TRICKS.index(trick), 3 * len(ENGINE_TRICKS), len(ENGINE_TRICKS))
+    )
     assert tally["corruptions"] + tally["unsigned lies"] > 0
     assert (tally["finished"], tally["stopped by the device"]) == (3 * 4, 0)
 

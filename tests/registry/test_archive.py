@@ -34,6 +34,7 @@ from blindpair.registry.news import News
 from blindpair.registry.server import Feed
 from tests.support.asking import Asking
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 from tests.support.quarrels import verdict_on
 from tests.support.waiting import eventually
 
@@ -162,6 +163,22 @@ async def test_a_quarrel_opens_the_views_of_two_attempts_at_most(tmp_path: Path)
     await archive.take(town.verdict(), b"")
     await archive.take(town.conflict(), town.host.key)
     assert len(directory.conflicts) == 2, "a convict pays nothing more for a view"
+
+
+@known_bug("K-33", "only a resting host's conflict is passed on")
+async def test_a_liar_that_starts_its_own_quarrel_first_is_still_brought_to_the_judges(
+    tmp_path: Path,
+) -> None:
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    liar, victim = town.host, town.partner
+    await archive.take(town.complaint(liar, town.dealers[0]), liar.key)
+    with pytest.raises(Unavailable, match="void"):
+        await archive.take(town.complaint(victim, liar, Ground.FAILED_CHECK), victim.key)
+    await archive.take(first := town.conflict(), victim.key)
+    for host in (liar, victim):
+        await archive.take(town.conflict(), host.key)
+    assert list(directory.conflicts) == [first.name]
 
 
 async def test_a_host_gets_no_second_view_when_the_ledger_puts_another_quarrel_first(

@@ -21,6 +21,7 @@ from blindpair.registry.attendance import Attendance
 from blindpair.registry.ordering import WRITE_S, _name, order, places
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import derive_listing
+from tests.support.known_bugs import known_bug
 from tests.support.quarrels import Town
 
 LIAR = 3
@@ -142,6 +143,15 @@ async def test_more_entries_than_a_slot_holds_keep_their_order() -> None:
 def test_a_liars_vote_does_not_let_one_host_rest_a_dealer_at_each_registry(
     accused: tuple[int, ...], unlisted: set[int]
 ) -> None:
+    assert unlisted_after_rival_complaints(accused) == unlisted
+
+
+@known_bug("K-34", "two honest dealers rest")
+def test_nor_while_another_registry_is_away() -> None:
+    assert not unlisted_after_rival_complaints((2, 4)) >= {2, 4}, "two honest dealers rest"
+
+
+def unlisted_after_rival_complaints(accused: tuple[int, ...]) -> set[int]:
     """The host tells each another complaint at once. Each then finds the others' void."""
     town, readers = Town(), list[Directory]()
     for dealer in accused:
@@ -160,4 +170,4 @@ def test_a_liars_vote_does_not_let_one_host_rest_a_dealer_at_each_registry(
     lie = replace(votes[0], resting=tuple((key, it.operator, 1) for key, it in rests.items()))
     call = Signed(0, Call(2, 0, bytes(32), bytes(32), Publication()), b"")
     listing = derive_listing(town.federation.config, Agenda(Opening(2, (call,) * 4)), [*votes, lie])
-    assert {at for at, it in enumerate(town.volunteers) if it not in listing.machines} == unlisted
+    return {at for at, it in enumerate(town.volunteers) if it not in listing.machines}

@@ -13,4 +13,4 @@ Run a script from the repository's root. Exit 1 shows a bug, 0 does not, and 2 c
 - `fresh_query` and `offer_again` do not look at keepsakes. After a kill, a paid question that a new model cannot read is bad input.
 - Below 17 lending groups, one group can make an honest gateway shed its clients, by hiding from it.
 - Two lying dealers can use up an honest host's reports of silent dealers.
-- A verdict is acknowledged by three registries of four. If an amendment that removes its judge reaches the fourth first, one wiped disk and one liar then lift the eviction.
+- A verdict is acknowledged by three registries of four. If an amendment that removes its judge reaches the fourth first, one wiped disk and one liar then lift the eviction. That is [N-verdicts-1](../../bug-n-verdicts-1-an-amendment-overtakes-a-verdict.md).
