@@ -387,6 +387,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-steady-3](bug-n-steady-3-the-first-reply.md): a test takes a gateway's first reply for its decision. Fixed.
 - [N-clients-12](bug-n-clients-12-questions-that-share-a-session.md): a gateway can tell that questions which share a session are one asker's. **Partly fixed.** *Unfixable:* beside a question that will not wait.
 - [N-clients-13](bug-n-clients-13-a-sessions-beat.md): a session's fraction of the second tied its questions together. Fixed.
+- [N-clients-14](bug-n-clients-14-an-abort-at-the-exit.md): `ask -` once aborted as it refused a paste. Fixed.
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
 - [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed.
 - [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
@@ -636,4 +637,8 @@ The decisions, reviews and runs that go with them:
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.
 - [U-tally-4](bug-u-tally-4-small-hosts-strand-a-paid-question.md): small hosts strand a paid, long question that loses a member. **Open.** *Not reached.*
+- [U-tally-5](bug-u-tally-5-a-crash-in-a-later-epoch.md): after a crash in a later epoch, a paid question waited ten minutes. Fixed.
+- [U-turns-1](bug-u-turns-1-no-pause-in-one-thread.md): a thread's second question left with no pause. Fixed.
+- [U-turns-2](bug-u-turns-2-a-queue-that-only-pauses.md): callers with short timeouts could pause for ever. Fixed.
+- [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.

@@ -15,7 +15,7 @@ These were weighed on paper. Only the keyring was built.
 
 **What went wrong on the way.** A poller's last call wrote an entry back after its answer had been read, which the test on real processes caught.
 
-**Costs.** A new agent has only the present roster. Committees of an earlier epoch count, but cannot serve, so words that had three wait for up to ten minutes, and are told so. Other words do not wait. The output so far is computed again. An agent takes up to 12,000 of the 20,000 bytes that the kernel usually allows a user.
+**Costs.** A new agent has only the present roster. Committees of an earlier epoch count, but cannot serve, so words that had three wait for up to ten minutes, and are told so. Other words do not wait. [U-tally-5](bug-u-tally-5-a-crash-in-a-later-epoch.md) has since let them serve. The output so far is computed again. An agent takes up to 12,000 of the 20,000 bytes that the kernel usually allows a user.
 
 **What remains.** After `stop` or a restart nothing is left, by design, and no fix exists: a disk that can tell the same words lets a searcher test a guess, and one that cannot must give the token to any question, which links two. Where the keyring is forbidden or full, or `libkeyutils` is missing, all is as before. So it is on the page. By reading, a question that a new model cannot hold also loses its credit to a kill, since the next agent lacks the earlier model.
 

@@ -102,6 +102,8 @@ class Answer:
             self.order.wish.check()
             if after:
                 await asyncio.wait(after)
+                if not self.order.wish.now:
+                    await client.pause(self._hear)
             self._say(await self._fetch(client))
         except BlindpairError as error:
             self._say(Result.of(error))

@@ -44,7 +44,7 @@ class Attempt:
     ) -> None:
         roster, committee = choice.roster, choice.committee
         self._asker = asker = query.asker(given, stop, master)
-        terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
+        terms = Terms(query.model.digest, choice.epoch, asker.job, committee, offer.nonces)
 
         def keys_of(machines: tuple[bytes, ...]) -> list[bytes]:
             return [((newest or roster).machine(it) or roster[it]).sealing_key for it in machines]

@@ -18,7 +18,7 @@ class Book:
     """It serves one question, and `mark` is drawn for that. `now_s` is any steady clock."""
 
     def __init__(self, credit: Credit, mark: bytes) -> None:
-        self.credit, self.holder = credit, credit.holder
+        self.credit, self.holder, self._mark = credit, credit.holder, mark
         self.acceptance: Acceptance | None = None  # the latest, for other gateways to honour
         self.is_charged = False  # A gateway has said so.
         self.is_void = False  # It can buy nothing for this question.
@@ -26,7 +26,6 @@ class Book:
         self.is_called_expired = False  # by a gateway, which alone proves nothing
         self._next = 0  # by the last word of any gateway
         self._first_signed_at_s: float | None = None
-        self._mark = mark
         self._turn = self._last = 0  # of the last ticket that it signed, and that one's number
         self._taken = Counter[int]()  # output tokens, by the number of their ticket
         self._reading: int | None = None  # the ticket on which more may be taken
@@ -36,8 +35,7 @@ class Book:
         book = cls(kept.credit, kept.mark)
         book.acceptance, book.is_charged, book._next = kept.acceptance, kept.is_charged, kept.next
         book._first_signed_at_s, book._turn = kept.first_signed_at_s, kept.turn
-        book._last = kept.last
-        book._taken.update(kept.taken)
+        book._last, book._taken = kept.last, Counter(kept.taken)
         return book
 
     def kept(self) -> KeptBook:

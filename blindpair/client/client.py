@@ -60,6 +60,7 @@ class Client:
         self._replay_by = replay_by
         self._sessions = Sessions(mirror, caller, gateway)
         self.stay_online, self.hang_up = self._sessions.stay_online, self._sessions.hang_up
+        self.pause = self._sessions.pause
 
     async def __aenter__(self) -> Self:
         return self

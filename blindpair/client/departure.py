@@ -40,6 +40,7 @@ class Sessions:
         self.pollers: list[Poller] = []
         self.queue: list[Departure] = []  # It is the turn of the first.
         self.hang_ups = 0
+        self.pauses_until_s = -math.inf  # for those that have waited for the last question to end
         self._no_route: Refused | None = None  # why the standing session could not begin
 
     @property
@@ -72,6 +73,16 @@ class Sessions:
             poller.prolong(_STANDING_SESSION_S + MEMORY_S)
             self.pollers = [poller, *(each for each in self.pollers if not each.task.done())]
             await asyncio.sleep(_STANDING_SESSION_S)
+
+    def begin_pause(self) -> None:
+        pause_polls = random.SystemRandom().uniform(*PAUSE_POLLS)
+        self.pauses_until_s = clock.now_s() + pause_polls * self.rules.poll_period_s
+
+    async def pause(self, on_progress: Callable[[Event], None]) -> None:
+        """For a question that has waited for the last one, but not in the queue."""
+        if (left_s := self.pauses_until_s - clock.now_s()) > 0:
+            on_progress(Waiting(left_s))
+            await asyncio.sleep(left_s)
 
     def shared(self) -> Poller:
         """The standing one, if the client stays online."""
@@ -112,6 +123,7 @@ class Departure:
         self._hang_ups = sessions.hang_ups
         self._turn_by_s = self._crowd_by_s = math.inf  # until it has to wait for them
         self._pauses_until_s, self._silent_looks = -math.inf, 0
+        self._may_have_left = False
         self._told: object = None
         self._due_at_s: float | None = None  # once the asker has been told of an acceptance
 
@@ -142,6 +154,8 @@ class Departure:
     def close(self) -> None:
         if self in self._sessions.queue:
             self._sessions.queue.remove(self)
+            if self._may_have_left:
+                self._sessions.begin_pause()
 
     def session(self) -> Poller:
         if self.is_hurried:
@@ -161,7 +175,8 @@ class Departure:
         has_waited = False
         while not self.is_hurried:
             poller = self.session()
-            if not (self._is_early(poller) or self._lacks_crowd(poller)) and self._has_turn(poller):
+            if not (self._is_early(poller) or self._lacks_crowd(poller)) and self._has_turn():
+                self._may_have_left = True
                 break
             poller.prolong()
             await asyncio.sleep(poller.presence.period_s / _LOOKS_A_POLL)
@@ -197,7 +212,7 @@ class Departure:
         self.close()  # so that it holds up no other
         return True
 
-    def _has_turn(self, poller: Poller) -> bool:
+    def _has_turn(self) -> bool:
         queue, now_s = self._sessions.queue, clock.now_s()
         if self not in queue:
             if queue:
@@ -206,9 +221,7 @@ class Departure:
         if self._turn_by_s == math.inf:
             return True
         if queue[0] is self:
-            pause_polls = random.SystemRandom().uniform(*PAUSE_POLLS)
-            self._pauses_until_s = now_s + pause_polls * poller.presence.period_s
-            self._turn_by_s = math.inf
+            self._pauses_until_s, self._turn_by_s = self._sessions.pauses_until_s, math.inf
         elif now_s < self._turn_by_s:
             self._tell(Waiting(self._turn_by_s - now_s, is_queued=True), "queued")
         else:

@@ -199,36 +199,36 @@ class Keepsakes:
 
     def _put(self, name: str, entry: _Entry) -> None:
         self._inherited.discard(name)
-        old = self._kept[name] if name in self._stored else None
+        old = self._kept.get(name)
         is_recent = old and entry.until_s - old.until_s < _RENEW_EVERY_S
         if old and is_recent and replace(entry, until_s=old.until_s) == old:
             return
         self._kept[name] = entry
-        self._stored.add(name)
+        self._share_room(changed=name)
+
+    def _share_room(self, changed: str = "") -> None:
+        """It goes first to the latest tokens, which are kept for longest. Others wait in memory."""
         used_bytes = 0
-        for each in sorted(self._stored, key=lambda it: _worth(self._kept[it]), reverse=True):
-            used_bytes += len(encode(self._kept[each])) + _AROUND_ENTRY_BYTES
+        for name, entry in sorted(self._kept.items(), key=lambda it: -it[1].until_s):
+            used_bytes += len(data := encode(entry)) + _AROUND_ENTRY_BYTES
             if used_bytes > _ROOM_BYTES:
-                self._unstore(each)
-        if self._vault and name in self._stored:
-            with contextlib.suppress(OSError):
-                self._vault.put(name, encode(entry), entry.until_s - clock.now_s())
+                self._unstore(name)
+            elif self._vault and (name == changed or name not in self._stored):
+                self._stored.add(name)
+                with contextlib.suppress(OSError):
+                    self._vault.put(name, data, entry.until_s - clock.now_s())
 
     def _erase(self, name: str) -> None:
         self._prompts.pop(name, None)
-        self._kept.pop(name, None)
-        self._unstore(name)
+        if self._kept.pop(name, None):
+            self._unstore(name)
+            self._share_room()
 
     def _unstore(self, name: str) -> None:
         if self._vault and name in self._stored:
             self._stored.remove(name)
             with contextlib.suppress(OSError):
                 self._vault.erase(name)
-
-
-def _worth(entry: _Entry) -> tuple[bool, float]:
-    """The kernel's room goes first to the latest that are paid for."""
-    return isinstance(entry, Paid), entry.until_s
 
 
 def _brief(book: Book) -> KeptBook:

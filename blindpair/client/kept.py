@@ -4,6 +4,7 @@ from blindpair.base.codec import Message
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Acceptance
 from blindpair.protocol.privacy_pass import Credit
+from blindpair.protocol.roster import Roster
 
 
 class KeptBook(Message):
@@ -25,3 +26,6 @@ class Named(Message):
     committee: Committee
     named_at_s: float
     has_forged: bool
+
+    def is_listed_in(self, roster: Roster) -> bool:
+        return all(map(roster.machine, (*self.committee.members, *self.committee.judges)))

@@ -255,7 +255,7 @@ class Request:
             roster, number = choice.roster, self.book.number(now_s)
             missing, given = self._stop - have, self._query.input_length(self.output)
             ask = Ask(
-                roster.epoch, roster.version, choice.committee, missing, left_s, number, given
+                choice.epoch, roster.version, choice.committee, missing, left_s, number, given
             )
             shown = None if number else self.book.acceptance
             ask = replace(ask, model=self._query.model.digest, acceptance=shown)
@@ -456,7 +456,7 @@ class Request:
     def _take_refusal(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         self._change(_Change.DECIDED)
         self.book.is_called_expired |= refusal.reason is Reason.TOKEN_EXPIRED
-        has_newer_epoch = choice.roster.epoch < self._shortlist.roster.epoch
+        has_newer_epoch = choice.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch
         if refusal.reason is Reason.UNAVAILABLE or is_outdated:
             self._step_down(choice, refusal, now_s)

@@ -39,8 +39,9 @@ class Choice:
 
     place: int
     committee: Committee
-    roster: Roster  # of the epoch in which it was drawn
+    roster: Roster  # of its `epoch`, unless an earlier agent drew it
     named_at_s: float
+    epoch: int  # in which it was drawn
 
     @property
     def operators(self) -> set[str]:
@@ -48,7 +49,7 @@ class Choice:
 
 
 class Shortlist:
-    """Those that were named `earlier` count. They can serve only if we have their roster."""
+    """Those that were named `earlier` count. They can serve if `roster` lists their machines."""
 
     def __init__(self, roster: Roster, secret: bytes, earlier: Sequence[Named] = ()) -> None:
         self.secret = secret
@@ -60,19 +61,19 @@ class Shortlist:
         self._forgers = {it.committee.members for it in earlier if it.has_forged}
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
-        self._gone = [it for it in earlier if it.epoch != roster.epoch]
-        for it in (it for it in earlier if it.epoch == roster.epoch):
-            self.named.append(Choice(len(self.named), it.committee, self.roster, it.named_at_s))
+        self._gone = [it for it in earlier if not it.is_listed_in(roster)]
+        for place, it in enumerate(it for it in earlier if it not in self._gone):
+            self.named.append(Choice(place, it.committee, self.roster, it.named_at_s, it.epoch))
 
     def counted_names(self, now_s: float) -> tuple[Named, ...]:
         ours = (
-            Named(it.roster.epoch, it.committee, it.named_at_s, self._has_forged(it))
+            Named(it.epoch, it.committee, it.named_at_s, self._has_forged(it))
             for it in self._counted(now_s)
         )
         return *(it for it in self._gone if now_s - it.named_at_s < MEMORY_S), *ours
 
     def wait_for_places_s(self, places: int, now_s: float) -> float:
-        """Until those whose roster we lack leave so many."""
+        """Until those whose keys we lack leave so many."""
         times_s = sorted((it.named_at_s for it in self._gone), reverse=True)
         return max([0, *(at_s + MEMORY_S - now_s for at_s in times_s[MAX_COMMITTEES - places :])])
 
@@ -142,7 +143,7 @@ class Shortlist:
         else:
             return None
         self._replaced = set(range(place)) - {choice.place for choice in counted}
-        self.named.append(Choice(place, committee, roster, now_s))
+        self.named.append(Choice(place, committee, roster, now_s, roster.epoch))
         return None if self._has_forged(self.named[-1]) else self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:

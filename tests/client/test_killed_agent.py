@@ -14,6 +14,7 @@ from blindpair.client.agent_socket import SOCKET_FILE, stop_in
 from blindpair.client.client import Client
 from blindpair.client.events import Paused
 from blindpair.client.keepsakes import Keepsakes
+from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.vault import Vault
 from blindpair.client.wallet import Wallet
 from blindpair.model import reference
@@ -109,16 +110,15 @@ async def test_nothing_goes_to_another_question_or_to_the_disk_and_stop_forgets(
 async def test_the_same_words_get_no_more_committees(front, home, monkeypatch):
     async def refusal():
         client = await next_client(front, home, 1)
-        with pytest.raises(Refused) as refused:
+        with pytest.raises(Refused):
             await answer(client, [])
         client.hang_up()
-        return refused.value
 
     front.say = (fisher := Fisher(tricks=("says UNAVAILABLE",))).say
     for front.epoch in (1, 1, 2):
-        wait_s = (await refusal()).retry_after_s
+        await refusal()
         assert len(fisher.offered) == 3
-    monkeypatch.setattr(clock, "now_s", lambda now_s=clock.now_s: now_s() + wait_s)
+    monkeypatch.setattr(clock, "now_s", lambda now_s=clock.now_s: now_s() + MEMORY_S)
     await refusal()
     assert len(fisher.offered) > 3
 
@@ -220,3 +220,14 @@ async def test_like_questions_that_come_again_at_once_each_find_their_own(
 async def slowly(replay_by, *arguments):
     await asyncio.sleep(0.01)
     return await replay_by(*arguments)
+
+
+async def test_its_committees_serve_it_though_an_epoch_has_begun_since(front, home):
+    await cut_short(front, home, second_opinion=True)
+    front.epoch += 1
+    client = await next_client(front, home)
+    assert await answer(client, [], second_opinion=True) == ANSWER
+    client.hang_up()
+    epochs = [it.question.manifest.terms.epoch for it in front.honest.accepted.values()]
+    assert (client.mirror.roster.epoch, front.honest.charges) == (2, 2)
+    assert 1 in epochs[2:]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from itertools import pairwise
+from random import Random
 from unittest import mock
 
 import pytest
@@ -66,6 +67,7 @@ class Line:
 
         with (
             fixed_randomness(),
+            mock.patch("random._urandom", Random(1).randbytes),
             mock.patch("blindpair.client.drift.os", urandom=bytes),
             mock.patch.object(poller.Poller, "_post", post),
             mock.patch.object(poller, "HIDES_AFTER_S", (WAIT_S, WAIT_S)),

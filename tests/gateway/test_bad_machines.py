@@ -108,7 +108,7 @@ def test_a_token_outlasts_a_try_that_finds_no_other_committee(trick: str) -> Non
 
 def go_to_an_honest_committee(world: Rehearsal, person: Person, liar: Volunteer) -> None:
     honest = next(it for it in iter(world.draw_committee, None) if liar.key not in it.members)
-    choice = Choice(1, honest, world.roster, world.now_s)
+    choice = Choice(1, honest, world.roster, world.now_s, world.roster.epoch)
     with mock.patch.object(person.request._shortlist, "choose", return_value=choice):
         persist(world, person)
     assert person.is_answered, person.request.error

@@ -149,7 +149,9 @@ def submission(
     tokens: int = 16,
 ) -> Submit:
     """A new question on any ticket. `send` gets it a booking."""
-    choice = Choice(0, committee or world.draw_committee(), world.roster, world.now_s)
+    choice = Choice(
+        0, committee or world.draw_committee(), world.roster, world.now_s, world.roster.epoch
+    )
     query = Query(world.model, world.random.randbytes(4).hex(), 1, tokens)
     offer = Offer((bytes(8),) * 4, bytes(8))
     question = Attempt(query, "", tokens, choice, offer, credit.holder, os.urandom(32)).question

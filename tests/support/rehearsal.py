@@ -185,7 +185,7 @@ class Rehearsal:
         padded = continuation(tokens, query.length).decode()
         shortlist = Shortlist(self.roster, self.random.randbytes(32))
         if committee:
-            choice = Choice(0, committee, self.roster, self.now_s)
+            choice = Choice(0, committee, self.roster, self.now_s, self.roster.epoch)
             shortlist.choose = lambda *_: choice  # type: ignore[method-assign]
         # A token that is passed in may be a copy. Tests sign further tickets with the plain mark.
         book = Book(credit, os.urandom(8)) if credit else Book(mint(issuer_key()), bytes(8))

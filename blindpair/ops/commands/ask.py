@@ -1,6 +1,7 @@
 """The asker's commands."""
 
 import contextlib
+import importlib
 import sys
 import threading
 from collections.abc import Callable
@@ -125,6 +126,8 @@ def _meanwhile(connect: Callable[[], "Connection"]) -> Future["Connection"]:
         except Exception as error:
             future.set_exception(error)
 
+    # An exit does wait for the imports. To end a thread inside a native module's would abort us.
+    threading.Thread(target=importlib.import_module, args=["blindpair.client.library"]).start()
     threading.Thread(target=work, daemon=True).start()
     return future
 
