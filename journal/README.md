@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 126 | 103 | 4 | 2 | 17 |
-| Of 0.5.0 | 207 | 156 | 4 | 1 | 46 |
+| New | 127 | 104 | 4 | 2 | 17 |
+| Of 0.5.0 | 211 | 160 | 4 | 1 | 46 |
 
 ### Wrong answers, and who can read
 

@@ -93,22 +93,25 @@ def test_so_does_a_second_try_that_follows_the_deadline() -> None:
     assert is_paid_once(world)
 
 
-@pytest.mark.parametrize("gateway", range(2))
+@pytest.mark.parametrize("is_same_gateway", [False, True])
 @pytest.mark.parametrize("tokens", [16, 100, 300])
 def test_a_holder_can_move_pay_to_accomplices_and_never_add_to_it(
-    gateway: int, tokens: int
+    is_same_gateway: bool, tokens: int
 ) -> None:
-    """It asks another question, on the token of one that has just been answered."""
+    """It asks another question, on the token of one that has just been answered.
+
+    The gateway that saw its fetches lets it deny only the last reply.
+    """
     world = Rehearsal(volunteers=24, gateways=2)
     person = world.ask()
     world.run_until(lambda: person.is_answered)
     paid = set(person.attempts[0].committee.members)
     accomplices = next(it for it in iter(world.draw_committee, None) if paid.isdisjoint(it.members))
-    core = world.cores[world.gateways[gateway].key]
+    [core] = (it for it in world.cores.values() if (it is world.core_of(person)) == is_same_gateway)
     send(world, submission(world, person.credit, 1, accomplices, tokens=tokens), core)
     world.close()
     assert is_paid_once(world)
-    assert pay_of(world, person) == {300 - tokens}
+    assert pay_of(world, person) == {300 if is_same_gateway and tokens > 75 else 300 - tokens}
 
 
 def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:
