@@ -1,0 +1,64 @@
+"""Restores without a replica's salvage. journal/finds/seals/ shows each on running nodes."""
+
+import shutil
+from unittest import mock
+
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.backup import add_up
+from blindpair.ledger.store import Store
+from blindpair.net.folder import Folder
+from blindpair.ops.accounts import Treasurer
+from blindpair.protocol import drawing
+from tests.support.backups import copy_of
+from tests.support.charges import enter, issued, publish_keys
+from tests.support.known_bugs import known_bug
+from tests.support.ledger import ledger
+
+__all__ = ["ledger"]
+
+DRAW = bytes(32)
+
+
+def treasurer_at(path, store):
+    office = mock.MagicMock(path=Folder(path).path, gather=mock.AsyncMock())
+    office.bundle().token_key_floor = office.keeper().progress.extent.floor = 0
+    return Treasurer(office, store)
+
+
+async def backup_of(store):
+    return mock.Mock(items=(await copy_of(store)).items, enclosed={})
+
+
+@known_bug("U-seals-1", "the group's key has not signed")
+async def test_a_code_outlives_a_restore_by_an_early_copy_of_the_office(ledger, tmp_path):
+    Folder(office := tmp_path / "office").signer()
+    shutil.copytree(office, early := tmp_path / "early")
+    async with await ledger.empty_store() as store:
+        backup = await backup_of(store)
+        signature = await signed(office, store)
+    shutil.copy(office / "members", early)  # An issuer's salvage has as much.
+    async with await ledger.empty_store() as store:
+        await treasurer_at(early, store).restore([backup])
+        await treasurer_at(early, store).grant("alder", 5, "again")
+        await Accounts(store).draw("alder", 1, DRAW, 0, signature)
+        assert await Accounts(store).balance("alder") == 4
+
+
+@known_bug("U-seals-2", "an honest issuer is accused")
+async def test_tokens_from_a_grant_after_the_backup_are_not_called_minted(ledger, tmp_path):
+    async with await ledger.empty_store() as store:
+        backup = await backup_of(store)
+        await treasurer_at(tmp_path, store).grant("alder", 5, "later")
+        await Accounts(store).draw("alder", 1, DRAW, 0, await signed(tmp_path, store))
+    async with await ledger.empty_store() as store, Store(ledger.settings_of("gateway")) as gateway:
+        await treasurer_at(tmp_path, store).restore([backup])
+        await publish_keys(ledger, 0)
+        await enter(gateway, issued())
+        sums = await add_up(store)
+    assert sums.charged == 1
+    assert not sums.minted, "an honest issuer is accused"
+
+
+async def signed(office, store):
+    (code,) = await treasurer_at(office, store).make_codes("alder", 1)
+    return drawing.read_authorization(drawing.authorization(code, 0, 1, DRAW))[1]
