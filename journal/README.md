@@ -411,7 +411,7 @@ The decisions, reviews and runs that go with them:
 - [Breaking the life of a request in protocol 7](breaking-offers.md)
 - [An independent attempt to break backups, salvages and restores](breaking-restores.md)
 - [Trying to break the clients' waits, and the complaints of gateways and dealers](breaking-waits.md)
-- [Chance in the suite, and checks that were eased](chance-and-eased-checks.md)
+- [Chance in the suite, and checks that were eased](chance-and-eased-checks.md), and [putting them back](putting-back-what-was-eased.md)
 - [Chance in the tests of the page and the client](chance-in-the-browser-tests.md)
 - [Two sets of fixes that wait to be merged](fixes-that-wait.md)
 - [Keys that live for an hour](keys-that-live-for-an-hour.md)
@@ -601,6 +601,12 @@ The decisions, reviews and runs that go with them:
 - [U-devices-5](bug-u-devices-5-a-paused-device-calls-its-agent-stuck.md): after a pause, a sound agent is called stuck, and the advice costs a credit. Fixed.
 - [U-devices-6](bug-u-devices-6-signing-in-again-forgets-a-paid-answer.md): signing in again can forget a paid answer. Fixed.
 - [U-devices-7](bug-u-devices-7-a-new-code-forgets-a-paid-answer.md): signing in with a new code forgets a paid answer. Fixed.
+- [U-eased-1](bug-u-eased-1-many-moves.md): a few slow pairs have half of all questions moved. **Open.** *Not reached.*
+- [U-eased-2](bug-u-eased-2-the-audit-path.md): the audit path is longer than its limit. **Open.** *Not reached.*
+- [U-eased-3](bug-u-eased-3-a-version-adds-pairs.md): a later version of a roster puts more pairs to work. **Open.** *Not reached.*
+- [U-eased-4](bug-u-eased-4-no-large-model.md): nothing is answered under a model of over 4 MiB. **Open.** *Not reached.*
+- [U-eased-5](bug-u-eased-5-a-rest-of-seventy-minutes.md): a rest lasts over an hour. **Open.** *Not reached.*
+- [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. **Open.** *Not reached.*
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.
 - [U-ledger-2](bug-u-ledger-2-mixed-releases.md): upgraded replicas refuse 0.5.0's registries, within one protocol. Fixed.
 - [U-offers-1](bug-u-offers-1-newcomers-take-a-retrys-memory.md): newcomers take the memory that a paid question needs for its retry. **Partly fixed.** *Not reached.*

@@ -30,12 +30,12 @@ So `make test` now has a worker for every six cores, and not every four. No test
 | `test_one_registry_cannot_halt_…` | It counted a word that the test before had left in the ledger, by reading | It empties the ledger first |
 | `test_a_ledger_that_takes_over_a_minute_…` | [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md) | Fixed |
 | `test_a_dealer_times_a_host_…` | It hung in one whole run. An earlier test in its process had left uvloop's handler of SIGTERM, so its pool could not end a forked child. A loop of such pools hangs too | Each test puts the handler back |
-| `test_two_wiped_disks_…` | In one whole run its first copy counted, so the ledger came back with no operator. By its disk and by reading, the write had reached the replica's own database as the cut healed, and the copy equalled that | A last write makes the copy differ. It then passed 3 of 3. Nobody else has checked this |
+| `test_two_wiped_disks_…` | In one whole run its first copy counted, so the ledger came back with no operator. By its disk and by reading, the write had reached the replica's own database as the cut healed, and the copy equalled that | A last write makes the copy differ. It then passed 3 of 3. [An independent review](putting-back-what-was-eased.md) found it as strict |
 | `test_a_witness_on_a_slow_line_…` | It failed once at a load near 100, and its output was lost | Not traced |
 
 ## Still eased
 
-- That reading of b2b8c582 also listed 26 eased promises, checkers and tests, as E-1 to E-26. E-18 and E-26 had been put back already. The others have not been gone through.
+- That reading of b2b8c582 also listed 26 eased promises, checkers and tests, as E-1 to E-26. E-18 and E-26 had been put back already. [A later review](putting-back-what-was-eased.md) went through the others, and through this list.
 - [The review](a-review-of-the-changed-tests.md) names three more. The ledger's single read and the page's seconds are back. The write that sets those ledgers up is still patient, and joins are still not counted as a ledger grows. What it says of second opinions, N-clients-8 and a wallet's first two tokens went when 7d611b12 was undone.
 - Protocol 7 and the sweep of the browser tests eased more. Three reviews name them: of [offers](breaking-offers.md), of [waits](breaking-waits.md) and of [the rest](the-tests-that-protocol-7-changed.md).
 - The simulator's seed 70 is no longer an expected failure.

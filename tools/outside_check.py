@@ -789,7 +789,8 @@ def suspensions(record: Record) -> Iterator[str]:
             yield f"exclusion: {machine[:8]} got work {lasted_s:.1f} s after it was struck off"
     paid_for: dict[str, list[Quarrel]] = {}
     for machine in sorted(honest_suspended(record), key=lambda key: (punished[key], key)):
-        if _has_no_seat_left(record, machine):
+        if _has_no_seat_left(record, machine) and not _grounds(record, machine):
+            yield f"suspension: {machine[:8]} was in no quarrel, and fell with its group"
             continue
         wishes = paid_for | {machine: _grounds(record, machine)}
         if _can_be_paid_for(wishes):

@@ -168,7 +168,7 @@ def bench_federation(
         violations, page = figures["violations"], out / "trial" / "report.html"
     else:
         report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
-        violations, page = report.violations, out / "report.html"
+        violations, page = report.broken, out / "report.html"
     typer.echo((out / STEADY_FILE).read_text(), nl=False)
     if violations:
         raise BlindpairError(f"promises were broken; see {page}")

@@ -20,10 +20,11 @@ def simulate(
 
     wanted, tally, failed = _parse_seeds(seeds), Counter[str](), list[int]()
     for result in runs.simulate(wanted, workers or cores()):
-        for line in (result.timeline if len(wanted) == 1 else []) + result.violations:
+        broken = result.violations + result.known_bugs
+        for line in (result.timeline if len(wanted) == 1 else []) + broken:
             typer.echo(f"seed {result.seed}: {line}", err=True)
         tally.update(result.tally)
-        failed += [result.seed] if result.violations else []
+        failed += [result.seed] if broken else []
     summary = {"schedules": len(wanted), "failed_seeds": sorted(failed)}
     typer.echo(json.dumps(summary | {"tally": dict(sorted(tally.items()))}, indent=2))
     if failed:

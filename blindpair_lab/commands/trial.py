@@ -107,7 +107,7 @@ def conclude(report: "Report", out: Path) -> None:
         typer.echo(
             f"{verdict:6}  {name} is {condition.figure}; the limit is {condition.limit:g}", err=True
         )
-    if report.violations:
-        shown = "\n  ".join(report.violations[:_VIOLATIONS_SHOWN])
+    if report.broken:
+        shown = "\n  ".join(report.broken[:_VIOLATIONS_SHOWN])
         raise BlindpairError(f"promises were broken; see {out / 'report.html'}\n  {shown}")
     typer.echo(f"Every promise held: see {out / 'report.html'}", err=True)

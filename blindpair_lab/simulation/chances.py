@@ -5,6 +5,7 @@ It may fail only if no such way existed for long enough. What that still lets pa
 journal/bug-n-pace-3-any-fault-excused-every-failure.md.
 """
 
+import copy
 import math
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
@@ -16,7 +17,7 @@ from blindpair.protocol import lengths
 from blindpair.protocol.assignment import MAX_COMMITTEES, MEMBERS
 from blindpair_lab.simulation.schedule import Harm, ScheduledFault
 from blindpair_lab.trial.checker import DEADLINE_S
-from blindpair_lab.trial.history import History, Record
+from blindpair_lab.trial.history import Conduct, History, Record
 from blindpair_lab.trial.violations import Kind, Violation
 from blindpair_lab.workloads.workload import Ask
 
@@ -59,10 +60,10 @@ class Chances:
         named: list[Named],
     ) -> None:
         self._history, self._machines, self._named = history, list(machines), named
-        self.stranded: list[Record] = []  # by the known bug N-pace-4
         self._names = {key: each.name for each in history.volunteers for key in each.keys}
         self._colluders = {each.name for each in history.volunteers if each.colludes}
-        self._outages = [*_outages(played), *self._exclusions()]
+        self._faults = list(_outages(played))
+        self._outages = [*self._faults, *_exclusions(history.volunteers)]
         self._restarts = [(at_s, name) for at_s, each, name in played if each.harm in _RESTARTS]
 
     def needless_failures(self) -> Iterator[Violation]:
@@ -75,8 +76,10 @@ class Chances:
                     yield from self._needless_failure(first, record, ask)
 
     def _needless_failure(self, first: Record, record: Record, ask: Ask) -> Iterator[Violation]:
-        forgers = self._places_of_forgers(first)
+        subject = f"ask {record.ask}"
+        forgers = self._places_of_forgers(first, record.ended_at or math.inf)
         if len(forgers) >= MAX_COMMITTEES:
+            yield Violation(Kind.KNOWN_BUG, subject, "failed, as all its committees forged (K-30)")
             return
         needed_s = _START_S
         if record.accepted_at is not None:
@@ -84,16 +87,18 @@ class Chances:
         had_s = self._served_s(record)
         # Admission must not take what would not finish even if nothing were to go wrong.
         if had_s < min(needed_s, DEADLINE_S):
+            if self._had_no_honest_one_rested()._served_s(record) >= min(needed_s, DEADLINE_S):
+                yield Violation(Kind.KNOWN_BUG, subject, "failed, as honest machines rested (K-20)")
             return
         needed = self._in_all_its_committees(record, forgers)
         if self._served_s(record, needed) < min(needed_s, had_s):
-            self.stranded.append(record)
+            yield Violation(Kind.KNOWN_BUG, subject, "was stranded by one machine (N-pace-4)")
         else:
             said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
-            yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
+            yield Violation(Kind.NEEDLESS_FAILURE, subject, said)
 
-    def _places_of_forgers(self, record: Record) -> set[int]:
-        forgers = [stop.committee for each in record.tries for stop in each.stops]
+    def _places_of_forgers(self, record: Record, by_s: float) -> set[int]:
+        forgers = [it.committee for each in record.tries for it in each.stops if it.at <= by_s]
         return {
             choice.place
             for _, client, choice in self._named
@@ -170,15 +175,21 @@ class Chances:
             for relay in self._of("relay")
         )
 
-    def _exclusions(self) -> Iterator[_Outage]:
-        """Whether these were deserved is for the checks of exclusion to say."""
-        for each in self._history.volunteers:
-            yield from (_Outage(each.name, "", rest.at, rest.until_at) for rest in each.rests)
-            if each.suspended_at is not None:
-                yield _Outage(each.name, "", each.suspended_at, math.inf)
+    def _had_no_honest_one_rested(self) -> "Chances":
+        chances, volunteers = copy.copy(self), self._history.volunteers
+        cheaters = (each for each in volunteers if each.corruptions or each.colludes)
+        chances._outages = [*self._faults, *_exclusions(cheaters)]
+        return chances
 
     def _of(self, role: str) -> list[str]:
         return [name for name in self._machines if name.startswith(role)]
+
+
+def _exclusions(volunteers: Iterable[Conduct]) -> Iterator[_Outage]:
+    for each in volunteers:
+        yield from (_Outage(each.name, "", rest.at, rest.until_at) for rest in each.rests)
+        if each.suspended_at is not None:
+            yield _Outage(each.name, "", each.suspended_at, math.inf)
 
 
 def _outages(played: list[Played]) -> Iterator[_Outage]:

@@ -34,7 +34,7 @@ from blindpair_lab.trial.metering import MeteredCaller
 from blindpair_lab.trial.people import Person, address_of
 from blindpair_lab.trial.report import retries_of
 from blindpair_lab.trial.rests import Rests
-from blindpair_lab.trial.violations import Kind, Violation
+from blindpair_lab.trial.violations import Kind, Violation, worded
 from blindpair_lab.trial.witness import add_reading, books_of, removal_in
 from blindpair_lab.workloads.workload import Ask
 
@@ -87,13 +87,11 @@ class Scenario:
             *chances.needless_failures(),
             *self._node_violations(),
         ]
-        known = {
-            "stranded by one machine": len(chances.stranded),
-        }
         return Result(
             seed=self._schedule.seed,
-            violations=list(map(str, found)),
-            tally=dict(self._tally(history)) | known,
+            violations=worded(found, are_known=False),
+            known_bugs=worded(found, are_known=True),
+            tally=dict(self._tally(history)),
             fingerprint=self._world.wires.fingerprint,
             timeline=[f"{at_s:8.3f} {text}" for at_s, text in sorted(self._timeline(history))],
         )
@@ -252,7 +250,7 @@ class Scenario:
         tally = Counter[str](record.outcome for record in history.records)
         tally.update(f"fault: {each.harm.value}" for _, each, _ in self._faults.played)
         tally["retries"] = sum(map(retries_of, history.records))
-        tally.update(f"asked again: {it.sequel.outcome}" for it in history.records if it.sequel)
+        tally.update(f"asked again: {it.tries[-1].outcome}" for it in history.records if it.sequel)
         tries = [each for record in history.records for each in record.tries]
         tally["in parts"] = sum(bool(each.parts) for each in tries)
         tally["stopped by the device"] = sum(len(each.stops) for each in tries)

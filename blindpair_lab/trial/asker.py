@@ -20,7 +20,7 @@ from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair_lab.trial.accounts import padded
 from blindpair_lab.trial.checker import DEADLINE_S
-from blindpair_lab.trial.history import Attempt, Outcome, Piece, Record, Stop
+from blindpair_lab.trial.history import Outcome, Piece, Record, Stop
 from blindpair_lab.trial.metering import MeteredCaller
 from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import spell
@@ -115,16 +115,15 @@ class Asker:
 
     async def _ask_again(self, client: Client) -> None:
         """Until it is not refused, since only then does it show what its token is still worth."""
-        record, attempts = self.record, list[Attempt]()
         until_at = self._now() + _PERSISTS_S
         while self._now() < until_at:
-            hint_s = record.tries[-1].retry_after_s
-            if not hint_s or hint_s > _LONGEST_HINT_S:
+            last = self.record.tries[-1]
+            if not last.retry_after_s or last.retry_after_s > _LONGEST_HINT_S:
                 return
-            await asyncio.sleep(hint_s)
-            record.sequel = Record(record.ask, self._now(), attempts=attempts)
-            await _Try(self._ask, record.sequel, self._now).run(client)
-            if record.sequel.outcome != "refused":
+            await asyncio.sleep(last.retry_after_s)
+            last.sequel = Record(last.ask, self._now())
+            await _Try(self._ask, last.sequel, self._now).run(client)
+            if last.sequel.outcome != "refused":
                 return
 
     def _take_stock(self, wallet: _OneToken) -> None:
@@ -226,7 +225,7 @@ class _Try:
             case events.Stopped(committee, index):
                 record.stops.append(Stop(now, [key.hex() for key in committee.members], index))
             case events.InParts():
-                record.was_told_of_parts = True
+                record.was_told_of_parts |= not self._is_in_parts
             case events.Accepted(_, stop):
                 self._accepted_at.append(now)
                 record.accepted_at = self._accepted_at[0]

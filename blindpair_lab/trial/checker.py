@@ -11,6 +11,7 @@ from blindpair_lab.workloads.workload import Ask
 
 DEADLINE_S = 90.0
 COMMITTEES_SHOWN = 3
+MOST_PARTS = 7
 LONGEST_WAIT_S = 2.0  # for the batch and the ledger together
 _RECOVERS_WITHIN_S = 15.0  # of its return, a machine has caught up, and its callers have found it
 _LEAVE_IT_WHOLE = ("cheat", "collude")
@@ -76,12 +77,16 @@ def _check_ending(record: Record, ask: Ask) -> Findings:
 
 
 def _check_parts(record: Record, ask: Ask, always_whole: int) -> Findings:
-    if not any(each.parts for each in record.tries):
+    tries = record.tries
+    first = next((at for at, each in enumerate(tries) if each.parts), None)
+    if first is None:
         return
     if ask.max_tokens <= always_whole:
         yield Kind.NEEDLESS_PARTS, f"came in parts, although it has only {ask.max_tokens} tokens"
-    if not any(each.was_told_of_parts for each in record.tries):
-        yield Kind.NEEDLESS_PARTS, "came in parts, and its asker was not told"
+    if not any(each.was_told_of_parts for each in tries[: first + 1]):
+        yield Kind.NEEDLESS_PARTS, "came in parts, and its asker was not told first"
+    if (count := max(len(each.spans) for each in tries)) > MOST_PARTS:
+        yield Kind.NEEDLESS_PARTS, f"came in {count} parts"
 
 
 def _check_stops(record: Record, history: History) -> Findings:

@@ -8,9 +8,8 @@ for as long as that one does.
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import pairwise, permutations
-from statistics import median_low
 
 from blindpair_lab.trial.history import Attempt, Blow, Conduct, Corruption, History, Rest
 from blindpair_lab.trial.violations import Findings, Kind
@@ -20,8 +19,10 @@ CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
 DEMANDED_WITHIN_S = 19.0  # more, for an opening that is withheld
 RUNS_ON_S = 15.0  # at most, a resting machine's attempts: the wait for a verdict, and a batch
 HOST_PRICE = 3  # in seats, of a host in a failed check
+GROUP_SHARE = 0.05  # of the seats, or twice an even share
 _LOGGED_WITHIN_S = 2.0  # of one another, the lines that one registry logs for one change
 _HARMLESS = ("cheat", "collude", "join", "leave", "starve")
+_VOID_COMPLAINT, _NO_VERDICT = _KNOWN_BUGS = ("D9", "K-33")
 
 Span = tuple[float, float]
 
@@ -33,46 +34,59 @@ def check_conduct(history: History, volunteer: Conduct) -> Findings:
         yield Kind.HONEST_EVICTED, "had corrupted nothing"
     if objection := next(_objections_to_rests(history, volunteer), None):
         yield Kind.HONEST_SUSPENDED, objection
-    if (took_s := exclusion_s(history, volunteer)) is not None and took_s > EXCLUSION_S:
+    else:
+        yield from _check_suspension(history, volunteer)
+    if (took_s := exclusion_s(history, volunteer) or 0) > EXCLUSION_S:
         yield Kind.LATE_EXCLUSION, f"could get work {took_s:.1f} s after it lied"
+    elif (took_s := exclusion_s(history, volunteer, [_NO_VERDICT]) or 0) > EXCLUSION_S:
+        yield Kind.KNOWN_BUG, f"stayed in for {took_s:.1f} s after it lied ({_VOID_COMPLAINT})"
+    elif (took_s := exclusion_s(history, volunteer, []) or 0) > EXCLUSION_S:
+        yield Kind.KNOWN_BUG, f"was not evicted {took_s:.1f} s after a signed lie ({_NO_VERDICT})"
 
 
-def exclusion_s(history: History, volunteer: Conduct) -> float | None:
+def exclusion_s(
+    history: History, volunteer: Conduct, but_for: Container[str] = _KNOWN_BUGS
+) -> float | None:
     """A lie costs a machine all its work. A signed one also evicts it, and any other parts it from
-    its victim."""
+    its victim. The time that the known bugs in `but_for` explain is left out."""
     if volunteer.only_drops:
         return None
     lies = [lie for lie in volunteer.corruptions if _was_checked(history, volunteer, lie)]
-    times_s = [_until_out_s(history, volunteer, lie) for lie in lies]
+    times_s = [_until_out_s(history, volunteer, lie, but_for) for lie in lies]
     if volunteer.signs_its_lies:
-        times_s += _until_evicted_s(history, volunteer, lies)
+        times_s += _until_evicted_s(history, volunteer, lies, but_for)
     else:
         times_s += [_until_separated_s(history, volunteer, lie) for lie in lies]
     return max(times_s, default=None)
 
 
-def _until_out_s(history: History, liar: Conduct, lie: Corruption) -> float:
+def _until_out_s(
+    history: History, liar: Conduct, lie: Corruption, but_for: Container[str]
+) -> float:
     """Until it is both out and given no more work. That needs neither judges nor the ledger."""
     ends = (liar.rests_from, liar.evicted_at, liar.stopped_at, history.ended_at)
     worked_at = (attempt.at for attempt in history.attempts_with(liar))
     out_at = max([min(at for at in ends if at is not None), *worked_at])
-    return _counted_s(history, lie.at, out_at, _void_spans(history, liar, lie))
+    return _counted_s(history, lie.at, out_at, _void_spans(history, liar, lie, but_for))
 
 
-def _until_evicted_s(history: History, liar: Conduct, lies: list[Corruption]) -> Iterator[float]:
+def _until_evicted_s(
+    history: History, liar: Conduct, lies: list[Corruption], but_for: Container[str]
+) -> Iterator[float]:
     ends = (liar.evicted_at, liar.stopped_at, history.ended_at)
     out_at = min(at for at in ends if at is not None)
     for lie in lies:
-        if not (_lacks_two_judges(history.blows, lie) or _is_beyond_the_judges(history, liar, lie)):
+        is_left_out = _NO_VERDICT in but_for and _is_beyond_the_judges(history, liar, lie)
+        if not (_lacks_two_judges(history.blows, lie) or is_left_out):
             # The dealers' view opens without any rest.
             is_host = liar.keys.intersection(_committee(history, liar, lie)[:2])
-            void_spans = _void_spans(history, liar, lie) if is_host else []
+            void_spans = _void_spans(history, liar, lie, but_for) if is_host else []
             yield _counted_s(history, lie.at, out_at, void_spans)
     # Even if each lie might have gone unchecked, an eviction shows that one did not.
     if liar.evicted_at is not None:
         worked_at = max([out_at, *(attempt.at for attempt in history.attempts_with(liar))])
         for lie in [each for each in liar.corruptions if each.at <= liar.evicted_at][-1:]:
-            yield _counted_s(history, lie.at, worked_at, _void_spans(history, liar, lie))
+            yield _counted_s(history, lie.at, worked_at, _void_spans(history, liar, lie, but_for))
 
 
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
@@ -98,11 +112,15 @@ def _had_forging_dealers(history: History, liar: Conduct, lie: Corruption) -> bo
     return sum(any(it.manifest == lie.manifest for it in each.forgeries) for each in dealers) == 2
 
 
-def _void_spans(history: History, liar: Conduct, lie: Corruption) -> list[Span]:
+def _void_spans(
+    history: History, liar: Conduct, lie: Corruption, but_for: Container[str]
+) -> list[Span]:
     """While a party to its quarrel was out for another's lie, which is the known bug D9.
 
     That one must have gone out just then. Had it been earlier, the attempt should have ended.
     """
+    if _VOID_COMPLAINT not in but_for:
+        return []
     others, spans = _parties(history, liar, lie) - liar.keys, list[Span]()
     for party in (each for each in history.volunteers if each.keys & others):
         rests = (it for it in party.rests if not any(map(liar.has_key, it.parties[:2])))
@@ -264,15 +282,27 @@ def _objections_to_rests(history: History, volunteer: Conduct) -> Iterator[str]:
             yield f"rested from {rest.at:.1f} s, and for longer than its cheater"
         elif _lacks_its_denial(history, parties, cheaters, rest) and volunteer in parties[2:]:
             yield f"rested from {rest.at:.1f} s as a dealer, though no check had failed"
-    if (at := volunteer.suspended_at) is not None:
-        spans = [(it.at, it.until_at) for it in volunteer.rests]
-        # A roster may lag behind the log, but a rest that has long ended is no ground for it.
-        if not any(
+
+
+def _check_suspension(history: History, volunteer: Conduct) -> Findings:
+    if (at := volunteer.suspended_at) is None:
+        return
+
+    def is_within(spans: Iterable[Span]) -> bool:
+        """A roster may lag behind the log, but a rest that has long ended is no ground for it."""
+        return any(
             from_at <= at
             and _counted_s(history, until_at, at, history.ledger_outages) <= EXCLUSION_S
-            for from_at, until_at in (*spans, *_without_seats(history, volunteer))
-        ):
-            yield f"was suspended at {at:.1f} s, in no quarrel, and its group had seats left"
+            for from_at, until_at in spans
+        )
+
+    if is_within((it.at, it.until_at) for it in volunteer.rests):
+        return
+    said = f"was suspended at {at:.1f} s, in no quarrel"
+    if is_within(_without_seats(history, volunteer)):
+        yield Kind.KNOWN_BUG, f"{said}, since its group had no seat left (K-20)"
+    else:
+        yield Kind.HONEST_SUSPENDED, f"{said}, and its group had seats left"
 
 
 def _cheaters_among(history: History, parties: list[Conduct], rest: Rest) -> Iterator[Conduct]:
@@ -284,8 +314,10 @@ def _cheaters_among(history: History, parties: list[Conduct], rest: Rest) -> Ite
 
     for liar in parties[:2]:
         for lie in (each for each in liar.corruptions if each.at <= rest.at):
-            if not _committee(history, liar, lie):  # Then we know only that it has one victim.
-                yield from [liar] * (len(parties) == 2)
+            if not _committee(history, liar, lie):  # It was told in one of its attempts so far.
+                begun = (each for each in history.attempts_with(liar) if each.at <= lie.at)
+                placed = (Corruption(lie.at, each.manifest) for each in begun)
+                yield from [liar] * any(are_all_of(_couple(history, liar, it)) for it in placed)
             elif not liar.only_drops:
                 yield from [liar] * are_all_of(_parties(history, liar, lie))
             elif liar is parties[0]:  # a false accuser
@@ -322,9 +354,8 @@ def _lacks_its_denial(
 
 
 def _without_seats(history: History, volunteer: Conduct) -> list[Span]:
-    """When its kin may have used up their cap, which is no less than a usual group."""
-    present = (each for each in history.volunteers if each.operator and each.stopped_at is None)
-    cap = max(2, median_low(Counter(each.group for each in present).values() or [0]))
+    """When its kin may have used up their cap."""
+    cap = _least_cap(history)
     kin = [
         _seats_spent(each)
         for each in history.volunteers
@@ -336,6 +367,18 @@ def _without_seats(history: History, volunteer: Conduct) -> list[Span]:
 
     moments = sorted({at for its in kin for span, _ in its for at in span})
     return [span for span in pairwise(moments) if spent_at(span[0]) >= cap]
+
+
+def _least_cap(history: History) -> int:
+    """A group's share of the seats that its cap leaves, among those that every listing has had."""
+    named = [each for each in history.volunteers if each.operator]
+    blows = (blow for blow in history.blows if blow.fault.do not in ("cheat", "collude"))
+    struck = {name for blow in blows for name in blow.victims}
+    steady = (each for each in named if each.stopped_at is None and each.name not in struck)
+    sizes = Counter(each.group for each in steady).values()
+    share = max(GROUP_SHARE, 2 / max(4, len({each.group for each in named})))
+    fits = (n for n in range(sum(sizes)) if n <= share * sum(min(size, n) for size in sizes))
+    return max([2, *fits])
 
 
 def _seats_spent(volunteer: Conduct) -> list[tuple[Span, int]]:

@@ -69,7 +69,7 @@ class Record(msgspec.Struct):
     error: str | None = None
     # When each was accepted and ended, if the answer came in parts.
     parts: list[tuple[float, float]] | msgspec.UnsetType = msgspec.UNSET
-    was_told_of_parts: bool = False
+    was_told_of_parts: bool = False  # before the first was accepted
     token: str | None = None
     tokens_taken: int = 0  # out of the wallet, less those that were put back
     client_bytes: int = 0  # of HTTP bodies until it ended, with a roster and a model of its own
@@ -77,12 +77,12 @@ class Record(msgspec.Struct):
     attempts: list[Attempt] = []
     replays: list[Replay] = []
     replay_tokens: int = 0  # the output that those got, all told
-    sequel: "Record | None" = None  # the last time that the same words were asked again
+    sequel: "Record | None" = None  # the next time that the same words were asked again
     charged_at: float | None = None  # when it heard that the ledger had saved a ticket
 
     @property
     def tries(self) -> "list[Record]":
-        return [self, self.sequel] if self.sequel else [self]
+        return [self, *self.sequel.tries] if self.sequel else [self]
 
     @property
     def spans(self) -> list[tuple[float, float]]:

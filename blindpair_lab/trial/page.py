@@ -55,8 +55,8 @@ def render(report: Report, records: list[Record]) -> str:
 
 
 def _heading(report: Report) -> Iterator[str]:
-    if report.violations:
-        yield f'<h1 class="broken">Promises broken: {len(report.violations)}</h1>'
+    if report.broken:
+        yield f'<h1 class="broken">Promises broken: {len(report.broken)}</h1>'
     else:
         yield '<h1 class="held">Every promise held</h1>'
     if missed := report.missed_conditions:
@@ -68,7 +68,7 @@ def _heading(report: Report) -> Iterator[str]:
     )
     if not report.ledger_checked:
         yield '<p class="broken">The ledger had no majority, so its last charges are unchecked.</p>'
-    for violation in report.violations[:_VIOLATIONS_SHOWN]:
+    for violation in report.broken[:_VIOLATIONS_SHOWN]:
         yield f'<p class="broken">{escape(violation)}</p>'
 
 

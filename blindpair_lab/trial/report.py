@@ -12,7 +12,7 @@ from blindpair_lab.trial.exclusion import exclusion_s
 from blindpair_lab.trial.history import Blow, Conduct, History, Record
 from blindpair_lab.trial.service import Condition, Losses, percentile
 from blindpair_lab.trial.setbacks import added_s_by_fault
-from blindpair_lab.trial.violations import Kind, Violation
+from blindpair_lab.trial.violations import Kind, Violation, worded
 
 
 @dataclass(frozen=True)
@@ -109,6 +109,7 @@ class Report(msgspec.Struct, kw_only=True):
     cover_charged: int
     round_trip_ms: float | None  # None where the lab does not set it
     faults: list[Blow]
+    known_bugs: list[str] = []  # further violations, which docs/KNOWN-ISSUES.md explains
     link_rate: float | None = None
     link_chance: float | None = None
     link_interval: tuple[float, float] | None = None
@@ -118,6 +119,10 @@ class Report(msgspec.Struct, kw_only=True):
     link_pair_chance: float | None = None
     link_coalitions: dict[str, Linking] = {}
     audit: Privacy | None = None
+
+    @property
+    def broken(self) -> list[str]:
+        return self.violations + self.known_bugs
 
     @property
     def missed_conditions(self) -> list[str]:
@@ -197,7 +202,8 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
             (sum(bool(it.pieces) for it in r.replays) for r in records), default=0
         ),
         ledger_checked=history.is_settled,
-        violations=[str(violation) for violation in violations],
+        violations=worded(violations, are_known=False),
+        known_bugs=worded(violations, are_known=True),
         conditions=service.conditions(records, wrong, honest_evicted),
         cores=cores(),
         volunteers=plan.volunteers,

@@ -31,6 +31,8 @@ class Kind(enum.Enum):
     LEAK = "leak"
     BLIND_AUDIT = "blind audit"
     NEEDLESS_FAILURE = "needless failure"
+    # Broken just as one of docs/KNOWN-ISSUES.md breaks it. The detail ends with that bug's name.
+    KNOWN_BUG = "known bug"
 
 
 @dataclass(frozen=True)
@@ -44,3 +46,8 @@ class Violation:
 
 
 Findings = Iterator[tuple[Kind, str]]
+
+
+def worded(violations: list[Violation], *, are_known: bool) -> list[str]:
+    """Known bugs are listed apart, so that they hide no new one."""
+    return [str(each) for each in violations if (each.kind is Kind.KNOWN_BUG) == are_known]

@@ -89,12 +89,14 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
 
 
 @pytest.mark.parametrize("seed", [1, 2, 4])
-@pytest.mark.parametrize("exchanges", [9, 7])
-def test_300_tokens_are_admitted_between_homes_50_ms_apart(exchanges: int, seed: int) -> None:
+@pytest.mark.parametrize(("exchanges", "waiting_s"), [(9, 0), (9, 0.235), (7, 0.235)])
+def test_300_tokens_are_admitted_between_homes_50_ms_apart(
+    exchanges: int, waiting_s: float, seed: int
+) -> None:
     """With seven exchanges, 50 ms of each token's time are the line's jitter."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(seed)):
         world = Metered(seats=20, exchanges_per_token=exchanges)
-    world.waiting_s = 0.235
+    world.waiting_s = waiting_s
     world.set_pace(0.24, round_trip_ms=50)
     for _ in range(40):
         world.ask()

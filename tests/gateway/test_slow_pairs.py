@@ -8,6 +8,7 @@ import pytest
 from blindpair.gateway.attempt import Ending, Progress
 from blindpair.protocol.polls import Offer, Reply
 from blindpair.volunteer.pace import Promise
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -133,6 +134,22 @@ def test_newcomers_step_past_a_pair_that_is_known_to_be_slow() -> None:
     world.finish()
     assert all(person.is_answered for person in later)
     assert all(each.committee.hosts != slow for person in later for each in person.attempts)
+
+
+@known_bug("U-eased-1", "questions were moved")
+def test_moves_are_a_small_share_of_the_attempts() -> None:
+    """Each move shows a question to another committee."""
+    world = busy_world(people=40)
+    world.run(2)
+    pairs = world.roster.pairs[:5]
+    slowed = [person for person in world.people if person.attempts[-1].committee.hosts in pairs]
+    for person in slowed:
+        world.slow_down(person, _SLOW_S)
+    world.finish()
+    assert all(person.is_answered for person in world.people)
+    assert moves(world) > 0
+    assert len(slowed) > 8
+    assert moves(world) <= 8, f"{moves(world)} of 40 questions were moved"
 
 
 def test_a_client_that_cannot_follow_a_move_keeps_its_committee() -> None:

@@ -16,6 +16,7 @@ from blindpair.protocol.polls import Ask, Poll, Refusal
 from blindpair.volunteer.pace import Promise
 from blindpair_lab.trial.service import ADAPTED_AFTER_S
 from tests.support import rehearsal
+from tests.support.known_bugs import known_bug
 from tests.support.metered import Metered, SharedProcessor
 from tests.support.mishaps import restart
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
@@ -145,9 +146,21 @@ def test_when_three_quarters_of_the_processor_are_taken_all_who_were_accepted_fi
     assert all(person.is_answered for person in starve(0.25))
 
 
-def test_when_nine_tenths_are_taken_nobody_fails_who_asked_over_5_s_later() -> None:
-    accepted = starve(0.1)
-    later = [person for person in accepted if person.asked_at_s >= 46]
+@pytest.fixture(scope="module")
+def on_a_tenth() -> list[Person]:
+    return starve(0.1)
+
+
+@known_bug("K-31", "accepted asks failed")
+def test_when_nine_tenths_are_taken_at_most_55_fail(on_a_tenth: list[Person]) -> None:
+    failed = sum(not person.is_answered for person in on_a_tenth)
+    assert failed <= 55, f"{failed} accepted asks failed"
+
+
+def test_when_nine_tenths_are_taken_nobody_fails_who_asked_over_5_s_later(
+    on_a_tenth: list[Person],
+) -> None:
+    later = [person for person in on_a_tenth if person.asked_at_s >= 46]
     assert later
     assert all(person.is_answered for person in later)
 

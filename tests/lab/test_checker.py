@@ -164,6 +164,11 @@ def volunteer(conduct: Conduct) -> Plant:
 LATE_WORK = [Attempt(6.0, "m5", COMMITTEE), Attempt(35.5, "m2", ["x", "b", "c", "d"])]
 PAUSED = record(0, outcome="failed", retry_after_s=10.0)
 LIED_TO = changed(misreported=frozenset({"m8"}))
+SIGNED_AND_REFUSED = Record(
+    0, 22, None, 23, "refused", 1.0, attempts=[Attempt(22, "m7", COMMITTEE)]
+)
+SIGNED_AND_REFUSED.sequel = Record(0, 24, 25, 26, "hung_up")
+REFUSED_IN_BETWEEN = Record(0, 20, None, 21, "refused", 1.0, sequel=SIGNED_AND_REFUSED)
 PLANTS: dict[str, tuple[Plant, Kind]] = {
     "a wrong token": (stream((0, "abc"), (3, "dXf")), Kind.WRONG_TOKEN),
     "a token too many": (stream((0, "abcdefg")), Kind.WRONG_TOKEN),
@@ -179,6 +184,19 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
     "a late first part": (in_parts((1, 91.1), (92, 100)), Kind.LATE_END),
     "a late last part": (in_parts((1, 80), (82, 172.1)), Kind.LATE_END),
     "parts without a warning": (in_parts((1, 4), (6, 8), was_told=False), Kind.NEEDLESS_PARTS),
+    "a warning only after the parts": (
+        both(
+            in_parts((1, 4), (6, 8), was_told=False),
+            PAUSED,
+            record(0, sequel=Record(0, 20, 21, 22, "hung_up", was_told_of_parts=True)),
+        ),
+        Kind.NEEDLESS_PARTS,
+    ),
+    "an eighth part": (in_parts(*((at, at + 1) for at in range(1, 9))), Kind.NEEDLESS_PARTS),
+    "a refusal of a signed ticket, between two other tries": (
+        both(PAUSED, record(0, sequel=REFUSED_IN_BETWEEN)),
+        Kind.UNFAIR_CHARGE,
+    ),
     "parts of an answer that is always whole": (
         both(in_parts((1, 4), (6, 8)), changed(always_whole=6)),
         Kind.NEEDLESS_PARTS,
@@ -454,7 +472,9 @@ def test_only_a_fault_on_its_committee_at_that_moment_can_hide_a_corruption(
 
 
 @pytest.mark.parametrize("again", ["xbcd", "xcbd", "cdxb"])
-@pytest.mark.parametrize(("again_at", "kinds"), [(30.0, []), (36.0, [Kind.LATE_EXCLUSION])])
+@pytest.mark.parametrize(
+    ("again_at", "kinds"), [(30.0, [Kind.KNOWN_BUG]), (36.0, [Kind.LATE_EXCLUSION])]
+)
 def test_a_pair_that_stalls_must_get_no_more_work(
     again: str, again_at: float, kinds: list[Kind]
 ) -> None:
@@ -479,6 +499,15 @@ def test_a_liar_that_signs_nothing_must_get_no_work_with_anyone(
     assert (
         check(replace(clean(), volunteers=among(liar), cover_attempts=later)) == []
     ) == is_in_time
+
+
+def found_in(history: History, subject: str | None = None) -> set[Kind | str]:
+    """The kinds of violation, and the names of known bugs."""
+    return {
+        each.detail.rpartition("(")[2][:-1] if each.kind is Kind.KNOWN_BUG else each.kind
+        for each in check(history)
+        if subject in (None, each.subject)
+    }
 
 
 def rest(at: float, parties: str, until_at: float = math.inf, registry: str = "") -> list[Rest]:
@@ -548,11 +577,13 @@ def test_no_fault_excuses_a_suspension_for_stalls(role: Target) -> None:
 
 
 @pytest.mark.parametrize(
-    ("evicted", "usual_size", "is_allowed"), [(4, 4, True), (3, 4, False), (4, 5, False)]
+    ("evicted", "usual_size", "is_known"),
+    [(8, 4, True), (7, 4, False), (4, 4, False), (8, 5, False)],
 )
-def test_a_group_may_fall_only_once_it_has_no_seat_left(
-    evicted: int, usual_size: int, is_allowed: bool
+def test_a_groups_fall_is_a_known_bug_only_once_it_has_no_seat_left(
+    evicted: int, usual_size: int, is_known: bool
 ) -> None:
+    """Each of three groups may have half of the seats."""
     honest = replace(HONEST, suspended_at=20.0, operator="g/h")
     kin = [
         Conduct(f"kin{at}", frozenset(), [Corruption(1, "")], 2.0, operator="g/i")
@@ -560,20 +591,20 @@ def test_a_group_may_fall_only_once_it_has_no_seat_left(
     ]
     others = [Conduct("", frozenset(), [], None, operator=name) for name in "pq" * usual_size]
     history = replace(clean(), volunteers=[honest, *kin, *others])
-    assert (check(history) == []) == is_allowed
+    assert found_in(history) == {"K-20" if is_known else Kind.HONEST_SUSPENDED}
 
 
 @pytest.mark.parametrize(
-    ("out_at", "back_at", "may_stay_in"),
+    ("out_at", "back_at", "is_known"),
     [(3, math.inf, True), (-10.1, math.inf, False), (8.1, math.inf, False), (3, 20, False)],
 )
-def test_a_liar_may_stay_in_only_while_its_victim_has_just_lost_its_voice(
-    out_at: float, back_at: float, may_stay_in: bool
+def test_a_liar_that_stays_in_is_a_known_bug_only_if_its_victim_has_just_lost_its_voice(
+    out_at: float, back_at: float, is_known: bool
 ) -> None:
     """Its victim b rests for another's lie."""
     liar, victim = replace(UNSIGNED, rests=[]), resting("b", rest(out_at, "be", back_at))
-    found = check(replace(clean(), volunteers=among(liar, victim)))
-    assert (Kind.LATE_EXCLUSION not in {each.kind for each in found}) == may_stay_in
+    found = found_in(replace(clean(), volunteers=among(liar, victim)), liar.name)
+    assert found == {"D9" if is_known else Kind.LATE_EXCLUSION}
 
 
 @pytest.mark.parametrize(("convicts", "may_stay_in"), [("c", False), ("cd", True), ("b", True)])
@@ -608,16 +639,21 @@ def test_a_suspension_does_for_a_signed_lie_only_if_an_earlier_conflict_kept_it_
     assert (Kind.LATE_EXCLUSION not in {each.kind for each in check(history)}) == is_in_time
 
 
-@pytest.mark.parametrize(("forgers", "is_in_time"), [("cd", True), ("c", False), ("bc", False)])
-def test_or_if_both_its_dealers_forged_that_attempt(forgers: str, is_in_time: bool) -> None:
+@pytest.mark.parametrize(("forgers", "is_known"), [("cd", True), ("c", False), ("bc", False)])
+def test_a_signed_lie_beside_two_forging_dealers_needs_its_eviction(
+    forgers: str, is_known: bool
+) -> None:
     liar = replace(CHEATER, evicted_at=None, rests=rest(26, "bxcd"))
     forgery = [Corruption(2, "m0")]
     ring = [Conduct(key, frozenset(key), [], None, forgeries=forgery) for key in forgers]
-    assert (check(replace(clean(), volunteers=among(liar, *ring))) == []) == is_in_time
+    found = found_in(replace(clean(), volunteers=among(liar, *ring)))
+    assert found == {"K-33" if is_known else Kind.LATE_EXCLUSION}
 
 
 @pytest.mark.parametrize(("forgers", "is_allowed"), [("cd", True), ("c", False)])
-def test_and_then_its_partner_may_be_suspended_too(forgers: str, is_allowed: bool) -> None:
+def test_its_partner_may_rest_for_as_long_as_both_of_those_dealers(
+    forgers: str, is_allowed: bool
+) -> None:
     partner, forgery = resting("b", rest(26, "bxcd")), [Corruption(2, "m0")]
     ring = [replace(resting(key, partner.rests), forgeries=forgery) for key in forgers]
     assert (check(replace(clean(), volunteers=among(CHEATER, partner, *ring))) == []) == is_allowed

@@ -3,18 +3,18 @@
 import json
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 from unittest import mock
 
 import pytest
 
-from blindpair_lab.simulation.chances import Chances, Played
+from blindpair_lab.simulation.chances import Chances, Named, Played
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.scenario import Scenario
 from blindpair_lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm, ScheduledFault
-from blindpair_lab.trial.history import Attempt, Piece, Record
-from blindpair_lab.trial.violations import Kind
+from blindpair_lab.trial.history import Attempt, Conduct, Piece, Record, Rest, Stop
+from blindpair_lab.trial.violations import Kind, Violation
 from blindpair_lab.workloads.workload import Ask
 from tests.support import planted_bugs as bugs
 from tests.support.known_bugs import known_bug
@@ -160,28 +160,51 @@ def test_only_a_second_try_may_end_undecided_and_only_if_it_had_no_way(
 
 
 _BLIP = (5, ScheduledFault(5, Harm.SLOW, "relay", 1, delay_s=0.1), "relay-1")
-_SUSPENDED = [mock.Mock(keys=[], rests=[], suspended_at=5, colludes=False)]
-_SUSPENDED[0].name = "volunteer-0"
+
+
+def findings(
+    ask: Ask,
+    outcome: Any = "failed",
+    played: Sequence[Played] = (),
+    volunteers: Sequence[Conduct] = (),
+    named: Sequence[Named] = (),
+    **fields: Any,
+) -> list[Violation]:
+    machines = ["gateway-0", "relay-0", "relay-1", *(f"volunteer-{it}" for it in range(4))]
+    pieces = [Piece(3 + second, 5 * second, "?" * 5) for second in range(3)]
+    record = Record(0, 0, 2, 88, outcome, pieces=pieces, **fields)
+    history = mock.Mock(asks=[ask], records=[record], volunteers=volunteers, roster_outages=[])
+    return [*Chances(history, [*played], machines, [*named]).needless_failures()]
 
 
 @pytest.mark.parametrize(
-    ("ask", "outcome", "played", "volunteers"),
+    ("ask", "outcome", "played"),
     [
-        pytest.param(Ask("?", 100, 0, 0, replay_early=True), "failed", [], [], id="spent twice"),
-        pytest.param(Ask("?", 400, 0, 0), "failed", [_BLIP], [], id="a blip at a spare relay"),
-        pytest.param(Ask("?", 100, 0, 0), "failed", [], _SUSPENDED, id="an honest one suspended"),
-        pytest.param(Ask("?", 100, 0, 0), "refused", [], [], id="refused on an idle network"),
+        pytest.param(Ask("?", 100, 0, 0, replay_early=True), "failed", [], id="spent twice"),
+        pytest.param(Ask("?", 400, 0, 0), "failed", [_BLIP], id="a blip at a spare relay"),
+        pytest.param(Ask("?", 100, 0, 0), "refused", [], id="refused on an idle network"),
     ],
 )
 @known_bug("N-pace-3", "it was excused")
 def test_nothing_else_excuses_an_ask_that_went_unanswered(
-    ask: Ask, outcome: Any, played: list[Played], volunteers: list[object]
+    ask: Ask, outcome: Any, played: list[Played]
 ) -> None:
-    machines = ["gateway-0", "relay-0", "relay-1", *(f"volunteer-{it}" for it in range(4))]
-    pieces = [Piece(3 + second, 5 * second, "?" * 5) for second in range(3)]
-    record = Record(0, 0, 2, 88, outcome, pieces=pieces)
-    history = mock.Mock(asks=[ask], records=[record], volunteers=volunteers, roster_outages=[])
-    assert [*Chances(history, played, machines, []).needless_failures()], "it was excused"
+    assert findings(ask, outcome, played), "it was excused"
+
+
+@pytest.mark.parametrize("how", [{"suspended_at": 5}, {"rests": [Rest(5, ())]}])
+def test_a_failure_for_want_of_an_honest_machine_is_reported(how: dict[str, Any]) -> None:
+    honest = Conduct("volunteer-0", frozenset(), [], None, **how)
+    [found] = findings(Ask("?", 100, 0, 0), volunteers=[honest])
+    assert (found.kind, found.detail[-6:]) == (Kind.KNOWN_BUG, "(K-20)")
+
+
+@pytest.mark.parametrize(("at", "kind"), [(20, Kind.KNOWN_BUG), (100, Kind.NEEDLESS_FAILURE)])
+def test_only_forgeries_that_came_before_a_failure_can_explain_it(at: float, kind: Kind) -> None:
+    choices = [mock.Mock(place=it, committee=mock.Mock(members=[bytes([it])])) for it in range(3)]
+    stops = [Stop(at, [f"0{place}"], 0) for place in range(3)]
+    named: list[Named] = [(1, "client-0", choice) for choice in choices]
+    assert [it.kind for it in findings(Ask("?", 100, 0, 0), named=named, stops=stops)] == [kind]
 
 
 def test_the_command_replays_one_seed_with_its_timeline() -> None:

@@ -46,6 +46,11 @@ def test_a_host_that_signs_several_lies_takes_no_partner_with_it() -> None:
     assert tally["suspensions"] == 0
 
 
+def test_nor_does_it_with_an_unchanged_gateway() -> None:
+    tally = play(staged.a_host_would_sign_three_lies, 6)
+    assert (tally["evictions"], tally["suspensions"]) == (6, 0)
+
+
 def test_a_liar_and_its_victim_are_kept_apart_without_the_ledger() -> None:
     assert play(staged.a_host_signs_no_lie_while_the_roster_cannot_change, 20)["unsigned lies"] > 0
 

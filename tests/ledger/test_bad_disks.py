@@ -15,6 +15,7 @@ from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.recovery import Flaw
 from blindpair.ledger.store import Store
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, patched
 from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
 from tests.support.ledger_storm import MAY_DIE_JOINING, MORTAL, UNSEATED, die_joining
@@ -30,6 +31,7 @@ from tests.support.one_write import (
     assert_nobody_answers,
     assert_recovers_alone,
     assert_sound,
+    has_stopped,
     logged,
     save,
     stop_with_the_leader_ahead,
@@ -96,6 +98,7 @@ async def stop_while_c_has_no_vote(rig: Rig) -> None:
     rig.ledger.kill(*set(rig.ledger.everyone) - {C})
 
 
+@known_bug("N-ledger-6", "it waited for an operator")
 async def test_two_full_disks_beside_a_dead_join_lose_nothing(tmp_path: Path) -> None:
     """Only two of etcd's four voters can run, so it waits until either has room."""
     async with rigged(tmp_path, patched(MAY_DIE_JOINING, MAY_BE_FULL)) as rig:
@@ -104,9 +107,10 @@ async def test_two_full_disks_beside_a_dead_join_lose_nothing(tmp_path: Path) ->
             rig.disk(index).root.with_name("full").touch()
         rig.ledger.start(*rig.ledger.everyone)
         await logged(rig, D, "Furthest")
-        await assert_nobody_answers(rig)
+        needs_operator = await has_stopped(rig)
         rig.disk(A).root.with_name("full").unlink()
         await assert_sound(rig, A, C, D, E)
+    assert not needs_operator, "it waited for an operator"
 
 
 @pytest.mark.parametrize("seats", [3, 5])

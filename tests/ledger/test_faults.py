@@ -13,6 +13,7 @@ from blindpair.ledger.records import Group, Totals, Transfer
 from blindpair.ledger.replica.disk import Disk
 from blindpair_lab.bench.books import MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, check, loaded
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress
 from tests.support.ledger_storm import DAMAGES
@@ -48,6 +49,7 @@ async def test_random_faults_lose_or_double_no_charge(tmp_path: Path) -> None:
         await storm(0, 3, rig, load, damages=tuple(each for each in DAMAGES if each != "full"))
 
 
+@known_bug("N-ledger-12", "a join began again", is_race=True)
 async def test_a_ledger_grows_from_three_to_five_under_load(tmp_path: Path) -> None:
     """Then the newcomers and one founder have all of it."""
     with LocalLedger(tmp_path) as ledger:
@@ -59,7 +61,7 @@ async def test_a_ledger_grows_from_three_to_five_under_load(tmp_path: Path) -> N
                 ledger.start(ledger.grow())
                 await ledger.serving(*ledger.everyone)
             ledger.kill(*ledger.everyone)
-            joins = [ledger.said(each).count('"join"') for each in (3, 4)]  # One may begin twice.
+            joins = [ledger.said(each).count('"join"') for each in (3, 4)]
             assert all(joins)
             for each in ledger.replicas[:2]:
                 shutil.rmtree(Disk(each.folder).root)
@@ -67,6 +69,7 @@ async def test_a_ledger_grows_from_three_to_five_under_load(tmp_path: Path) -> N
             await progress(load)
             assert (await load.finish()).violations == []
         assert [ledger.said(each).count('"join"') for each in (2, 3, 4)] == [0, *joins]
+    assert joins == [1, 1], "a join began again"
 
 
 @pytest.mark.parametrize(

@@ -1,9 +1,11 @@
 """Replicas are sent a database in turn, while the fifth, which could check it, is away."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 from blindpair.ledger.founding import vouch
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, patched
 from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
 from tests.support.one_write import (
@@ -13,8 +15,8 @@ from tests.support.one_write import (
     C,
     D,
     E,
-    assert_nobody_answers,
     assert_sound,
+    has_stopped,
     logged,
     save,
 )
@@ -60,6 +62,7 @@ async def test_three_sound_replicas_serve_though_one_was_sent_a_database(tmp_pat
         await assert_sound(rig, A, B, C)
 
 
+@known_bug("N-ledger-6", "it waited for an operator")
 async def test_two_wiped_disks_beside_two_unchecked_copies_lose_no_write(tmp_path: Path) -> None:
     """Only the copies still hold it, and E's log looks sound."""
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS, MAY_BE_SLOW)) as rig:
@@ -76,11 +79,13 @@ async def test_two_wiped_disks_beside_two_unchecked_copies_lose_no_write(tmp_pat
         rig.wipe(A)
         rig.wipe(B)
         rig.ledger.start(*EVERYONE)
-        await logged(rig, E, "wait_for_operator")
-        await assert_nobody_answers(rig)
-
-        rig.ledger.kill(C, D)  # as the runbook says
-        for index in (C, D):
-            vouch(rig.ledger.replicas[index])
-        rig.ledger.start(C, D)
+        with contextlib.suppress(TimeoutError):
+            await logged(rig, E, "wait_for_operator")
+        if needs_operator := await has_stopped(rig):
+            assert "wait_for_operator" in rig.ledger.said(E)
+            rig.ledger.kill(C, D)  # as the runbook says
+            for index in (C, D):
+                vouch(rig.ledger.replicas[index])
+            rig.ledger.start(C, D)
         await assert_sound(rig)
+    assert not needs_operator, "it waited for an operator"

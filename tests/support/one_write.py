@@ -79,10 +79,21 @@ async def assert_recovers_alone(rig: Rig) -> None:
     assert not any("wait_for_operator" in rig.ledger.said(each) for each in rig.ledger.everyone)
 
 
-async def assert_nobody_answers(rig: Rig) -> None:
+async def replies(rig: Rig) -> set[object]:
     reads = (read(rig, index) for index in rig.ledger.everyone)
     found = await asyncio.gather(*reads, return_exceptions=True)
-    assert all(isinstance(each, Unavailable) for each in found), found
+    return {each for each in found if not isinstance(each, Unavailable)}
+
+
+async def assert_nobody_answers(rig: Rig) -> None:
+    assert await replies(rig) == set()
+
+
+async def has_stopped(rig: Rig) -> bool:
+    """Whoever does answer must have the write."""
+    found = await replies(rig)
+    assert found <= {VALUE}, found
+    return not found
 
 
 async def spoil(rig: Rig, index: int) -> None:

@@ -84,11 +84,13 @@ def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
 
 
 def a_host_signs_three_lies_before_its_verdict(schedule: Schedule) -> Schedule:
-    """Beside one partner, which has had no part in them.
-
-    Its gateway is slow to end the pair's attempts, or the first lie would prevent the others.
-    """
+    """Its gateway is slow to end the pair's attempts, or the first lie would prevent the others."""
     substitute(Rests, _may_return=lambda rests, key, *_: key not in rests._beyond_hope)
+    return a_host_would_sign_three_lies(schedule)
+
+
+def a_host_would_sign_three_lies(schedule: Schedule) -> Schedule:
+    """Beside one partner, which has had no part in them."""
     random, liars = Random(f"tricks {schedule.seed}"), list[Cheater]()
     lies = random.choices([Trick.OPENING, Trick.CHECK, Trick.OUTPUT], k=3)
 

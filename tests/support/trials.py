@@ -66,6 +66,6 @@ def but_for_long_waits(violations: Iterable[str]) -> list[str]:
 
 def assert_promises_held(trial: Trial) -> None:
     assert but_for_long_waits(trial.report["violations"]) == [], trial.report["violations"]
-    assert trial.code == bool(trial.report["violations"])
+    assert trial.code == bool(trial.report["violations"] or trial.report["known_bugs"])
     assert trial.report["ledger_checked"]
     assert all(blow["victims"] for blow in trial.report["faults"]), trial.report["faults"]

@@ -269,6 +269,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("c was suspended, and never lied", suspending("c") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("d was suspended, and never lied", suspending("d") | kin_evicted(3)),
+    ("d was in no quarrel, and fell with its group", suspending("d") | kin_evicted(4)),
     ("30.1 s after it lied", {"stall": QUARREL, "work": C_AGAIN | {"at": 132.1}}),
     ("to one who was out", {"stall": QUARREL, "again": LIED_AGAIN, "work": C_AGAIN}),
     ("was suspended, and never lied", suspending("b", "d", "e") | TWO_VICTIMS),
@@ -474,7 +475,6 @@ def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_ful
     assert judged(suspending("b", "d") | {"stall": QUARREL | {"machine": "d"}}) == []
     assert judged(suspending("c") | {"stall": QUARREL, "work": C_AGAIN | {"at": 132}}) == []
     assert judged(suspending("b", "c", "d") | {"lie": {"committee": COMMITTEE}}) == []
-    assert judged(suspending("d") | kin_evicted(4)) == []
     assert judged(freed(verdict_at=115)) == []
     assert judged(MADE_UP | listing(x=["rogue/1", "volunteer"], d=["rogue/2", "volunteer"])) == []
     assert judged({"stall": STALL, "parted": PARTED, "work": C_AGAIN}) == []

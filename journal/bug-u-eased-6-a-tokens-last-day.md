@@ -1,0 +1,9 @@
+# U-eased-6: a wallet gives its tokens up a day early
+
+**Found by** [an independent review](putting-back-what-was-eased.md) of the promises and checks that had been eased.
+
+**How it showed.** Twelve hours before the second change of key, a wallet with good tokens drew and paid for more. The guide says that a token lasts until that change.
+
+**Cause.** `_lasting_keys` in `client/wallet.py` keeps a day for retries. A charged token now keeps its later tickets after its key is retired, so only one whose first ticket is still in doubt needs that margin. Two promises meet here: PROTOCOL asks for that day.
+
+**Open.** No fix has been run. `test_a_token_lasts_until_the_second_change_of_key`, in `tests/bugs/test_open_promises.py`, is expected to fail.

@@ -1,0 +1,86 @@
+"""Promises of docs/PROMISES.md that the code was built not to keep."""
+
+import time
+from random import Random
+
+from msgspec.structs import replace
+
+from blindpair.mpc.job import Side
+from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.roster import CROWDED, Certificate, sign_version
+from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
+from blindpair_lab.cheating.orders import Orders, Trick
+from tests.client.test_every_token_is_checked import on_a_large_model
+from tests.client.test_wallet import wallet_of
+from tests.judge.test_rulings import dossiers
+from tests.registry import test_timetable
+from tests.support.front import ANSWER, answer
+from tests.support.known_bugs import known_bug
+from tests.support.quarrels import Town
+from tests.support.rig import Rig
+
+
+@known_bug("K-20", "is in no quarrel")
+def test_a_machine_in_no_quarrel_does_not_rest_with_its_group():
+    town = Town(cap=3)
+    bystander = town.add(f"{town.volunteers[0].group}/bystander")
+    town.turn(after_s=1)
+    assert town.out() == set()
+    town.fail_check(1, 0, 2, 3)
+    assert town.out() >= {0, 1, 2, 3}
+    assert bystander not in town.out(), "it is in no quarrel"
+
+
+@known_bug("K-33", "BadEvidence: this is not the view that the accused signed")
+def test_a_signed_lie_beside_two_forging_dealers_is_convicted(tmp_path):
+    rig, ring, lies = Rig(), Ring(tmp_path / "ring"), []
+    committee = rig.committee()
+    ring.recruit(Coalition.DEALERS, committee.dealers)
+    for dealer in committee.dealers:
+        rig.restart(dealer, Colluder(ring, lambda _: committee, lambda _: None).engine)
+    liar = committee.members[Seat.HOST_A]
+    rig.restart(liar, Cheater(lambda: Orders(1, (Trick.OPENING,)), lies.append, Random(0)).engine)
+    asking = rig.ask(committee)
+    rig.until(lambda: len(asking.ended) >= 3)
+    rig.wait(0.5)
+    assert lies
+    assert dossiers(rig, asking)[Side.A].rule() == liar
+
+
+@known_bug("U-eased-3", "more pairs work")
+def test_a_later_version_of_a_roster_only_removes_or_separates():
+    federation = test_timetable.four(40)
+    roster = test_timetable.Town(federation).roster
+    before = roster.working_pairs()
+    version = replace(roster.signed.certificate.version, number=CROWDED)
+    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
+    roster.amend(Certificate(version, tuple(enumerate(signatures))))
+    assert roster.working_pairs() == before, "more pairs work"
+
+
+@known_bug("U-eased-4", "choose a smaller")
+async def test_a_large_model_gets_a_second_opinion_by_default(front):
+    front.federation.config = on_a_large_model(front.federation.config)
+    client = await front.client(tokens=2)
+    assert await answer(client, [], None) == ANSWER
+    assert front.honest.charges == 2
+
+
+@known_bug("U-eased-5", "it still rests")
+def test_a_resting_machine_is_taken_back_within_the_hour():
+    town = Town().accuse((0, 1))
+    assert town.turn(after_s=3599).out() == {0, 1}
+    assert town.turn(after_s=3601).out() == set(), "it still rests"
+
+
+@known_bug("U-eased-6", "it paid for more")
+async def test_a_token_lasts_until_the_second_change_of_key(issuers):
+    wallet, federation = wallet_of(issuers), issuers.federation
+    await wallet.top_up(issuers.roster)
+    paid = await issuers.paid()
+    issuers.publish(0, 1)
+    since_s = time.time() - federation.config.rules.token_key_s + 12 * 3600
+    federation.publication = replace(federation.publication, token_key_since_s=int(since_s))
+    await wallet.take(federation.roster())
+    assert await issuers.paid() == paid, "it paid for more, though its tokens were good"
