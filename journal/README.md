@@ -416,7 +416,7 @@ The decisions, reviews and runs that go with them:
 - [Two sets of fixes that wait to be merged](fixes-that-wait.md)
 - [Keys that live for an hour](keys-that-live-for-an-hour.md)
 - [One state for a replica](one-state-for-a-replica.md)
-- [The promises that 0.5.0 replaced, weakened or dropped](promises-that-0-5-0-changed.md)
+- [The promises that 0.5.0 replaced, weakened or dropped](promises-that-0-5-0-changed.md), and [a verdict on each of 144](a-verdict-on-each-promise.md)
 - [Receipts in tickets](receipts-in-tickets.md)
 - [The offer is the acceptance](the-offer-is-the-acceptance.md)
 - [The outside check of 0.5.0](the-outside-check-of-0-5-0.md)
