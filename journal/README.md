@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 127 | 104 | 4 | 2 | 17 |
-| Of 0.5.0 | 213 | 160 | 4 | 1 | 48 |
+| Of 0.5.0 | 219 | 160 | 4 | 1 | 54 |
 
 ### Wrong answers, and who can read
 

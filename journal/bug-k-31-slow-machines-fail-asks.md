@@ -6,4 +6,4 @@
 
 **Cause.** Not traced.
 
-**Open.** No fix has been run. `test_when_nine_tenths_are_taken_at_most_55_fail`, in `tests/gateway/test_surge.py`, is expected to fail: 56 of 193 do.
+**Open.** No fix has been run. `test_when_nine_tenths_are_taken_all_who_were_accepted_finish`, in `tests/gateway/test_surge.py`, is expected to fail: 54 of 185 do not.

@@ -39,7 +39,7 @@ The histories of seeds 1 to 200, on the nodes of 56b481dd, were judged by the st
 | E-19 | The suite's trials pass a start that waited under 10 s | **Not put back in the suite,** where a busy disk would fail it by chance. `trial` itself exits with 1 at 2 s, and G9's test fails every time |
 | | An ask 1 s after the ledger is cut need not be refused | The old test was wrong for tickets. No gateway can know of the cut so soon, and an ask that has signed must not be called refused. It must finish, and be charged only after the cut. One 3 s later must be refused |
 | E-20, E-22 | Passing cases became expected failures | They still ask for the promise, and fail strictly. They are D9 and C13 |
-| E-21 | At most 55 failures, and at most 8 moves | Both are back, and fail: 56 (K-31) and 21 (U-eased-1) |
+| E-21 | At most 55 failures, and at most 8 moves | Both are back. The first gave 56, and passes with 54 since N-pace-8's fix, in each of three runs. That any fail is K-31. The second fails with 21 (U-eased-1) |
 | E-23 | Homes were rehearsed only with nine exchanges | Back: seven pass since N-pace-7's fix. The old case of nine, with no waiting, runs again too. Seven with no waiting is a wrong input, since it books the line's time as the processor's |
 | E-24 | The staged liar's gateway was slowed | The case with an unchanged gateway is back beside it. Only the slow one lets the liar tell several lies |
 | | A lower bound on the odds fell from 1.794% to 1.773% | The old one was wrong. It drew a host's partner from a set that included the host |

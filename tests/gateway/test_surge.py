@@ -151,10 +151,13 @@ def on_a_tenth() -> list[Person]:
     return starve(0.1)
 
 
-@known_bug("K-31", "accepted asks failed")
 def test_when_nine_tenths_are_taken_at_most_55_fail(on_a_tenth: list[Person]) -> None:
-    failed = sum(not person.is_answered for person in on_a_tenth)
-    assert failed <= 55, f"{failed} accepted asks failed"
+    assert sum(not person.is_answered for person in on_a_tenth) <= 55
+
+
+@known_bug("K-31", "accepted asks failed")
+def test_when_nine_tenths_are_taken_all_who_were_accepted_finish(on_a_tenth: list[Person]) -> None:
+    assert all(person.is_answered for person in on_a_tenth), "accepted asks failed"
 
 
 def test_when_nine_tenths_are_taken_nobody_fails_who_asked_over_5_s_later(
