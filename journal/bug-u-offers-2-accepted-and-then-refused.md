@@ -15,6 +15,6 @@
 **Fix.** An ask that has been accepted outwaits any refusal, and draws or asks again, while a decision could still come before its deadline. Only then does it fail, with a hint. The page already tries again after a refusal.
 A gateway could instead read the ledger before its offer, but the ledger would then see the tokens of refused questions.
 
-**Tests.** In `test_an_ask_whose_token_proves_spent_goes_on_drawing`, of `tests/client/test_leaving.py`, the issuers come back after 30 s, and the question is answered. It fails without the fix. The expected failure in `tests/client/test_client.py` now passes.
+**Tests.** In `test_an_ask_whose_token_proves_spent_goes_on_drawing`, of `tests/client/test_leaving.py`, the issuers come back after 30 s, and the question is answered. It fails without the fix. The expected failure in `tests/client/test_client.py` now passes. `tests/tools/test_record.py` had required the refusal, and now requires a failure, whose second try is refused.
 
 **Cost.** If no issuer comes back, the asker hears so up to 45 s later.

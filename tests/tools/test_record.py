@@ -51,6 +51,6 @@ async def test_a_try_lists_every_token_that_it_carried(
     client.hang_up()
 
     lines = [json.loads(line) for line in capsys.readouterr().out.splitlines()]
-    assert [line["outcome"] for line in lines if line["is"] == "end"] == ["refused"]
+    assert [line["outcome"] for line in lines if line["is"] == "end"] == ["failed", "refused"]
     listed = [line["token"] for line in lines if line["is"] == "token"]
     assert listed == [it.token.id.hex() for it in minted]
