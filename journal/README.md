@@ -526,8 +526,8 @@ The decisions, reviews and runs that go with them:
 - [T-ledger-8](bug-t-ledger-8-a-dead-join-filled-the-disk.md): an interrupted join filled the disk with its own files. Fixed.
 - [T-ledger-9, T-review-8](bug-t-ledger-9-a-full-ledger-refused-repeats.md): a full ledger refused paid repeats, later tickets and revocations. Fixed.
 - [T-ledger-10](bug-t-ledger-10-a-damaged-copy.md): one damaged file stopped an issuer or a registry at every start. Fixed.
-- [T-ledger-11](bug-t-ledger-11-a-slow-leader.md): one slow disk at the leader holds up every charge, and it keeps the lead. **Open.** *Not reached.*
-- [T-ledger-12](bug-t-ledger-12-a-new-code-holds-up-draws.md): with 40,000 codes, making or revoking one holds up every member's draws for some seconds. **Open.** *Not reached.*
+- [T-ledger-11](bug-t-ledger-11-a-slow-leader.md): one slow disk at the leader holds up every charge, and it keeps the lead. Fixed.
+- [T-ledger-12](bug-t-ledger-12-a-new-code-holds-up-draws.md): with 40,000 codes, making or revoking one holds up every member's draws for some seconds. Fixed.
 - [T-operators-1](bug-t-operators-1-old-copies-turned-the-keys-back.md): after three servers came back from old copies, a restore turned the token keys back. Fixed.
 - [T-operators-2](bug-t-operators-2-a-restore-forgot-the-amendments.md): after the loss of the registries' servers, a restore forgot every amendment. Fixed.
 - [T-operators-3](bug-t-operators-3-a-stopped-network-was-well.md): `status` exited with 0 on a local network that was stopped. Fixed.
@@ -535,7 +535,7 @@ The decisions, reviews and runs that go with them:
 - [T-operators-5](bug-t-operators-5-an-amendment-turned-the-keys-back.md): an amendment that was published while the ledger was lost turned the token keys back. Fixed.
 - [T-operators-6](bug-t-operators-6-an-amendment-saved-once.md): a group whose disk was full for seconds never followed that amendment. Fixed.
 - [T-operators-7](bug-t-operators-7-new-keys-for-three-replicas.md): one amendment with new keys for three groups stopped the ledger. Fixed.
-- [T-operators-8](bug-t-operators-8-status-took-a-handshake-for-service.md): `status` said that all was well while every question was refused. Fixed, but for a gap. *Not reached.*
+- [T-operators-8](bug-t-operators-8-status-took-a-handshake-for-service.md): `status` said that all was well while every question was refused. Fixed.
 - [T-operators-10](bug-t-operators-10-a-second-cover-group.md): a second cover group halved the cover. Fixed.
 - [T-operators-11, T-review-2](bug-t-operators-11-two-floors.md): voiding only the older token key jammed the wallets that held its tokens. Fixed.
 - [T-operators-12](bug-t-operators-12-a-founding-could-not-be-repeated.md): `office found` on a nearly full disk could not be run again. Fixed.
@@ -623,7 +623,7 @@ The decisions, reviews and runs that go with them:
 - [U-office-10](bug-u-office-10-damaged-codes-go-unseen.md): an issuer with damaged codes refuses every draw, and `status` says that all is well. Fixed.
 - [U-office-11](bug-u-office-11-a-refused-join-deletes-the-keys.md): a `join` that is refused deletes the machine's keys. Fixed.
 - [U-operators-1](bug-u-operators-1-a-bundle-saved-in-the-folder.md): a bundle that is saved into the group's folder skips every check, and stops a restore. Fixed.
-- [U-operators-2](bug-u-operators-2-a-replaced-server-stops-a-restore.md): a server that is replaced by the runbook during a restore keeps the new ledger from starting. Fixed, but for a gap. *Not reached.*
+- [U-operators-2](bug-u-operators-2-a-replaced-server-stops-a-restore.md): a server that is replaced by the runbook during a restore keeps the new ledger from starting. Fixed.
 - [U-operators-3](bug-u-operators-3-old-seats-stop-a-restore.md): once a seat has changed, one server that comes back from its copy stops a restore. Fixed.
 - [U-operators-4](bug-u-operators-4-publishing-reaches-nobody.md): `amendment publish` says that an amendment takes effect, though no registry has it. Fixed.
 - [U-operators-5](bug-u-operators-5-a-restore-for-the-former-groups.md): an office that has run no command since an amendment makes the new ledger for the former groups. Fixed.
@@ -649,4 +649,5 @@ The decisions, reviews and runs that go with them:
 - [U-turns-1](bug-u-turns-1-no-pause-in-one-thread.md): a thread's second question left with no pause. Fixed.
 - [U-turns-2](bug-u-turns-2-a-queue-that-only-pauses.md): callers with short timeouts could pause for ever. Fixed.
 - [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
+- [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md): a second try at a restore salvaged the abandoned ledger. Fixed.
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.

@@ -30,3 +30,14 @@ The note that tells a copied database from its own goes with the data, so a copy
 On real replicas under writes, it killed all three just as the joiner found the difference, and none of 611 confirmed writes was lost. With a rewound old self beside the rotten database, the ledger waited for operators.
 
 **An independent review** followed the taking back through a stand-in, an interrupted promotion and a crash between its steps, on paper, and found no loss. If the copy's note is dropped, the damaged value is served and the test fails.
+
+## In protocol 7
+
+**The third of those ways works after all,** since each record bears the revision of its write. A copy that two databases match checks that every record as old as its last checked database is in that too. It then asks the one that differs for the digest and number of its records of that age. If the number is the same and the digest is not, three disks contradict one. That one counts as a bad disk, and two matches will do (`ledger/replica/hindsight.py`).
+To let any two outvote one would be simpler, but two disks that rot alike would then win. `test_two_that_rot_alike_do_not_outvote_the_third_by_two_copies` guards that.
+
+**Tests.** The former expected failure, `test_one_rotten_database_is_survived_while_two_are_far_behind`, read once, within 5 s of the first comparison. It now waits until all five serve the true value, and requires that only the rotten one gave way. Its old steps are in `test_a_record_that_two_have_missed_rots_in_a_third`, which is expected to fail.
+
+**Cost.** In that state only, each copy reads two whole databases at each comparison, and the one that differs reads its own.
+
+**Still open:** damage to a newer record, damage that changes the number of records, and a ledger of three seats.

@@ -18,3 +18,10 @@
 **Cost.** The first call after a failed one takes one more round trip between replicas. A replica in a repair may need room for a third copy.
 
 **What is left.** The second two can still be overwritten: if a snapshot falls within that minute and the leader then restarts, or if a caller sends 5,000 empty batches in it. If a write was also under way, or the leader's database is rotten, the ledger stops and keeps every checked database. That is [N-ledger-6](bug-n-ledger-6-no-third-opinion.md).
+
+`test_it_serves_again_too_if_a_write_was_under_way` shows it, and is expected to fail. Two cures were weighed on paper, and neither was built:
+
+| Way | Why not |
+|---|---|
+| Check the old records by the kept databases, and the new ones by the leader's log | It would not show a new record that is missing, so it trades a stop for a wrong answer |
+| Resume from etcd's snapshot before last, so that the log reaches further back | It replays changes of members, and there was no time for the trials that this needs |

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_gateway_and_an_issuer_that_run_without_the_ledger_are_named`.
 
-**What remains.** A registry is still only dialled, so one that is cut from the ledger is not named while the others make rosters.
+**A registry** was at first still only dialled. It is now sent `Ready`, which it answers once it has next read the ledger. The same test cuts one off. That costs `status` up to a second, or five if there is no answer.

@@ -10,6 +10,7 @@
 
 **Cause.** The note that a replica belongs to a new ledger is `ledger/replica/past`, which that step deletes. `_plan` in `ledger/replica/recovery.py` founds only if every report has it, and otherwise counts five empty disks as bad. By reading, a first founding is stopped in the same way.
 
-**Fix.** While the accepted bundle is that of a closed ledger, a replica that starts with no folder is made a founder again. A first founding is not covered: its bundle is never closed.
+**Fix.** While the accepted bundle is that of a closed ledger, a replica that starts with no folder is made a founder again.
+A first founding's bundle is never closed. There a majority of founders begin beside empty disks, which then join. That rule was already in `_plan` while the bug was still listed, and `test_a_replica_that_is_emptied_before_the_first_founding_joins` now shows it on real replicas. Three empty disks of five stop it, as they do any ledger.
 
 **Test.** `test_a_replica_that_is_emptied_during_a_restore_still_founds`.

@@ -12,3 +12,8 @@ The command succeeded. The group's draws went from 32 back to 16, and each volun
 
 **Narrowed** in aeb22510: such a merge is refused, so the live ledger's data stays. `tests/ledger/test_backup.py` has the test.
 What only the late disk holds is still lost then, since the two cannot be merged.
+
+**That case is now merged.** A ledger that is filled from mere totals notes them in its name. While its totals are still those, all its records are its own. A salvage of the first ledger that reaches those totals then takes their place, and the later records are added to it.
+`test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_totals` has either ledger go further. It costs some bytes in one key.
+
+**Still open,** as that test's expected failure: the later ledger has folded since. Totals do not say which records they hold, so a merge might pay twice.

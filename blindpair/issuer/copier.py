@@ -18,6 +18,8 @@ class CodeCopier:
     def __init__(self, codes: Codes, folder: Path) -> None:
         self._codes, self._folder, self._copy = codes, folder, IssuerFolder(folder)
         self._copied = ABSENT  # the codes' version
+        self._known: dict[str, str] = {}  # as of that version
+        self._is_behind = asyncio.Event()
         self._looks_begun = self._last_good_look = 0
         self._has_looked = asyncio.Condition()
         self.has_ledger = False
@@ -26,15 +28,26 @@ class CodeCopier:
         """Copy them all, by the clock: looking one up would tell the ledger who is drawing."""
         while True:
             self._looks_begun += 1
+            self._is_behind.clear()
             with contextlib.suppress(Unavailable):
                 version = await self._codes.version()
                 if version != self._copied or not await asyncio.to_thread(self._is_readable):
-                    await asyncio.to_thread(copy_members, self._folder, await self._codes.list())
+                    await self._copy_up_to(version)
                 async with self._has_looked:
                     self._copied, self._last_good_look = version, self._looks_begun
                     self._has_looked.notify_all()
             self.has_ledger = self._last_good_look == self._looks_begun
-            await asyncio.sleep(_LOOK_EVERY_S)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_LOOK_EVERY_S):
+                    await self._is_behind.wait()
+
+    async def _copy_up_to(self, version: int) -> None:
+        """Every draw waits for this, so it reads only what has changed."""
+        if ABSENT < self._copied < version:
+            self._known |= await self._codes.changed_since(self._copied)
+        else:
+            self._known = await self._codes.list()
+        await asyncio.to_thread(copy_members, self._folder, self._known)
 
     def _is_readable(self) -> bool:
         with contextlib.suppress(Unavailable):
@@ -45,6 +58,8 @@ class CodeCopier:
     async def catch_up(self) -> None:
         """Until the folder has every change so far. We may have missed a revocation."""
         version = await self._codes.version()
+        if self._copied < version:
+            self._is_behind.set()
         await self._until(lambda: self._copied >= version)
 
     async def await_next_look(self) -> None:

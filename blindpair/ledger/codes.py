@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Store
+from blindpair.ledger.store import ABSENT, Store, span_of
 
 ROOT = layout.CODES
 # These stand in place of a group. Only the first is for good.
@@ -60,3 +60,8 @@ class Codes:
 
     async def list(self) -> dict[str, str]:
         return among({key: entry.value for key, entry in (await self._store.list(_HASHES)).items()})
+
+    async def changed_since(self, version: int) -> dict[str, str]:
+        now = await self._store.revision()
+        found = await self._store.between(*span_of(_HASHES), now, least_version=version + 1)
+        return among({key: entry.value for key, entry in found.items()})

@@ -14,7 +14,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.credentials import Credentials, Holder, replica_name
 from blindpair.ledger.seals import SavedSeats, SealedChannel
 
-GATE_SERVICE = "blindpair.Gate"  # calls that are not etcd's: see membership.py and witness.py
+GATE_SERVICE = "blindpair.Gate"  # calls that are not etcd's
 MAX_REQUEST_BYTES = 8 << 20
 MAX_REPLY_BYTES = 64 << 20
 CALL_TIMEOUT_S = 1.0
@@ -143,6 +143,8 @@ class Replica(Services):
         )
         self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
         self.testify = self._channel.unary_unary(f"/{GATE_SERVICE}/Testify")
+        self.syncs = self._channel.unary_unary(f"/{GATE_SERVICE}/Syncs")
+        self.old_records = self._channel.unary_unary(f"/{GATE_SERVICE}/OldRecords")
 
 
 class _Tries:

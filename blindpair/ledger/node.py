@@ -15,6 +15,7 @@ from blindpair.ledger.payroll import Payroll
 from blindpair.ledger.replica.disk import Disk, alone_in
 from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.replica.gate import guarding
+from blindpair.ledger.replica.pace import lead_only_if_quick
 from blindpair.ledger.replica.peer_gate import guarding_peers
 from blindpair.ledger.replica.peers import Peers
 from blindpair.ledger.replica.settings import Addresses, Settings
@@ -53,6 +54,7 @@ async def run(settings: Settings) -> None:
             await stack.enter_async_context(service)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(supervisor.run())
+            tasks.create_task(lead_only_if_quick(disk, own, peers.witnesses))
             tasks.create_task(_fold_while_leading(store, own, membership))
 
 

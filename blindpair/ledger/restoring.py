@@ -30,6 +30,7 @@ _MANY = (records.TOKENS, records.STUBS)
 _SIGNED_SETS = (layout.NOTICES, layout.UPHELD, BALLOTS)  # Their readers merge all that they find.
 _SLICE_BYTES, _SLICES_AT_ONCE = 1 << 17, 8  # An office may be on a home line.
 _TOKENS_AT_ONCE = 8000
+_NAME_BYTES = 48  # of a restored ledger: a hash of its copies, and a random part
 
 
 class Copy(Protocol):
@@ -53,9 +54,22 @@ class _Contents:
         self.has_records = bool(tokens or accounts.draws)
         self.folded = replace(accounts.folded, folded_below=0)
         self.extent = accounts.granted + accounts.drawn + accounts.charged + tokens, tokens
+        self.sums = accounts.drawn, accounts.charged + tokens
         self.has_accounts = not _LAST.isdisjoint(self.values)
         # Release 0.4.0 did not note how many of the charges had been folded.
         self.values.setdefault(records.EXCESS, encode(excess_after(accounts) + accounts.charged))
+        self.excess = read_audit(0, {records.EXCESS: self.values[records.EXCESS]}).excess
+
+    def spells_out(self, later: "_Contents") -> bool:
+        """Whether this has all that the later ledger's totals stand for.
+
+        A backup of 0.5.0 had only totals. A ledger that began from one says so in its name, and
+        all its records are its own. Only a ledger that was never restored here has no name.
+        """
+        began_so = later.ledger[_NAME_BYTES:] == encode(later.folded)
+        drawn, charged = self.sums
+        is_as_far = drawn >= later.folded.drawn and charged >= later.folded.charged
+        return began_so and is_as_far and self.has_records and not self.ledger
 
     def tokens(self) -> Iterator[dict[str, bytes]]:
         found = (each for each in self.copy.items() if each[0].startswith(_MANY))
@@ -71,11 +85,19 @@ class Restore:
         if not any(each.has_accounts for each in found.values()):
             raise BadInput("none of those files holds the accounts: name the last backup too")
         self._name = hashlib.sha256(b"".join(sorted(found))).digest()
-        *others, furthest = sorted(
-            found.values(), key=lambda each: (each.has_accounts, each.extent, each.name)
-        )
+
+        def rank(copy: _Contents) -> tuple[bool, bool, tuple[int, int], bytes]:
+            is_spelt_out = any(each.spells_out(copy) for each in found.values())
+            return copy.has_accounts, not is_spelt_out, copy.extent, copy.name
+
+        *others, furthest = sorted(found.values(), key=rank)
+        is_summary = not any(each.has_records or each.ledger for each in found.values())
+        self._summary = encode(furthest.folded) if is_summary else b""
         # Unless two copies have folded the same, a record in one may be in the other's totals.
-        self._alike = [furthest, *(each for each in others if each.folded == furthest.folded)]
+        self._alike = [
+            furthest,
+            *(it for it in others if it.folded == furthest.folded or furthest.spells_out(it)),
+        ]
         values = dict(furthest.values)
         for other in reversed(others):
             _add_transfers(values, other.values, records.GRANTS)
@@ -86,6 +108,8 @@ class Restore:
                     "those files are of two ledgers that have added up different records, so their "
                     "draws and pay cannot be merged. Name the files of only one of them"
                 )
+            if furthest.spells_out(other):
+                values[records.EXCESS] = encode(max(furthest.excess, other.excess))
             for key in (key for key in other.values if key.startswith(records.GROUPS)):
                 values.setdefault(key, encode(Group()))
             # Its records may pay machines that were first seated after the furthest was copied.
@@ -115,7 +139,8 @@ class Restore:
         return entry is not None and entry.value.startswith(self._name)
 
     async def _claim(self, store: Store) -> None:
-        own = self._name + os.urandom(16)  # The same copies may fill another ledger too.
+        # The same copies may fill another ledger too.
+        own = self._name + os.urandom(_NAME_BYTES - len(self._name)) + self._summary
 
         async def body(transaction: Transaction) -> None:
             name, _ = await transaction.read(layout.RESTORED_FROM, records.TOTALS)

@@ -66,6 +66,10 @@ def check_listing(caller: Caller, request: Any) -> None:
 
     role = caller.holder.role
     _require(role in _KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
+    # To filter, etcd first loads all of the range.
+    _require(
+        is_within(layout.CODE_HASHES) or not request.min_mod_revision, "only codes are filtered"
+    )
     if kind := next((kind for kind in layout.KINDS if is_within(kind.prefix)), None):
         are_many = role in _KEEPERS and kind.is_unbounded  # Each of those is small.
         most_bytes = layout.MOST_READ_BYTES if are_many else _LISTED_BYTES

@@ -16,7 +16,7 @@ import grpc
 from aetcd import rpc
 
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.ledger import records
+from blindpair.ledger import layout, records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import Sink, copy_ledger
 from blindpair.ledger.connection import MAX_REQUEST_BYTES, call_once, empty_batch
@@ -24,14 +24,16 @@ from blindpair.ledger.replica import tether, wal
 from blindpair.ledger.replica.disk import PEER_SOCKETS, SOCKET, record_in
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.state import Origin
-from blindpair.ledger.store import Entry, Store, payload
+from blindpair.ledger.store import Entry, Store, payload, span_of
 
 _CALL_S = 60.0
 _LOADING_S = 1800.0
 _OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.max_reconnect_backoff_ms", 500))
 
 
-async def salvage(root: Path, into: Sink, scratch: Path) -> int | None:
+async def salvage(
+    root: Path, into: Sink, scratch: Path, *, must_have_served: bool = False
+) -> int | None:
     """Copies the furthest sound data under a replica's `root`, and returns its Unix time.
 
     It makes the folder `scratch` for that data, and deletes it.
@@ -50,6 +52,8 @@ async def salvage(root: Path, into: Sink, scratch: Path) -> int | None:
             if record_in(member.parent).origin is Origin.OUTVOTED:
                 raise BadInput("the other replicas found its database to be wrong")
             async with _opened(member, scratch) as store:
+                if must_have_served and await _was_only_restored(store):
+                    return None
                 await copy_ledger(store, checked := _Checked(into))
             if checked.was_used():
                 return int(max(each.stat().st_mtime for each in member.glob("wal/*.wal")))
@@ -59,6 +63,12 @@ async def salvage(root: Path, into: Sink, scratch: Path) -> int | None:
     if fault:
         raise fault
     return None
+
+
+async def _was_only_restored(store: Store) -> bool:
+    """Without a registry's statement there was no roster, so nothing was drawn or charged."""
+    was_restored = await store.count(*span_of(layout.RESTORED_FROM), _CALL_S)
+    return bool(was_restored) and not await store.count(*span_of(layout.STATEMENTS), _CALL_S)
 
 
 def _contents(member: Path, pattern: str) -> Iterator[bytes]:

@@ -14,6 +14,7 @@ MAX_KEY_BYTES = 256
 
 _LISTING_FIELDS = frozenset(
     {"key", "range_end", "limit", "revision", "serializable", "keys_only", "count_only"}
+    | {"min_mod_revision"}
 )
 _BATCH_FIELDS = frozenset({"success"})
 _KEY_FIELDS = frozenset({"key"})

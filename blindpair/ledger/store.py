@@ -130,7 +130,12 @@ class Store:
         return await self.between(*span_of(prefix), revision, page_timeout_s)
 
     async def between(
-        self, first: bytes, end: bytes, revision: int, page_timeout_s: float = CALL_TIMEOUT_S
+        self,
+        first: bytes,
+        end: bytes,
+        revision: int,
+        page_timeout_s: float = CALL_TIMEOUT_S,
+        least_version: int = ABSENT,
     ) -> dict[str, Entry]:
         """The keys from `first` up to `end`, without it.
 
@@ -143,6 +148,7 @@ class Store:
             revision=revision,
             serializable=True,  # History never changes, so any replica that has it may answer.
             limit=_PAGE_KEYS,
+            min_mod_revision=least_version,
         )
         entries: dict[str, Entry] = {}
         while True:

@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.base.signing import Signer
 from blindpair.net.calls import Caller
 from blindpair.net.links import Links
-from blindpair.protocol import ohttp, polls
+from blindpair.protocol import heartbeat, ohttp, polls
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role
 from blindpair.protocol.launching import PROOF_PATH
 from blindpair.protocol.privacy_pass import READY_PATH
@@ -89,6 +90,9 @@ async def _answers(machine: Machine | Registry) -> bool:
                 await caller.get(url, timeout_s=_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES)
         else:
             links = Links(Signer.generate())
-            (await links.dial(machine.address, machine.key, _TIMEOUT_S)).close()
+            with await links.dial(machine.address, machine.key, _TIMEOUT_S) as link:
+                if isinstance(machine, Registry):
+                    link.post(encode(heartbeat.Ready()))
+                    return await link.receive(_TIMEOUT_S) == encode(heartbeat.Ruling())
         return True
     return False

@@ -31,7 +31,9 @@ async def salvage_folder(group: GroupFolder, draft: Draft, scratch: Path) -> str
     with _last_roots(group) as roots:
         try:
             while roots and not draft.taken_at_s:
-                draft.taken_at_s = await salvage(roots.pop(), draft, scratch) or 0
+                # A restore that was abandoned must not hide the ledger that it was to replace.
+                found_s = await salvage(roots.pop(), draft, scratch, must_have_served=bool(roots))
+                draft.taken_at_s = found_s or 0
         except BadInput as error:  # An earlier ledger may have been given up as a thief's work.
             complaint = str(error)
     folders = (path / WITHDRAWN_FOLDER, path / "registry/verdicts", *path.glob("*/notices"))

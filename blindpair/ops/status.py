@@ -159,6 +159,8 @@ async def _of_federation(ours: office.Office) -> Status:
         status.notes.append(
             "A gateway that runs may lack the ledger, the roster or its volunteers."
         )
+    if "registry" in status.problems:
+        status.notes.append("A registry that runs may lack the ledger.")
     if "issuer" in status.problems:
         status.notes.append("An issuer that runs may lack the token key or the ledger.")
     if "mirror" in status.problems:

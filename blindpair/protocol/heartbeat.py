@@ -58,6 +58,10 @@ class Newest(Message, tag="newest"):
     """As `Download`, for the newest signed roster. It is for a group that knows no living relay."""
 
 
+class Ready(Message, tag="ready"):
+    """From `status`. Answered by a `Ruling`, once the registry has next read the ledger."""
+
+
 class Upholding(Message, tag="upholding"):
     """As `Download`, but from another registry, for this one's word on each verdict in force."""
 
@@ -115,7 +119,17 @@ class Update(Message, tag="update"):
 
 
 Request = (
-    Join | Download | Newest | Upholding | Offer | Follow | Heartbeat | Fetch | Report | Second
+    Join
+    | Download
+    | Newest
+    | Ready
+    | Upholding
+    | Offer
+    | Follow
+    | Heartbeat
+    | Fetch
+    | Report
+    | Second
 )
 Reply = Ruling | Fetched | Update
 

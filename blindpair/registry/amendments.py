@@ -7,7 +7,6 @@ nothing.
 
 import asyncio
 import contextlib
-from collections.abc import Callable
 from pathlib import Path
 
 from blindpair.base.codec import encode
@@ -19,6 +18,7 @@ from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication
 from blindpair.registry.handover import Handover
+from blindpair.registry.news import News
 from blindpair.registry.pages import READING_S
 
 CHAIN_FILE = "chain"
@@ -30,7 +30,7 @@ async def spread(
     store: Store,
     directory: Directory,
     handover: Handover,
-    announce: Callable[[], None],
+    news: News,
 ) -> None:
     path = folder / CHAIN_FILE
 
@@ -40,7 +40,7 @@ async def spread(
         with contextlib.suppress(PeerFault):
             version = directory.add_chain(decode_chain(encoded)).version
         if directory.chain is not before:
-            announce()
+            news.announce()
         return directory.chain is not None and version < directory.latest.version
 
     seen: dict[str, Entry] = {}
@@ -50,6 +50,7 @@ async def spread(
             await asyncio.to_thread(write_if_room, path, encode(directory.chain))
         with contextlib.suppress(Unavailable):
             entries = await store.list(layout.CHAINS, page_timeout_s=READING_S)
+            news.note_reading()
             for name, other in entries.items():
                 if seen.get(name) != other:
                     is_behind(other.value)

@@ -12,6 +12,7 @@ class News:
         # Until the ledger has shown the newest, our only roster may be a handover of any age.
         self.gives_rosters = False
         self.awaits_ledger = True  # Meanwhile only the roster on our disk can prove an amendment.
+        self.has_read_ledger = asyncio.Event()  # It is cleared again at once.
         self.senders: dict[bytes, Callable[[], None]] = {}  # each posts one machine its update
 
     def announce(self, is_new_epoch: bool = False) -> None:
@@ -20,6 +21,10 @@ class News:
         if is_new_epoch:
             self.new_epoch.set()
             self.new_epoch = asyncio.Event()
+
+    def note_reading(self) -> None:
+        self.has_read_ledger.set()
+        self.has_read_ledger.clear()
 
     def hurry(self, keys: Iterable[bytes]) -> None:
         """Among thousands, a volunteer waits seconds for its turn. A dispute cannot."""

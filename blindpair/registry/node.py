@@ -147,7 +147,7 @@ class Node:
         )
         self._share_progress()
         amendments = spread(
-            self._folder.path, self._store, self._directory, self._handover, self._news.announce
+            self._folder.path, self._store, self._directory, self._handover, self._news
         )
         saved = max(self._archive.saved_rosters(), key=lambda roster: roster.epoch, default=None)
         informing = [keep_informed(each, self._directory, saved) for each in self._store.replicas]

@@ -11,6 +11,7 @@ from functools import lru_cache, partial
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.ledger.connection import PATIENCE_S as LEDGER_PATIENCE_S
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder
 from blindpair.net.follower import LOG_READERS
@@ -221,6 +222,11 @@ class Server:
                     await self._send(link, partial(self._files.get, digest))
                 case heartbeat.Newest() if newest := self._newest():
                     await self._send(link, partial(encode, newest.signed))
+                case heartbeat.Ready():  # A stranger's call must not cost the ledger one.
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(LEDGER_PATIENCE_S):
+                            await self._news.has_read_ledger.wait()
+                        link.post(encode(heartbeat.Ruling()))
                 case heartbeat.Upholding() if self._is_registry(link.peer):
                     await self._send(link, lambda: encode(saved_words(self._folder)))
                 case heartbeat.Offer(extent) if self._is_service(link.peer):

@@ -11,7 +11,7 @@ from blindpair.issuer import copier
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.issuer.service import Issuer
-from blindpair.ledger.codes import Codes
+from blindpair.ledger.codes import REVOKED, Codes
 from blindpair.net.calls import Rejected
 from blindpair.net.http import serve
 from blindpair.net.member import background
@@ -60,3 +60,25 @@ async def test_a_damaged_copy_of_the_codes_is_made_again(issuers):
     (issuers.folder / "members").write_bytes(b"")
     async with copying_issuer(issuers):
         assert await send(issuers, new_draw(1), -1)
+
+
+async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_code(
+    issuers, monkeypatch
+):
+    monkeypatch.setattr(copier, "_LOOK_EVERY_S", 3600)
+    monkeypatch.setattr(copier, "_CATCH_UP_S", PATIENCE_S)
+    between, sizes = issuers.store.between, []
+
+    async def counted(*arguments, **options):
+        sizes.append(len(found := await between(*arguments, **options)))
+        return found
+
+    stolen, *others = (new_code() for _ in range(50))
+    await Codes(issuers.store).put({code_hash(each): GROUP for each in (stolen, *others)})
+    async with copying_issuer(issuers) as codes:
+        monkeypatch.setattr(issuers.store, "between", counted)
+        await codes.put({code_hash(stolen): REVOKED})
+        with pytest.raises(Rejected, match="not known"):
+            await send(issuers, new_draw(1), -1, stolen)
+        assert await send(issuers, new_draw(1), -1, others[0])
+    assert sizes == [1]

@@ -27,6 +27,7 @@ from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from tests.support.backup_at_size import fill
 from tests.support.backups import copy_of
 from tests.support.charges import enter
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
 CROWD = 12_000
@@ -221,6 +222,34 @@ async def test_two_ledgers_that_began_from_one_backup_are_merged(store: Store) -
     audit = await take_audit(store)
     assert (audit.granted, audit.drawn, audit.charged, audit.violations()) == (8, 8, 8, [])
     assert len(audit.tokens[book.id].entries) == 2
+
+
+@pytest.mark.parametrize(
+    ("since", "has_folded"),
+    [
+        (1, False),
+        (50, False),
+        pytest.param(50, True, marks=known_bug("U-restores-1", "cannot be merged")),
+    ],
+)
+async def test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_totals(
+    store: Store, since: int, has_folded: bool
+) -> None:
+    """As a backup of 0.5.0 had them. Either ledger may have gone further."""
+    await fill(store, 3)
+    summary = await backup.read(store, records.GROUPS, records.GRANTS)
+    summary |= {records.payout_key(each): encode(3 * LENGTH) for each in MEMBERS}
+    await fill(store, 4)
+    lost = await copy_of(store)
+    await restored(store, summary | {records.TOTALS: encode(Totals(0, 3, 3, 3 * LENGTH))})
+    await fill(store, since)
+    if has_folded:
+        await Accounts(store).raise_floor(1)
+        await fold_retired_epoch(store)
+    await restored(store, await copy_of(store), lost)
+    audit, total = await take_audit(store), 7 + since
+    assert (audit.granted, audit.drawn, audit.charged, audit.violations()) == (*[total] * 3, [])
+    assert audit.payouts == dict.fromkeys(MEMBERS, total * LENGTH)
 
 
 def test_two_ledgers_that_cannot_be_merged_are_refused() -> None:

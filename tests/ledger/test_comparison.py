@@ -123,7 +123,7 @@ async def test_a_database_that_rots_while_it_leads_is_outvoted_and_not_copied(
 
 
 async def stop_with_some_far_behind(rig: Rig, *lagging: int) -> None:
-    rig.ledger.kill(*lagging)
+    rig.ledger.kill(*filter(rig.ledger.is_running, lagging))
     await rig.ledger.serving(*(others := set(rig.ledger.everyone) - {*lagging}))
     await write_more(rig)
     await rig.commit_many(300, min(others))
@@ -175,14 +175,40 @@ async def test_one_rotten_database_is_survived_while_the_third_is_far_behind(
         await assert_recovers_alone(rig)
 
 
+async def test_one_rotten_database_is_survived_while_two_are_far_behind(tmp_path: Path) -> None:
+    """Their old databases have the record too."""
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+        await save(rig)
+        await stop_with_some_far_behind(rig, D, E)
+        rig.misspell(A, VALUE)
+        await assert_recovers_alone(rig)
+        assert_only_these_gave_way(rig, A)
+
+
+@pytest.mark.parametrize("is_old", [True, False])
+async def test_two_that_rot_alike_do_not_outvote_the_third_by_two_copies(
+    tmp_path: Path, is_old: bool
+) -> None:
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+        rig.ledger.kill(*(() if is_old else (D, E)))
+        await save(rig)
+        await stop_with_some_far_behind(rig, D, E)
+        assert rig.misspell(B, VALUE)
+        assert rig.misspell(C, VALUE)
+        rig.ledger.start(A, B, C, D, E)
+        await logged(rig, D, f'"DatabasesDiffer", "replicas": [{A}]')
+        await assert_damage_wins_no_vote(rig, A)
+
+
 @pytest.mark.parametrize(
     "has_operator", [True, pytest.param(False, marks=known_bug("N-ledger-6", "no majority"))]
 )
-async def test_one_rotten_database_is_survived_while_two_are_far_behind(
+async def test_a_record_that_two_have_missed_rots_in_a_third(
     tmp_path: Path, has_operator: bool
 ) -> None:
     """The two that agree might be the bad ones, and no third can say."""
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS)) as rig:
+        rig.ledger.kill(D, E)
         await save(rig)
         await stop_with_some_far_behind(rig, D, E)
         rig.misspell(A, VALUE)

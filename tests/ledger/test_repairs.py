@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import shutil
 import signal
 
 import pytest
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.store import Store
 from tests.ledger.test_comparison import (
     assert_damage_wins_no_vote,
@@ -16,7 +18,8 @@ from tests.ledger.test_comparison import (
     stop_with_some_far_behind,
 )
 from tests.ledger.test_unchecked_copies import MAY_BE_SLOW
-from tests.support.ledger import PATIENCE_S, patched
+from tests.support.known_bugs import known_bug
+from tests.support.ledger import PATIENCE_S, LocalLedger, patched
 from tests.support.ledger_faults import rigged
 from tests.support.ledger_storm import COPIED, COPYING, MAY_DIE_JOINING, die_joining
 from tests.support.one_write import (
@@ -34,6 +37,7 @@ from tests.support.one_write import (
     logged,
     only,
     patiently,
+    read,
     save,
     spoil,
 )
@@ -106,6 +110,19 @@ async def test_a_ledger_serves_again_after_all_but_the_leader_were_sent_its_data
         await assert_sound(rig)
 
 
+@known_bug("T-ledger-3", "no majority")
+async def test_it_serves_again_too_if_a_write_was_under_way(tmp_path):
+    """Only the leader's database has that write, so nothing can check it."""
+    async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS), seats=3) as rig:
+        copy, leader, third = await leave_a_leader_and_its_copy(rig)
+        await rig.write_unconfirmed(leader)
+        await overwrite_the_third(rig, copy, leader, third)
+        for _ in range(3):
+            with contextlib.suppress(Unavailable):
+                await read(rig, leader)
+        assert await read(rig, leader) == VALUE
+
+
 async def test_the_last_sound_database_outlasts_any_number_of_copies(tmp_path):
     async with rigged(tmp_path, patched(OFTEN_SNAPSHOTS), seats=3) as rig:
         copy, leader, third = await leave_a_leader_and_its_copy(rig, is_rotten=True)
@@ -167,6 +184,13 @@ async def test_replicas_that_are_wiped_while_they_run_come_back(tmp_path):
         rig.wipe(D)
         rig.wipe(E)
         await assert_sound(rig)
+
+
+async def test_a_replica_that_is_emptied_before_the_first_founding_joins(tmp_path):
+    with LocalLedger(tmp_path) as ledger:
+        shutil.rmtree(Disk(ledger.replicas[C].folder).root)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
 
 
 async def test_the_third_of_three_does_not_stop_itself_for_being_late(tmp_path):

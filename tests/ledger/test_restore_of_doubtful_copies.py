@@ -67,3 +67,15 @@ def test_a_thiefs_work_stays_undone(apart):
         apart.group("alder", "salvage", apart.root / "alder.salvage")
     apart.office("restore", backup, *apart.root.glob("*.salvage"))
     assert (left(apart), codes) == (1000, {"leaked": REVOKED})
+
+
+def test_a_second_try_at_a_restore_salvages_the_ledger_that_was_lost(apart):
+    apart.office("backup", backup := apart.root / "backup")
+    apart.office("grant", "alder", 500)
+    shutil.rmtree(apart.root / "office/grants")
+    begin_restoring(apart)
+    apart.office("restore", backup)
+    begin_restoring(apart)
+    apart.group("alder", "salvage", salvage := apart.root / "alder.salvage")
+    apart.office("restore", backup, salvage)
+    assert left(apart) == 1500

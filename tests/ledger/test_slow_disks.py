@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger.replica.pace import is_outpaced
 from blindpair.ledger.store import Store
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S
@@ -16,8 +17,17 @@ from tests.support.slow_disks import can_slow_disks, slow_disks
 pytestmark = pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
 
 
-async def test_a_leader_with_a_slow_disk_lets_another_lead(tmp_path: Path) -> None:
-    """Its heartbeats come just often enough to prevent an election."""
+def test_the_lead_moves_only_if_a_majority_is_far_quicker() -> None:
+    assert is_outpaced(0.25, 0.01, 0.01, 0.01, None)
+    assert not is_outpaced(0.25, 0.01, 0.01, 0.2, None)
+    assert not is_outpaced(0.05, 0.001, 0.001, 0.001, 0.001)
+
+
+@pytest.mark.parametrize(("delay_s", "writing"), [(0.8, 4), (0.25, 0)])
+async def test_a_leader_with_a_slow_disk_lets_another_lead(
+    tmp_path: Path, delay_s: float, writing: int
+) -> None:
+    """Its heartbeats come often enough to prevent an election. At 0.25 s no probe fails either."""
 
     async def write(store: Store, key: str) -> None:
         while True:
@@ -26,9 +36,11 @@ async def test_a_leader_with_a_slow_disk_lets_another_lead(tmp_path: Path) -> No
 
     async with rigged(tmp_path) as rig, Store(rig.ledger.settings) as store:
         slow = await rig.ledger.leader()
-        with slow_disks(rig.ledger, 0.8, slow):
+        with slow_disks(rig.ledger, delay_s, slow):
             async with asyncio.timeout(PATIENCE_S), asyncio.TaskGroup() as tasks:
-                writers = [tasks.create_task(write(store, f"key-{each}")) for each in range(4)]
+                writers = [
+                    tasks.create_task(write(store, f"key-{each}")) for each in range(writing)
+                ]
                 while await store.leader() in (None, slow):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
                 for writer in writers:

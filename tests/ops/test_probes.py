@@ -4,8 +4,11 @@ import contextlib
 import errno
 import os
 import re
+import socket
 
+from blindpair.net.links import split_address
 from blindpair.ops import roles
+from blindpair.ops.office import Office
 from blindpair.ops.volunteering import QUOTA_FILE
 from tests.support.apart import GROUPS, Apart
 from tests.support.waiting import PATIENCE_S, eventually, wait_until
@@ -24,14 +27,17 @@ def test_a_gateway_and_an_issuer_that_run_without_the_ledger_are_named(tmp_path)
             problems = apart.status().problems
             return {role: problems.get(role) for role in ("roster", "relay", "gateway", "issuer")}
 
+        def cut_off(*nodes):
+            for node in nodes:
+                apart.running[node].kill()
+                apart.running[node].wait()
+                settings = tmp_path / node / "settings.toml"
+                settings.write_text(re.sub(r":7400\b", ":7398", settings.read_text()))
+                (tmp_path / node / "status.json").unlink()
+            apart.start(*nodes)
+
         wait_until(lambda: not any(named().values()))
-        for node in (cut := ("alder/gateway", "dunes/issuer")):
-            apart.running[node].kill()
-            apart.running[node].wait()
-            settings = tmp_path / node / "settings.toml"
-            settings.write_text(re.sub(r":7400\b", ":7398", settings.read_text()))
-            (tmp_path / node / "status.json").unlink()
-        apart.start(*cut)
+        cut_off(*(cut := ("alder/gateway", "dunes/issuer")))
         for status in (tmp_path / node / "status.json" for node in cut):
             wait_until(lambda it=status: it.exists() and '"state":"serving"' in it.read_text())
         lacks = {
@@ -39,6 +45,20 @@ def test_a_gateway_and_an_issuer_that_run_without_the_ledger_are_named(tmp_path)
             "issuer": "No issuer answers at: dunes.",
         }
         wait_until(lambda: named() == {"roster": None, "relay": None, **lacks})
+
+        wait_until(lambda: "registry" not in apart.status().problems)
+        cut_off("cedar/registry")
+        registry = next(
+            it for it in Office(tmp_path / "office").config.registries if it.operator == "cedar"
+        )
+        wait_until(lambda: is_open(registry.address))
+        assert "cedar" in apart.status().problems["registry"]
+
+
+def is_open(address):
+    with contextlib.suppress(OSError), socket.create_connection(split_address(address)):
+        return True
+    return False
 
 
 def test_a_read_only_disk_is_named_in_the_log_and_the_status(tmp_path, monkeypatch, capsys):

@@ -3,6 +3,7 @@
 etcd's own hash cannot tell, since it depends on how much history each has dropped.
 """
 
+import contextlib
 import hashlib
 import mmap
 import os
@@ -23,6 +24,8 @@ _MAGIC = 0xED0CDAED
 _BRANCH, _LEAF = 1, 2
 _REVISION_BYTES = 17  # That of a deletion has one more.
 
+_UNREADABLE = (OSError, ValueError, KeyError, RecursionError, DecodeError, struct.error)
+
 _Rows = Iterator[tuple[bytes, bytes]]
 
 
@@ -35,9 +38,44 @@ def hold_the_same(original: Path, copy: Path) -> bool:
         with original.open("rb") as first, copy.open("rb") as second:
             ours, theirs = _Database(first.fileno()), _Database(second.fileno())
             is_level = next(ours.writes(), None) == next(theirs.writes(), None)
-            return is_level and ours.digest() == theirs.digest()
-    except (OSError, ValueError, KeyError, RecursionError, DecodeError, struct.error):
+            return is_level and _summary(ours.records()) == _summary(theirs.records())
+    except _UNREADABLE:
         return False
+
+
+def agreed_up_to(original: Path, later: Path) -> int | None:
+    """The original's last revision, if it has every record that is so old in the later one."""
+    with (
+        contextlib.suppress(*_UNREADABLE),
+        original.open("rb") as first,
+        later.open("rb") as second,
+    ):
+        ours, theirs = _Database(first.fileno()), _Database(second.fileno())
+        known, revision = ours.writes(), ours.revision()  # Both come newest first.
+        if all(row in known for row in theirs.records() if _revision_of(row[0]) <= revision):
+            return revision
+    return None
+
+
+def summary_up_to(database: Path, revision: int) -> bytes:
+    """The digest of the records that are so old, their number, and the database's last revision."""
+    with contextlib.suppress(*_UNREADABLE), database.open("rb") as file:
+        found = _Database(file.fileno())
+        old = (row for row in found.records() if _revision_of(row[0]) <= revision)
+        return _summary(old) + found.revision().to_bytes(8)
+    return b""
+
+
+def _summary(rows: _Rows) -> bytes:
+    count, found = 0, hashlib.sha256()
+    for revision, pair in rows:
+        found.update(revision + len(pair).to_bytes(4) + pair)
+        count += 1
+    return found.digest() + count.to_bytes(8)
+
+
+def _revision_of(row_key: bytes) -> int:
+    return int.from_bytes(row_key[:8])
 
 
 class _Database:
@@ -53,15 +91,17 @@ class _Database:
         (root,) = _BUCKET.unpack_from(bucket)
         return self._rows(self._page(root) if root else bucket[_BUCKET.size :], set())
 
-    def digest(self) -> bytes:
-        """Of each key's last write, unless that deleted it."""
-        seen, found = set[bytes](), hashlib.sha256()
+    def revision(self) -> int:
+        return _revision_of(next(self.writes(), (b"", b""))[0])
+
+    def records(self) -> _Rows:
+        """Each key's last write, unless that deleted it."""
+        seen = set[bytes]()
         for revision, pair in self.writes():
             key = rpc.KeyValue.FromString(pair).key
             if key not in seen and len(revision) == _REVISION_BYTES:
-                found.update(revision + len(pair).to_bytes(4) + pair)
+                yield revision, pair
             seen.add(key)
-        return found.digest()
 
     def _rows(self, page: bytes, visited: set[int]) -> _Rows:
         _, kind, count, _ = _PAGE.unpack_from(page)

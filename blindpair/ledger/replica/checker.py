@@ -19,6 +19,7 @@ from blindpair.ledger.replica.comparison import (
     matches_for_copy,
 )
 from blindpair.ledger.replica.disk import Disk, despite_disk_errors
+from blindpair.ledger.replica.hindsight import proven_bad
 from blindpair.ledger.replica.peers import Peers
 from blindpair.ledger.replica.recovery import Database, Flaw, Reports
 from blindpair.ledger.replica.state import Origin, Record
@@ -139,7 +140,12 @@ class Checker:
         self._differing = differing
         if statistics.mode([ours, *found.values()]) != ours:
             await self._let_another_lead()
-        return judge(ours, found.values(), seats, for_copy)
+        verdict = judge(ours, found.values(), seats, for_copy)
+        if kinds and verdict is Verdict.UNKNOWN and 0 < len(differing) <= len(found) - 2:
+            bad = await proven_bad(self._disk, {at: self._peers.replicas[at] for at in differing})
+            kinds |= dict.fromkeys(bad, Database.LOST)
+            return judge(ours, found.values(), seats, matches_for_copy(seats, kinds.values()))
+        return verdict
 
     async def _let_another_lead(self) -> None:
         """Joiners are sent the leader's database, and it may take them to outvote ours."""

@@ -213,14 +213,17 @@ class Disk:
         state = State(self.record, found)
         is_unchecked = state.database is Database.COPY and not state.is_unknown
         is_in_place = not self.database.with_name(f"{found.copied_at:016x}.snap.db").exists()
-        if not (is_unchecked and is_in_place):
-            return False
+        ours = self.last_checked_database() if is_unchecked and is_in_place else None
+        return ours is not None and hold_the_same(ours, self.database)
+
+    def last_checked_database(self) -> Path | None:
+        """If a copy has taken its place, and it was not found to be damaged."""
         for folder in (self.data, self.data_at(1 - self.port), self.kept):
             if file := _inode(ours := folder / _CHECKED_DATABASE):
                 was_sound = record_in(folder).origin in (Origin.OWN, Origin.COPY)
                 is_another = file != self.database_file() and not self._is_foreign(folder)
-                return was_sound and is_another and hold_the_same(ours, self.database)
-        return False
+                return ours if was_sound and is_another else None
+        return None
 
     def drop_former_data(self) -> None:
         """Only once a majority has matched our database, and that has its second name."""

@@ -7,7 +7,7 @@ watch, snapshot, lease or page of metrics to tell one role what another is doing
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -34,7 +34,10 @@ from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
 from blindpair.ledger.membership import Membership, Proof, decode_proof
 from blindpair.ledger.payroll import Payroll
 from blindpair.ledger.replica.comparison import Standing
+from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.replica.etcd import quota_bytes
+from blindpair.ledger.replica.hindsight import old_records_of
+from blindpair.ledger.replica.pace import syncs_of
 from blindpair.ledger.replica.proposer import Proposer
 from blindpair.ledger.replica.settings import Settings
 from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_question
@@ -120,7 +123,7 @@ async def guarding(
     witnesses = Witnesses(etcd, others, standing.doubt)
     gate = _Gate(etcd, membership, shares, standing, witnesses, payroll)
     server = grpc.aio.server(options=_SERVER_OPTIONS)
-    server.add_generic_rpc_handlers(gate.handlers(Sealer(credentials)))
+    server.add_generic_rpc_handlers(gate.handlers(Sealer(credentials), Disk(settings.folder)))
     try:
         server.add_secure_port(settings.listen.client, tls)
     except RuntimeError:  # gRPC gives no cause.
@@ -162,7 +165,7 @@ class _Gate:
         self._knows_members = self._is_full = False
         self._quiet_until_s: dict[Holder, float] = {}
 
-    def handlers(self, sealer: Sealer) -> list[Any]:
+    def handlers(self, sealer: Sealer, disk: Disk) -> list[Any]:
         def handler(path: str, call: _Call) -> Any:
             answer = partial(self._pass_on, self._etcd.unary_unary(path), call)
             return sealer.handler(path, answer, call.request.FromString)
@@ -171,9 +174,14 @@ class _Gate:
             service: {name: handler(f"/{service}/{name}", call) for name, call in calls.items()}
             for service, calls in _SERVICES.items()
         }
+        own: dict[str, Callable[[bytes, Any], Awaitable[bytes]]] = {
+            "Amend": self._amend,
+            "Testify": partial(self._tell_replica, self._testify),
+            "Syncs": partial(self._tell_replica, partial(syncs_of, disk)),
+            "OldRecords": partial(self._tell_replica, partial(old_records_of, disk)),
+        }
         services[GATE_SERVICE] = {
-            name: sealer.handler(f"/{GATE_SERVICE}/{name}", answer)
-            for name, answer in (("Amend", self._amend), ("Testify", self._testify))
+            name: sealer.handler(f"/{GATE_SERVICE}/{name}", answer) for name, answer in own.items()
         }
         return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
 
@@ -224,15 +232,20 @@ class _Gate:
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         return encode(self._membership.versions)
 
-    async def _testify(self, request: bytes, context: Any) -> Any:
-        """Only a replica may ask: the answer would confirm a guess about any key."""
+    async def _testify(self, request: bytes) -> bytes:
+        with _only_while(lambda: self._standing.is_open):
+            return await self._witnesses.testify(decode_question(request))
+
+    async def _tell_replica(
+        self, answer: Callable[[bytes], Awaitable[bytes]], request: bytes, context: Any
+    ) -> Any:
+        """Only a replica may ask: a witness's answer would confirm a guess about any key."""
         (certificate,) = context.auth_context()["x509_pem_cert"]
         holder = holder_of(certificate)
         try:
             if holder.role != "ledger" or not self._membership.admits(holder):
                 raise PeerFault("only a replica may call a witness")
-            with _only_while(lambda: self._standing.is_open):
-                return await self._witnesses.testify(decode_question(request))
+            return await answer(request)
         except PeerFault as fault:
             self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)

@@ -20,6 +20,7 @@ from blindpair.ledger.replica.comparison import Standing, fingerprints
 from blindpair.ledger.replica.disk import Disk, DiskFailed, despite_disk_errors
 from blindpair.ledger.replica.etcd import Etcd
 from blindpair.ledger.replica.migration import migrate
+from blindpair.ledger.replica.pace import LeadGivenUp
 from blindpair.ledger.replica.peers import Peers
 from blindpair.ledger.replica.recovery import Flaw, Report, Reports, Step
 from blindpair.ledger.replica.seating import Seating
@@ -58,10 +59,6 @@ class Furthest(Event):
 class BadDisk(Event):
     replica: int
     flaw: Flaw
-
-
-class LeadGivenUp(Event):
-    """We led and could not commit in time, as on a slow disk."""
 
 
 class OriginUnknown(Event):
