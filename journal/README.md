@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 127 | 104 | 4 | 2 | 17 |
-| Of 0.5.0 | 219 | 160 | 4 | 1 | 54 |
+| Of 0.5.0 | 220 | 167 | 4 | 1 | 48 |
 
 ### Wrong answers, and who can read
 
@@ -639,8 +639,8 @@ The decisions, reviews and runs that go with them:
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.
 - [U-restores-4](bug-u-restores-4-backups-stop-rotating.md): after a restore of an older backup, every later backup is kept for good. Fixed.
-- [U-seals-1](bug-u-seals-1-restored-codes-cannot-draw.md): codes that a restore brings back cannot draw. **Open.** *Not reached.*
-- [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. **Open.** *Not reached.*
+- [U-seals-1](bug-u-seals-1-restored-codes-cannot-draw.md): codes that a restore brings back cannot draw. Fixed.
+- [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. Fixed.
 - [U-tally-1](bug-u-tally-1-a-crash-loses-unsigned-tokens.md): a crash lost the tokens that had yet to sign. Fixed.
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.

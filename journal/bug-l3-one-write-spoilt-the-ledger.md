@@ -71,7 +71,7 @@ So old codes go on working, and **a group that had credit under an earlier relea
 
 **Tests.** `issuer/test_signed_draws.py`, and the former expected failure in `ledger/test_gate.py`. Eight cases failed with the gate's check taken out.
 
-**Cost.** A code is twice as long to type. A signed draw takes 100 bytes more, and a signature check at the issuer and at the gate. The office has one more secret, `codes.key`. If that is lost, it adds a second key to the mandate.
+**Cost.** A code is twice as long to type. A signed draw takes 100 bytes more, and a signature check at the issuer and at the gate.
 
 **What remains of the issuer's half.**
 

@@ -6,6 +6,8 @@
 
 **Cause.** The key that signs a group's draws comes from `codes.key`, which the office makes only at its first grant or code. An older copy of its folder makes another. The first key is then only in the group's mandate, which an older backup and an issuer's salvage both lack.
 
-**Open.** The key could come from a secret that every copy of the office has.
+**Fix.** It comes from the office's signing secret, which every copy has.
 
-**Test.** `test_a_code_outlives_a_restore_by_an_early_copy_of_the_office`, in `tests/bugs/test_found_in_seals.py`, is expected to fail.
+**Test.** `test_a_code_outlives_a_restore_by_an_early_copy_of_the_office`.
+
+**Cost.** None.

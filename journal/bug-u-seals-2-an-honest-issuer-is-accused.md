@@ -6,6 +6,8 @@
 
 **Cause.** `accounts/excess` allows only for the credit that was left when the backup was taken. Later grants add nothing to it, whether the office's folder brings them back or they are repeated.
 
-**Open.** No fix has been run.
+**Fix.** A restore adds to it every grant that it merges in. A grant that is repeated by hand cannot be told from a new one, so the command now names both possible causes.
 
-**Test.** `test_tokens_from_a_grant_after_the_backup_are_not_called_minted`, in `tests/bugs/test_found_in_seals.py`, is expected to fail.
+**Test.** `test_tokens_from_a_grant_after_the_backup_are_not_called_minted`.
+
+**Cost.** As many more minted tokens can go unseen.

@@ -118,6 +118,10 @@ class Restore:
             _add_mandates(values, other.values)
             _add_signed_sets(values, other.values)
             values = codes.restored(values, codes.among(other.values))
+        # A grant that the furthest lacks may have been drawn, with no copy to show it.
+        if (more := _granted(values) - _granted(furthest.values)) > 0:
+            excess = read_audit(0, {records.EXCESS: values[records.EXCESS]}).excess
+            values[records.EXCESS] = encode(excess + more)
         self._values = values if members is None else codes.restored(values, members)
         self._floor = _agreed_floor(furthest, others)
 
@@ -180,6 +184,11 @@ async def _write(store: Store, values: Mapping[str, bytes]) -> None:
     waiting = slices(values, _SLICE_BYTES)
     while some := list(islice(waiting, _SLICES_AT_ONCE)):
         await asyncio.gather(*(store.transact(partial(body, keys)) for keys in some))
+
+
+def _granted(values: Mapping[str, bytes]) -> int:
+    groups = {key: values[key] for key in values if key.startswith(records.GROUPS)}
+    return read_audit(0, groups).granted
 
 
 def _tickets(key: str, value: bytes) -> int:

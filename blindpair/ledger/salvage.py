@@ -112,9 +112,16 @@ class _Alone(Store):
         return 0  # the latest
 
     async def between(
-        self, first: bytes, end: bytes, revision: int, page_timeout_s: float = 0
+        self,
+        first: bytes,
+        end: bytes,
+        revision: int,
+        page_timeout_s: float = 0,
+        least_version: int = 0,
     ) -> dict[str, Entry]:
-        found = await self._range(rpc.RangeRequest(key=first, range_end=end))
+        found = await self._range(
+            rpc.RangeRequest(key=first, range_end=end, min_mod_revision=least_version)
+        )
         pairs = (each for each in found.kvs if each.key.isascii())
         return {each.key.decode(): Entry(payload(each.value), each.mod_revision) for each in pairs}
 

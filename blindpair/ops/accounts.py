@@ -152,7 +152,8 @@ class Treasurer:
 
         A group that had credit before it had a mandate may have codes that only issuers know.
         """
-        shared = groups_half(Folder(self.office.path).secret("codes"), group)
+        # Every copy of the office has that secret, even one from an earlier release.
+        shared = groups_half(Folder(self.office.path).secret("signing"), group)
 
         async def renew(transaction: Transaction) -> None:
             old, account = await transaction.read(key, records.GROUPS + group)

@@ -11,7 +11,6 @@ from blindpair.ops.accounts import Treasurer
 from blindpair.protocol import drawing
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
 
 __all__ = ["ledger"]
@@ -29,7 +28,6 @@ async def backup_of(store):
     return mock.Mock(items=(await copy_of(store)).items, enclosed={})
 
 
-@known_bug("U-seals-1", "the group's key has not signed")
 async def test_a_code_outlives_a_restore_by_an_early_copy_of_the_office(ledger, tmp_path):
     Folder(office := tmp_path / "office").signer()
     shutil.copytree(office, early := tmp_path / "early")
@@ -44,7 +42,6 @@ async def test_a_code_outlives_a_restore_by_an_early_copy_of_the_office(ledger, 
         assert await Accounts(store).balance("alder") == 4
 
 
-@known_bug("U-seals-2", "an honest issuer is accused")
 async def test_tokens_from_a_grant_after_the_backup_are_not_called_minted(ledger, tmp_path):
     async with await ledger.empty_store() as store:
         backup = await backup_of(store)

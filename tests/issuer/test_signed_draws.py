@@ -120,7 +120,7 @@ async def test_a_group_goes_from_short_codes_to_signed_draws(issuers, ledger, tm
             await draw_with(issuers.code)
         with pytest.raises(NoConsent):
             await Accounts(its).draw(GROUP, 1, os.urandom(32), 0)
-        (tmp_path / "codes.key").unlink()
+        (tmp_path / "signing.key").unlink()
         for code in (*await treasurer.make_codes(GROUP, 1), first):
             await draw_with(code)
         _, signature = drawing.read_authorization(drawing.authorization(first, 0, 1, ID))

@@ -22,8 +22,9 @@ _DIGEST_BYTES = 32
 
 async def proven_bad(disk: Disk, differing: Mapping[int, Replica]) -> set[int]:
     """Those of them that have as many old records as our copy, but not the same."""
-    original = disk.last_checked_database()
-    revision = original and await asyncio.to_thread(bolt.agreed_up_to, original, disk.database)
+    if not (original := disk.last_checked_database()):
+        return set()
+    revision = await asyncio.to_thread(bolt.agreed_up_to, original, disk.database)
     if not revision or not (ours := await old_records_of(disk, request := encode(revision))):
         return set()
     found = set()

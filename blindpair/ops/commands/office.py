@@ -181,7 +181,10 @@ def payouts(folder: Folder) -> None:
     ]
     _table(("operator", "machine", "earned"), sorted(rows))
     if sums.minted:
-        typer.echo(f"An issuer has made at least {sums.minted} tokens that no group paid for.")
+        typer.echo(
+            f"At least {sums.minted} tokens were spent that no group paid for. "
+            "Either a restore lost their draws, or an issuer made them."
+        )
 
 
 @app.command()
