@@ -43,3 +43,7 @@ So `make test` now has a worker for every six cores, and not every four. No test
 ## An undone change
 
 7d611b12 mended when a question leaves, and how a paid one is found. Five of its bugs' scripts passed with it. [An independent test](breaking-credit.md) then showed two wrong answers, a hang and a leak, and it had dropped the comparison of two opinions. It was undone whole. It is the place to start: each of U-credit-1 to -6 names its cause.
+
+## A cheater without a seat
+
+`test_the_device_stops_nothing_of_one_cheaters_…` failed every time for one trick, once changes to the nodes had reshuffled its three seeds: no lie was told in any. It keeps those seeds and its assertions, and now plays three more until a lie is told.

@@ -75,11 +75,14 @@ def one_cheater(schedule: Schedule) -> Schedule:
 def test_the_device_stops_nothing_of_one_cheaters_because_the_macs_already_have(
     trick: Trick,
 ) -> None:
-    tally = play(
-        one_cheater, range(ENGINE_TRICKS.index(trick), 3 * len(ENGINE_TRICKS), len(ENGINE_TRICKS))
-    )
-    assert tally["corruptions"] + tally["unsigned lies"] > 0
-    assert (tally["finished"], tally["stopped by the device"]) == (3 * 4, 0)
+    """Three seeds, and three more whenever the cheater has drawn no seat that fits its trick."""
+    seeds = range(ENGINE_TRICKS.index(trick), 12 * len(ENGINE_TRICKS), len(ENGINE_TRICKS))
+    for at in range(0, len(seeds), 3):
+        tally = play(one_cheater, seeds[at : at + 3])
+        assert (tally["finished"], tally["stopped by the device"]) == (3 * 4, 0)
+        if lies := tally["corruptions"] + tally["unsigned lies"]:
+            break
+    assert lies > 0
 
 
 def a_long_answer(schedule: Schedule) -> Schedule:
