@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 127 | 104 | 4 | 2 | 17 |
-| Of 0.5.0 | 220 | 167 | 4 | 1 | 48 |
+| Of 0.5.0 | 221 | 168 | 4 | 1 | 48 |
 
 ### Wrong answers, and who can read
 
@@ -651,3 +651,4 @@ The decisions, reviews and runs that go with them:
 - [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
 - [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md): a second try at a restore salvaged the abandoned ledger. Fixed.
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.
+- [U-locks-1](bug-u-locks-1-keys-outlast-a-pause.md): a volunteer that paused or stopped while it was offline left its keys in memory. Fixed.

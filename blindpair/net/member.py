@@ -257,7 +257,8 @@ async def _keep_keys(member: Member, keys: SealingKeys) -> None:
             await asyncio.sleep(_TEND_KEYS_EVERY_S)
     finally:
         # Out of service, it needs a new listing anyway. It may never run again to erase them.
-        if directory.rosters and not directory.newest.is_serving(member.signer.public):
+        is_out = directory.rosters and not directory.newest.is_serving(member.signer.public)
+        if is_out or follower.draining:
             keys.erase_file()
 
 

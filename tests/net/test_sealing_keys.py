@@ -1,9 +1,11 @@
 """Keys that open recorded traffic are replaced and erased, and nobody misses them. All on paper."""
 
+import asyncio
 import os
 import shutil
 import time
 from random import Random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from blindpair.client.session import Session
 from blindpair.judge.kept_canaries import give_up_lasting_key
 from blindpair.net import clock
 from blindpair.net.folder import Folder
+from blindpair.net.member import _keep_keys, background
 from blindpair.net.sealing_keys import SealingKeys
 from blindpair.protocol import ohttp
 from blindpair.protocol.config import Role
@@ -234,3 +237,17 @@ def test_a_judges_old_cases_outlive_its_lasting_key(tmp_path):
     secrets = case.asking.master + case.asking.sealed.input_key
     assert (tmp_path / "canary-secrets" / "ab").read_bytes() == secrets
     assert not (tmp_path / "sealing.key").exists()
+
+
+@pytest.mark.parametrize("has_drained", [False, True])
+async def test_one_that_has_asked_to_leave_erases_its_keys_though_no_roster_says_so(
+    holder, has_drained
+):
+    holder.run(10)
+    [roster], member = holder.rosters, mock.Mock(signer=holder.folder.signer())
+    member.follower.draining = has_drained
+    member.follower.enrolment.machine = roster[holder.machine.key]
+    member.follower.directory = mock.Mock(config=roster.config, newest=roster)
+    async with background(_keep_keys(member, holder.keys)):
+        await asyncio.sleep(0)
+    assert (holder.listed in SealingKeys(holder.folder).secrets) != has_drained

@@ -39,6 +39,7 @@ async def main(folder):
         wallet = Wallet(settings.load(network.layout.client_file).code, caller)
         volunteers = network.of_role("volunteer")
         notes = {Folder(v.site.folder).signer().public: Notes(network.layout, v.name) for v in volunteers}
+        seeds = itertools.count()
         committees, worked_at_s, cheaters = asyncio.LifoQueue(), {}, {}
 
         def note(event):
@@ -51,7 +52,7 @@ async def main(folder):
                 try:
                     while True:
                         with contextlib.suppress(BlindpairError):
-                            [_ async for _ in client.ask("Hello?", max_tokens=16, on_progress=note)]
+                            [_ async for _ in client.ask("Hello?", seed=next(seeds), max_tokens=16, on_progress=note)]
                         await asyncio.sleep(0.2)
                 finally:
                     client.hang_up()
