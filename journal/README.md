@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 127 | 104 | 4 | 2 | 17 |
-| Of 0.5.0 | 221 | 168 | 4 | 1 | 48 |
+| Of 0.5.0 | 223 | 168 | 4 | 1 | 50 |
 
 ### Wrong answers, and who can read
 
@@ -641,6 +641,8 @@ The decisions, reviews and runs that go with them:
 - [U-restores-4](bug-u-restores-4-backups-stop-rotating.md): after a restore of an older backup, every later backup is kept for good. Fixed.
 - [U-seals-1](bug-u-seals-1-restored-codes-cannot-draw.md): codes that a restore brings back cannot draw. Fixed.
 - [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. Fixed.
+- [U-locks-2](bug-u-locks-2-a-reboot-needs-the-registries.md): a gateway that reboots needs most of the registries. **Open.** *Not reached.*
+- [U-locks-3](bug-u-locks-3-a-clock-set-back-renews-a-key.md): a clock that is set back starts a key's life again. **Open.** *Not reached.*
 - [U-tally-1](bug-u-tally-1-a-crash-loses-unsigned-tokens.md): a crash lost the tokens that had yet to sign. Fixed.
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.
