@@ -114,7 +114,7 @@ That run had no restore, no browser and no answer in parts. Later runs are not j
 | doc-80 | One judge shields nobody | kept | `judge/test_node.py::test_one_lying_judge_shields_no_cheater` |
 | doc-81 | A lying mirror is evicted | kept | `mirror/test_mirrors.py::test_a_mirror_that_lies_now_and_then_is_removed_and_stays_out` |
 | doc-82 | Two bad disks need no operator | **broken** | N-ledger-6, T-ledger-3. The rule "nothing saved goes back" held |
-| doc-83 | Three of five serve | **broken** | N-ledger-8, T-ledger-11, T-ledger-3 |
+| doc-83 | Three of five serve | **broken** | N-ledger-8, T-ledger-3 |
 | doc-84 | A replica catches up first | **broken** | L12, N-ledger-6 |
 | doc-85 | Three bad disks stop it | kept | `ledger/test_bad_disks.py::test_three_bad_disks_stop_it_and_it_says_why`. Those that are not known to be bad are K-7 |
 | doc-86 | The furthest log leads | kept | `ledger/test_recovery.py::test_no_schedule_loses_a_saved_entry_or_stops_recovery`. On made-up disks |
@@ -137,7 +137,7 @@ That run had no restore, no browser and no answer in parts. Later runs are not j
 | doc-103 | `group accept` refuses a wrong bundle | kept | `ops/test_bundle.py::test_a_group_refuses_a_bundle_that_is_not_right`. It does not try cover's phrases |
 | doc-104 | `run` restarts roles | kept | `ops/test_apart.py::test_a_role_that_dies_is_missed_at_once_and_started_again`. In the run no node stayed down, but a relay logged an exception |
 | doc-105 | A gateway finishes its answers | kept | `gateway/test_stopping.py::test_real_gateways_finish_the_answer_in_hand_and_then_end` |
-| doc-106 | `status` tells the truth | **broken** | T-operators-8 |
+| doc-106 | `status` tells the truth | **broken** |  |
 | doc-107 | A volunteer's limits | **broken** | K-37 |
 | doc-108 | What 0.4.0 stored works | **broken** | K-11 |
 | doc-109 | The ledger grows while it serves | kept | `ops/test_upgrade.py::test_it_grows_to_five_under_load` |
