@@ -1,6 +1,6 @@
 # A verdict on each of 144 promises
 
-An independent reading of b2b8c582 listed 22 promises of the project's goals, and 122 of its documents. This review judged them on 0.6.0: **75 are kept, 61 are broken, and 8 are unchecked.**
+An independent reading of b2b8c582 listed 22 promises of the project's goals, and 122 of its documents. This review judged them on 0.6.0: **76 are kept, 60 are broken, and 8 are unchecked.**
 
 - *Broken* names [open bugs](../docs/KNOWN-ISSUES.md), however rare, and whatever the run showed.
 - *Kept* names a rule that held in [the whole run of b6a51a88](the-records-of-0-6-0.md), which had 3,269 asks, or a test. Each test was read for this table, and not run for it. Most promises have several clauses, and the evidence may not cover all of them. The larger gaps are noted.
@@ -137,7 +137,7 @@ That run had no restore, no browser and no answer in parts. Later runs are not j
 | doc-103 | `group accept` refuses a wrong bundle | kept | `ops/test_bundle.py::test_a_group_refuses_a_bundle_that_is_not_right`. It does not try cover's phrases |
 | doc-104 | `run` restarts roles | kept | `ops/test_apart.py::test_a_role_that_dies_is_missed_at_once_and_started_again`. In the run no node stayed down, but a relay logged an exception |
 | doc-105 | A gateway finishes its answers | kept | `gateway/test_stopping.py::test_real_gateways_finish_the_answer_in_hand_and_then_end` |
-| doc-106 | `status` tells the truth | **broken** |  |
+| doc-106 | `status` tells the truth | kept | `ops/test_probes.py::test_a_gateway_and_an_issuer_that_run_without_the_ledger_are_named`; `lab/test_restart.py::test_a_stopped_network_starts_again_with_its_accounts_and_keys` |
 | doc-107 | A volunteer's limits | **broken** | K-37 |
 | doc-108 | What 0.4.0 stored works | **broken** | K-11 |
 | doc-109 | The ledger grows while it serves | kept | `ops/test_upgrade.py::test_it_grows_to_five_under_load` |
