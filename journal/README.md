@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 127 | 104 | 4 | 2 | 17 |
-| Of 0.5.0 | 223 | 168 | 4 | 1 | 50 |
+| Of 0.5.0 | 224 | 168 | 4 | 1 | 51 |
 
 ### Wrong answers, and who can read
 
@@ -643,6 +643,7 @@ The decisions, reviews and runs that go with them:
 - [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. Fixed.
 - [U-locks-2](bug-u-locks-2-a-reboot-needs-the-registries.md): a gateway that reboots needs most of the registries. **Open.** *Not reached.*
 - [U-locks-3](bug-u-locks-3-a-clock-set-back-renews-a-key.md): a clock that is set back starts a key's life again. **Open.** *Not reached.*
+- [U-seals-3](bug-u-seals-3-work-between-two-restores.md): a salvage skips what the office did between two restores. **Open.** *Not reached.*
 - [U-tally-1](bug-u-tally-1-a-crash-loses-unsigned-tokens.md): a crash lost the tokens that had yet to sign. Fixed.
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.

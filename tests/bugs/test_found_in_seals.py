@@ -1,4 +1,4 @@
-"""Restores without a replica's salvage. journal/finds/seals/ shows each on running nodes."""
+"""What a restore must bring back. journal/finds/seals/ shows each on running nodes."""
 
 import shutil
 from unittest import mock
@@ -9,11 +9,13 @@ from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder
 from blindpair.ops.accounts import Treasurer
 from blindpair.protocol import drawing
+from tests.ledger.test_office import apart, begin_restoring, left
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
 
-__all__ = ["ledger"]
+__all__ = ["apart", "ledger"]
 
 DRAW = bytes(32)
 
@@ -54,6 +56,19 @@ async def test_tokens_from_a_grant_after_the_backup_are_not_called_minted(ledger
         sums = await add_up(store)
     assert sums.charged == 1
     assert not sums.minted, "an honest issuer is accused"
+
+
+@known_bug("U-seals-3", "the grant is in no salvage")
+def test_a_grant_between_two_restores_is_salvaged(apart):
+    apart.office("backup", backup := apart.root / "backup")
+    begin_restoring(apart)
+    apart.office("restore", backup)
+    apart.office("grant", "alder", 500)
+    shutil.rmtree(apart.root / "office/grants")
+    begin_restoring(apart)
+    apart.group("alder", "salvage", salvage := apart.root / "alder.salvage")
+    apart.office("restore", backup, salvage)
+    assert left(apart) == 1500, "the grant is in no salvage"
 
 
 async def signed(office, store):

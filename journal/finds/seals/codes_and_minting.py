@@ -49,7 +49,7 @@ def scenario(root):
     say(said := patiently(net, "payouts"))
     fresh = patiently(net, "codes", "alder").strip()
     require(within(60, lambda: draws("newcomer", fresh), 3), "nobody can draw")
-    shown = {"1": not draws("again", code), "2": "no group paid for" in said}
+    shown = {"1": not draws("again", code), "2": "An issuer has made" in said}
     say("The ledger had that code:", net.office("revoke", code))
     say("Showed:", sorted(number for number in shown if shown[number]))
     return any(shown[number] for number in set(sys.argv) & shown.keys() or shown)
