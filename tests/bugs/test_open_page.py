@@ -80,11 +80,11 @@ def test_registries_and_a_mirror_cannot_keep_a_withdrawn_page_running():
     "stall_s", [0.7, pytest.param(2, marks=known_bug("K-22", "a relay sees a gap of"))]
 )
 def test_a_stalled_page_leaves_no_gap_in_its_polls(stall_s):
-    """Each period drifts by a few hundredths, and a missed poll doubles one."""
+    """Each period drifts by up to 2.5%, and a missed poll doubles one."""
     times = sorted(json.loads(run(_POLL, STALL_S=str(stall_s))))
     assert times[-1] > 7
     gap = max(later - earlier for earlier, later in pairwise(times))
-    assert gap < 1.5, f"a relay sees a gap of {gap:.1f} periods"
+    assert gap < 1.03, f"a relay sees a gap of {gap:.1f} periods"
 
 
 @known_bug("T-page-2", "it took 1 credit")
