@@ -152,7 +152,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 127 | 104 | 4 | 2 | 17 |
+| New | 128 | 105 | 4 | 2 | 17 |
 | Of 0.5.0 | 224 | 168 | 4 | 1 | 51 |
 
 ### Wrong answers, and who can read
@@ -305,6 +305,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 ### Crashes, hangs, and one party stopping the service
 
+- [N-disk-1](bug-n-disk-1-a-stop-before-the-first-look.md): a node that a full disk stopped at once could leave the cause out of its log. Fixed.
 - [S4](bug-s4-an-amendment-that-cannot-be-used.md): an amendment that could not be used ended every volunteer for good. Fixed.
 - [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.

@@ -140,11 +140,15 @@ def disk_trouble(folder: Path, *, must_write: bool = True) -> str:
 async def _with_disk_warnings(folder: Path, work: Coroutine[Any, Any, None]) -> None:
     """A node does without many of its files, so no error need ever say that the disk is failing."""
 
-    async def warn() -> None:
-        while True:
-            if trouble := await asyncio.to_thread(disk_trouble, folder):
-                log((DiskFull if trouble == DISK_FULL else DiskFailing)(trouble))
-            await asyncio.sleep(_DISK_EVERY_S)
+    async def look() -> None:
+        if trouble := await asyncio.to_thread(disk_trouble, folder):
+            log((DiskFull if trouble == DISK_FULL else DiskFailing)(trouble))
 
-    async with background(warn()):
+    async def keep_looking() -> None:
+        while True:
+            await asyncio.sleep(_DISK_EVERY_S)
+            await look()
+
+    await look()  # before the work, which a full disk may end at once
+    async with background(keep_looking()):
         await until_signalled(work)

@@ -1,6 +1,7 @@
 """A volunteer's hours and data cap, and what anyone is told of a full disk."""
 
 import asyncio
+import time
 from pathlib import Path
 
 import pytest
@@ -39,7 +40,12 @@ def test_a_full_disk_is_named_in_the_log_the_last_words_and_the_status(
         async with asyncio.TaskGroup(), asyncio.TaskGroup():  # as in the ledger's supervisor
             Path("/dev/full").write_text("anything")  # noqa: ASYNC240
 
+    def slow_look(folder, look=roles.disk_trouble, **options):
+        time.sleep(0.1)
+        return look(folder, **options)
+
     monkeypatch.setattr(roles, "_FULL_BELOW_BYTES", 2**60)
+    monkeypatch.setattr(roles, "disk_trouble", slow_look)
     with pytest.raises(BlindpairError, match="the relay stopped: the disk is full"):
         roles.run_until_signalled("relay", write(), tmp_path)
     assert "the disk is full" in capsys.readouterr().err
