@@ -17,3 +17,6 @@ Two faults were planted: one unit too many in a payout, and one output token rea
 
 **It also took an acceptance for a charge.** In protocol 6 a client heard that it was accepted once its ticket was saved. Now [the offer is the acceptance](the-offer-is-the-acceptance.md), and the old event is called `charged`. In the run `unfetched`, four asks were accepted about 2 s after every replica was killed. None was charged until the ledger was back, and B8 is about charges.
 So the copy forbids any charge or output during an outage, which is what the old rule forbade. It also forbids an acceptance after the outage's first 3 s.
+
+**And it took a restored record for a second charge.** A restore now carries each token's record over, so it found 1,031 of 1,262 questions charged twice. The copy knows a charge by its time and its gateway's nonce, and finds none. One token did get a second record, from a thief. Given the honest asker's ticket, that one is found.
+It also passes over the mark that stands for the totals while a restore is unfinished.
