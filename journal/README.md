@@ -644,7 +644,7 @@ The decisions, reviews and runs that go with them:
 - [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. Fixed.
 - [U-locks-2](bug-u-locks-2-a-reboot-needs-the-registries.md): a gateway that reboots needs most of the registries. **Open.** *Not reached.*
 - [U-locks-3](bug-u-locks-3-a-clock-set-back-renews-a-key.md): a clock that is set back starts a key's life again. **Open.** *Not reached.*
-- [U-seals-3](bug-u-seals-3-work-between-two-restores.md): a salvage skips what the office did between two restores. **Open.** *Not reached.*
+- [U-seals-3](bug-u-seals-3-work-between-two-restores.md): a salvage skips what the office did between two restores. Fixed.
 - [U-tally-1](bug-u-tally-1-a-crash-loses-unsigned-tokens.md): a crash lost the tokens that had yet to sign. Fixed.
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.
@@ -653,6 +653,6 @@ The decisions, reviews and runs that go with them:
 - [U-turns-1](bug-u-turns-1-no-pause-in-one-thread.md): a thread's second question left with no pause. Fixed.
 - [U-turns-2](bug-u-turns-2-a-queue-that-only-pauses.md): callers with short timeouts could pause for ever. Fixed.
 - [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
-- [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md): a second try at a restore salvaged the abandoned ledger. Fixed.
+- [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md): a second try at a restore salvaged the abandoned ledger. Fixed, but for a gap. *Not reached.*
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.
 - [U-locks-1](bug-u-locks-1-keys-outlast-a-pause.md): a volunteer that paused or stopped while it was offline left its keys in memory. Fixed.

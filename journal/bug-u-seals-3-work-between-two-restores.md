@@ -6,6 +6,6 @@
 
 **Cause.** The fix of U-upgrade-3. A salvage passes over a restored ledger that no registry has used. But the office's commands work in it from step 3 on.
 
-**Open.** A salvage could still take that ledger's grants and codes.
+**Fix.** A ledger is passed over only if no account or code has changed since its restore. The former expected failure in `tests/bugs/test_found_in_seals.py` passes.
 
-**Test.** `test_a_grant_between_two_restores_is_salvaged`, in `tests/bugs/test_found_in_seals.py`, is expected to fail.
+**Cost.** In that case [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md) is back.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_second_try_at_a_restore_salvages_the_ledger_that_was_lost`.
 
-**Cost.** Grants and codes that were made between the two tries come back only from the office's folder.
+**What remains.** A ledger in which the office has changed an account or a code is not passed over, since that lost those changes (U-seals-3). The earlier one is then not read. A cure would salvage both. No test shows this gap.

@@ -24,7 +24,7 @@ from blindpair.ledger.replica import tether, wal
 from blindpair.ledger.replica.disk import PEER_SOCKETS, SOCKET, record_in
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.state import Origin
-from blindpair.ledger.store import Entry, Store, payload, span_of
+from blindpair.ledger.store import Entry, Store, payload
 
 _CALL_S = 60.0
 _LOADING_S = 1800.0
@@ -66,9 +66,15 @@ async def salvage(
 
 
 async def _was_only_restored(store: Store) -> bool:
-    """Without a registry's statement there was no roster, so nothing was drawn or charged."""
-    was_restored = await store.count(*span_of(layout.RESTORED_FROM), _CALL_S)
-    return bool(was_restored) and not await store.count(*span_of(layout.STATEMENTS), _CALL_S)
+    """No registry has used it, and no account or code has changed since a restore's last write."""
+
+    async def last_version(prefix: str) -> int:
+        return max((each.version for each in (await store.list(prefix)).values()), default=0)
+
+    if not await last_version(layout.RESTORED_FROM) or await last_version(layout.STATEMENTS):
+        return False
+    changed = max(await last_version(records.GROUPS), await last_version(layout.CODES))
+    return changed < await last_version(records.EXCESS)
 
 
 def _contents(member: Path, pattern: str) -> Iterator[bytes]:

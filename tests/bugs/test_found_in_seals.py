@@ -12,7 +12,6 @@ from blindpair.protocol import drawing
 from tests.ledger.test_office import apart, begin_restoring, left
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
 
 __all__ = ["apart", "ledger"]
@@ -58,7 +57,6 @@ async def test_tokens_from_a_grant_after_the_backup_are_not_called_minted(ledger
     assert not sums.minted, "an honest issuer is accused"
 
 
-@known_bug("U-seals-3", "the grant is in no salvage")
 def test_a_grant_between_two_restores_is_salvaged(apart):
     apart.office("backup", backup := apart.root / "backup")
     begin_restoring(apart)
