@@ -297,7 +297,8 @@ def add_seat(apart: Apart, group: str, roles: str) -> None:
         signers = (group, *LENDERS, "alder", "birch") if words[1] == "sign" else ("alder",)
         for each in signers:
             run_here(apart, for_group(words, each))
-    wait_until(lambda: asyncio.run(commits(apart, group)))
+    # The office dials and believes a seat only once it has heard of it, as by `status`.
+    wait_until(lambda: apart.status() and asyncio.run(commits(apart, group)))
 
 
 def host_of(apart: Apart, group: str) -> str:
