@@ -14,7 +14,7 @@ from blindpair.client.agent_socket import SOCKET_FILE, stop_in
 from blindpair.client.client import Client
 from blindpair.client.events import Paused
 from blindpair.client.keepsakes import Keepsakes
-from blindpair.client.shortlist import MEMORY_S
+from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.client.vault import Vault
 from blindpair.client.wallet import Wallet
 from blindpair.model import reference
@@ -25,6 +25,7 @@ from blindpair_lab.cheating.fisher import Fisher
 from tests.client.test_paying_once import LETTER
 from tests.client.test_second_try import OTHER, amend
 from tests.support.agents import process_of, processes_of
+from tests.support.federation import Federation
 from tests.support.front import ANSWER, answer, expected, run, signed_in, stock, withhold
 from tests.support.network import COMMAND
 from tests.support.waiting import eventually
@@ -121,6 +122,16 @@ async def test_the_same_words_get_no_more_committees(front, home, monkeypatch):
     monkeypatch.setattr(clock, "now_s", lambda now_s=clock.now_s: now_s() + MEMORY_S)
     await refusal()
     assert len(fisher.offered) > 3
+
+
+def test_committees_whose_machines_have_left_count_for_just_as_long_as_the_hint_says():
+    before, after = (Federation().populate(40).roster() for _ in range(2))
+    earlier = Shortlist(before, bytes(32))
+    assert all(earlier.choose(place, set(), 10 * place) for place in range(3))
+    later = Shortlist(after, bytes(32), earlier.counted_names(100))
+    due_at_s = 100 + later.wait_for_places_s(1, 100)
+    assert not later.choose(0, set(), due_at_s - 1)
+    assert later.choose(0, set(), due_at_s)
 
 
 async def test_credit_is_the_last_to_lose_its_room(front, home, monkeypatch):
