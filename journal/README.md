@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 128 | 105 | 4 | 2 | 17 |
-| Of 0.5.0 | 224 | 168 | 4 | 1 | 51 |
+| New | 128 | 102 | 5 | 2 | 19 |
+| Of 0.5.0 | 224 | 157 | 4 | 1 | 62 |
 
 ### Wrong answers, and who can read
 
@@ -380,7 +380,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-5](bug-n-registry-5-more-grounds-than-fit.md): one registry can keep the others from signing the same removals. **Partly fixed.** *Not reached.*
 - [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md): a ledger that takes over a minute to load was stopped a second time. Fixed.
 - [N-pace-7](bug-n-pace-7-waiting-taken-for-load.md): hosts refused what they had time for. Fixed.
-- [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md): newcomers took the time that an outage had left to accepted answers. Fixed.
+- [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md): newcomers took the time that an outage had left to accepted answers. Fixed, but for a gap. *Not reached.*
 - [N-relay-2](bug-n-relay-2-a-traceback-at-a-polite-stop.md): a relay that was stopped under load logged a traceback. Fixed.
 - [N-restores-1](bug-n-restores-1-two-ledgers-from-one-backup.md): merging two ledgers that were restored from one backup dropped one's draws and pay. Fixed.
 - [N-steady-1](bug-n-steady-1-a-pause-after-a-sleep.md): after a sleep that outlasts its session, the page says 10 s for a pause of minutes. Fixed.
@@ -388,9 +388,9 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-steady-3](bug-n-steady-3-the-first-reply.md): a test takes a gateway's first reply for its decision. Fixed.
 - [N-clients-12](bug-n-clients-12-questions-that-share-a-session.md): a gateway can tell that questions which share a session are one asker's. **Partly fixed.** *Unfixable:* beside a question that will not wait.
 - [N-clients-13](bug-n-clients-13-a-sessions-beat.md): a session's fraction of the second tied its questions together. Fixed.
-- [N-clients-14](bug-n-clients-14-an-abort-at-the-exit.md): `ask -` once aborted as it refused a paste. Fixed.
+- [N-clients-14](bug-n-clients-14-an-abort-at-the-exit.md): `ask -` once aborted as it refused a paste. Fixed, but for a gap. *Not reached.*
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
-- [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed.
+- [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed, but for a gap. *Unfixable.*
 - [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 
@@ -423,6 +423,7 @@ The decisions, reviews and runs that go with them:
 - [The outside check of 0.5.0](the-outside-check-of-0-5-0.md)
 - [The records of 0.6.0](the-records-of-0-6-0.md)
 - [A checker for receipts](a-checker-for-receipts.md)
+- [A review of the changed tests](a-review-of-the-changed-tests.md)
 - [The record of bd25d944](the-record-of-bd25d944.md)
 - [The record of 5daa205b](the-record-of-5daa205b.md)
 - [The tests that protocol 7 changed](the-tests-that-protocol-7-changed.md)
@@ -476,10 +477,10 @@ The decisions, reviews and runs that go with them:
 - [K-43](bug-k-43-the-page-left-or-hid-unasked.md): selecting text set off the quick exit, and the page went blank in mid-answer. Fixed.
 - [K-44](bug-k-44-false-counts-and-forged-turns.md): `serve` reported false counts, and let a role forge a turn. Fixed.
 - [T-answers-2](bug-t-answers-2-tickets-before-they-open.md): the ledger's gate takes tickets before they open, so a wrong or lying gateway gives a token more answers in 90 s than the table allows. Fixed.
-- [T-answers-3](bug-t-answers-3-keys-that-never-change.md): a gateway's key never changes, so one later theft opens every poll that a relay has recorded. Fixed.
+- [T-answers-3](bug-t-answers-3-keys-that-never-change.md): a gateway's key never changes, so one later theft opens every poll that a relay has recorded. Fixed, but for a gap. *Not reached.*
 - [T-answers-4](bug-t-answers-4-tokens-that-buy-nothing.md): an issuer sells a standard Privacy Pass client tokens that no gateway takes. Fixed.
 - [T-answers-6](bug-t-answers-6-half-a-gateway-keeps-its-clients.md): a gateway that is cut from the dealers, or from half of the pairs, keeps its clients and fails them. **Partly fixed.** *Not reached.*
-- [T-answers-7](bug-t-answers-7-a-service-that-is-back.md): a gateway or relay that has come back is no spare for up to five minutes, so servicing two in turn stops everyone. Fixed.
+- [T-answers-7](bug-t-answers-7-a-service-that-is-back.md): a gateway or relay that has come back is no spare for up to five minutes, so servicing two in turn stops everyone. Fixed, but for a gap. *Not reached.*
 - [T-answers-8](bug-t-answers-8-a-pause-rested-two-honest-hosts.md): a host that was paused put itself and its honest partner out for an hour. Fixed.
 - [T-answers-9](bug-t-answers-9-a-fast-clock-kept-its-askers.md): a gateway whose clock was a minute fast served nobody, and kept its askers. Fixed.
 - [T-answers-10](bug-t-answers-10-a-slow-clock-refuses-tickets.md): a gateway with a slow clock refuses tickets that have opened. Fixed.
@@ -496,11 +497,11 @@ The decisions, reviews and runs that go with them:
 - [T-clients-6, T-user-8](bug-t-clients-6-ctrl-c-takes-nothing-back.md): Ctrl-C in a program did not take a waiting question back. Fixed.
 - [T-clients-7](bug-t-clients-7-a-refusal-hangs-a-pool.md): a refusal in a worker hung `multiprocessing.Pool`. Fixed.
 - [T-clients-8, T-user-2](bug-t-clients-8-a-cut-paste.md): a paste into `ask -` was cut at 4,095 bytes. Fixed.
-- [T-clients-9, T-user-3](bug-t-clients-9-no-wait-after-an-outage.md): a question asked in an outage left as the line came back. Fixed.
+- [T-clients-9, T-user-3](bug-t-clients-9-no-wait-after-an-outage.md): a question asked in an outage left as the line came back. Fixed, but for a gap. *Not reached.*
 - [T-clients-10, T-user-12](bug-t-clients-10-threads-cut-an-answer.md): threads that shared a connection got cut answers. Fixed.
 - [T-clients-11](bug-t-clients-11-a-slow-reader-pays-twice.md): `serve` charged twice if the program hung up after the answer was made. Fixed.
-- [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed.
-- [T-clients-13](bug-t-clients-13-a-bad-bit-blocked-a-wallet.md): one bad bit in a token blocked the whole wallet. Fixed.
+- [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed, but for a gap. *Not reached.*
+- [T-clients-13](bug-t-clients-13-a-bad-bit-blocked-a-wallet.md): one bad bit in a token blocked the whole wallet. Fixed, but for a gap. *Not reached.*
 - [T-clients-14, T-review-3](bug-t-clients-14-a-small-balance-needed-every-issuer.md): with one issuer dead, a group with a small balance could draw nothing. Fixed.
 - [T-clients-15](bug-t-clients-15-stop-is-undone.md): an `ask` that was starting went online again after `stop`. Fixed.
 - [T-clients-16, T-user-14](bug-t-clients-16-a-core-file-holds-the-question.md): a core file of `ask` or `serve` held the question. Fixed.
@@ -562,7 +563,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-9](bug-t-record-9-a-gateway-has-no-drain.md): a gateway that is stopped politely drops the answers in hand. Fixed.
 - [T-record-10, T-answers-1](bug-t-record-10-charged-after-leaving.md): a question that meets an outage of the ledger is not refused, and can be charged after its asker has left. Fixed.
 - [T-record-11](bug-t-record-11-a-corrected-clock-charged-twice.md): putting the asker's clock right charged a question again. Fixed.
-- [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed.
+- [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed, but for a gap. *Not reached.*
 - [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. **Partly fixed.** *Unfixable.*
 - [T-review-4](bug-t-review-4-a-slow-disk-dated-a-question.md): on a slow disk, a late poll showed a relay when a question set off. Fixed.
 - [T-review-7](bug-t-review-7-a-remembered-absence.md): a gateway remembered for good that a token had no record. Fixed.
@@ -601,7 +602,7 @@ The decisions, reviews and runs that go with them:
 - [U-devices-4](bug-u-devices-4-a-paid-question-is-called-bad-input.md): `close` or `idle` has a paid question called bad input. Fixed.
 - [U-devices-5](bug-u-devices-5-a-paused-device-calls-its-agent-stuck.md): after a pause, a sound agent is called stuck, and the advice costs a credit. Fixed.
 - [U-devices-6](bug-u-devices-6-signing-in-again-forgets-a-paid-answer.md): signing in again can forget a paid answer. Fixed.
-- [U-devices-7](bug-u-devices-7-a-new-code-forgets-a-paid-answer.md): signing in with a new code forgets a paid answer. Fixed.
+- [U-devices-7](bug-u-devices-7-a-new-code-forgets-a-paid-answer.md): signing in with a new code forgets a paid answer. Fixed, but for a gap. *Not reached.*
 - [U-eased-1](bug-u-eased-1-many-moves.md): a few slow pairs have half of all questions moved. **Open.** *Not reached.*
 - [U-eased-2](bug-u-eased-2-the-audit-path.md): the audit path is longer than its limit. **Open.** *Not reached.*
 - [U-eased-3](bug-u-eased-3-a-version-adds-pairs.md): a later version of a roster puts more pairs to work. **Open.** *Not reached.*
@@ -609,10 +610,10 @@ The decisions, reviews and runs that go with them:
 - [U-eased-5](bug-u-eased-5-a-rest-of-seventy-minutes.md): a rest lasts over an hour. **Open.** *Not reached.*
 - [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. **Open.** *Not reached.*
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.
-- [U-ledger-2](bug-u-ledger-2-mixed-releases.md): upgraded replicas refuse 0.5.0's registries, within one protocol. Fixed.
+- [U-ledger-2](bug-u-ledger-2-mixed-releases.md): upgraded replicas refuse 0.5.0's registries, within one protocol. Fixed, but for a gap. *Not reached.*
 - [U-offers-1](bug-u-offers-1-newcomers-take-a-retrys-memory.md): newcomers take the memory that a paid question needs for its retry. **Partly fixed.** *Not reached.*
 - [U-offers-2](bug-u-offers-2-accepted-and-then-refused.md): an ask on a spent token is accepted, and then refused. Fixed.
-- [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed.
+- [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed, but for a gap. *Not reached.*
 - [U-office-2](bug-u-office-2-a-wiped-replica-salvages-an-older-ledger.md): a wiped replica salvages the ledger before last, and so undoes a restore. Fixed.
 - [U-office-3](bug-u-office-3-a-second-write-off-takes-back-the-first.md): a second write-off takes back the first. Fixed.
 - [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed, but for a gap. *Not reached.*
@@ -641,7 +642,7 @@ The decisions, reviews and runs that go with them:
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.
 - [U-restores-4](bug-u-restores-4-backups-stop-rotating.md): after a restore of an older backup, every later backup is kept for good. Fixed.
 - [U-seals-1](bug-u-seals-1-restored-codes-cannot-draw.md): codes that a restore brings back cannot draw. Fixed.
-- [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. Fixed.
+- [U-seals-2](bug-u-seals-2-an-honest-issuer-is-accused.md): after a restore, an honest issuer is accused of minting. Fixed, but for a gap. *Not reached.*
 - [U-locks-2](bug-u-locks-2-a-reboot-needs-the-registries.md): a gateway that reboots needs most of the registries. **Open.** *Not reached.*
 - [U-locks-3](bug-u-locks-3-a-clock-set-back-renews-a-key.md): a clock that is set back starts a key's life again. **Open.** *Not reached.*
 - [U-seals-3](bug-u-seals-3-work-between-two-restores.md): a salvage skips what the office did between two restores. Fixed.
@@ -649,7 +650,7 @@ The decisions, reviews and runs that go with them:
 - [U-tally-2](bug-u-tally-2-like-requests-after-a-crash.md): like requests that came again at once after a crash paid again. Fixed.
 - [U-tally-3](bug-u-tally-3-a-dozen-second-opinions.md): a crash forgot half of a dozen second opinions. Fixed.
 - [U-tally-4](bug-u-tally-4-small-hosts-strand-a-paid-question.md): small hosts strand a paid, long question that loses a member. **Open.** *Not reached.*
-- [U-tally-5](bug-u-tally-5-a-crash-in-a-later-epoch.md): after a crash in a later epoch, a paid question waited ten minutes. Fixed.
+- [U-tally-5](bug-u-tally-5-a-crash-in-a-later-epoch.md): after a crash in a later epoch, a paid question waited ten minutes. Fixed, but for a gap. *Not reached.*
 - [U-turns-1](bug-u-turns-1-no-pause-in-one-thread.md): a thread's second question left with no pause. Fixed.
 - [U-turns-2](bug-u-turns-2-a-queue-that-only-pauses.md): callers with short timeouts could pause for ever. Fixed.
 - [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
