@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 128 | 102 | 5 | 2 | 19 |
-| Of 0.5.0 | 224 | 157 | 4 | 1 | 62 |
+| Of 0.5.0 | 224 | 159 | 4 | 1 | 60 |
 
 ### Wrong answers, and who can read
 
@@ -563,7 +563,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-9](bug-t-record-9-a-gateway-has-no-drain.md): a gateway that is stopped politely drops the answers in hand. Fixed.
 - [T-record-10, T-answers-1](bug-t-record-10-charged-after-leaving.md): a question that meets an outage of the ledger is not refused, and can be charged after its asker has left. Fixed.
 - [T-record-11](bug-t-record-11-a-corrected-clock-charged-twice.md): putting the asker's clock right charged a question again. Fixed.
-- [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed, but for a gap. *Not reached.*
+- [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed.
 - [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. **Partly fixed.** *Unfixable.*
 - [T-review-4](bug-t-review-4-a-slow-disk-dated-a-question.md): on a slow disk, a late poll showed a relay when a question set off. Fixed.
 - [T-review-7](bug-t-review-7-a-remembered-absence.md): a gateway remembered for good that a token had no record. Fixed.
@@ -602,7 +602,7 @@ The decisions, reviews and runs that go with them:
 - [U-devices-4](bug-u-devices-4-a-paid-question-is-called-bad-input.md): `close` or `idle` has a paid question called bad input. Fixed.
 - [U-devices-5](bug-u-devices-5-a-paused-device-calls-its-agent-stuck.md): after a pause, a sound agent is called stuck, and the advice costs a credit. Fixed.
 - [U-devices-6](bug-u-devices-6-signing-in-again-forgets-a-paid-answer.md): signing in again can forget a paid answer. Fixed.
-- [U-devices-7](bug-u-devices-7-a-new-code-forgets-a-paid-answer.md): signing in with a new code forgets a paid answer. Fixed, but for a gap. *Not reached.*
+- [U-devices-7](bug-u-devices-7-a-new-code-forgets-a-paid-answer.md): signing in with a new code forgets a paid answer. Fixed.
 - [U-eased-1](bug-u-eased-1-many-moves.md): a few slow pairs have half of all questions moved. **Open.** *Not reached.*
 - [U-eased-2](bug-u-eased-2-the-audit-path.md): the audit path is longer than its limit. **Open.** *Not reached.*
 - [U-eased-3](bug-u-eased-3-a-version-adds-pairs.md): a later version of a roster puts more pairs to work. **Open.** *Not reached.*

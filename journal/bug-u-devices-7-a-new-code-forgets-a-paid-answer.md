@@ -14,4 +14,4 @@
 
 **Tests.** `tests/client/test_new_code.py` and `tests/bugs/test_found_in_devices.py`.
 
-**What remains.** `sign-in` still stops an agent that has not followed the latest amendment.
+**Since then.** `sign-in` still stopped an agent that had not followed the latest amendment. That was [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md), which is fixed.
