@@ -33,6 +33,9 @@ async def test_rewound_disks_beside_a_lost_log_lose_no_write_silently(tmp_path, 
             rig.rewind(index)
         ruin(rig, A, "no log", VALUE)
         rig.ledger.start(*rig.ledger.everyone)
-        with contextlib.suppress(TimeoutError, Unavailable):
-            await rig.ledger.serving(*rig.ledger.everyone)
-            assert await read(rig, B) == VALUE, _LOST
+        with contextlib.suppress(TimeoutError):  # It has stopped, as it should.
+            while True:
+                await rig.ledger.serving(*rig.ledger.everyone)
+                with contextlib.suppress(Unavailable):  # One slow read is no stop.
+                    assert await read(rig, B) == VALUE, _LOST
+                    return
