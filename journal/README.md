@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 128 | 102 | 5 | 2 | 19 |
-| Of 0.5.0 | 224 | 159 | 4 | 1 | 60 |
+| Of 0.5.0 | 224 | 158 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read
 
@@ -423,7 +423,7 @@ The decisions, reviews and runs that go with them:
 - [The outside check of 0.5.0](the-outside-check-of-0-5-0.md)
 - [The records of 0.6.0](the-records-of-0-6-0.md)
 - [A checker for receipts](a-checker-for-receipts.md)
-- [A review of the changed tests](a-review-of-the-changed-tests.md)
+- [The last changed tests of 0.6.0](the-last-changed-tests-of-0-6-0.md)
 - [The record of bd25d944](the-record-of-bd25d944.md)
 - [The record of 5daa205b](the-record-of-5daa205b.md)
 - [The tests that protocol 7 changed](the-tests-that-protocol-7-changed.md)
@@ -563,7 +563,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-9](bug-t-record-9-a-gateway-has-no-drain.md): a gateway that is stopped politely drops the answers in hand. Fixed.
 - [T-record-10, T-answers-1](bug-t-record-10-charged-after-leaving.md): a question that meets an outage of the ledger is not refused, and can be charged after its asker has left. Fixed.
 - [T-record-11](bug-t-record-11-a-corrected-clock-charged-twice.md): putting the asker's clock right charged a question again. Fixed.
-- [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed.
+- [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed, but for a gap. *Not reached.*
 - [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. **Partly fixed.** *Unfixable.*
 - [T-review-4](bug-t-review-4-a-slow-disk-dated-a-question.md): on a slow disk, a late poll showed a relay when a question set off. Fixed.
 - [T-review-7](bug-t-review-7-a-remembered-absence.md): a gateway remembered for good that a token had no record. Fixed.

@@ -1,46 +1,49 @@
 # A review of the changed tests
 
-This independent review wrote none of the changes, but for the one test that it names. It read every test that changed between b6a51a88 and bd83160e. A verdict is from reading, unless it names a run.
+An independent review read each change to an existing test, checker or promise between b2b8c582 and 74e63dd8, but for the generated vectors. The verdicts come from reading.
 
-## Is each as strict?
+## Weaker
 
-| Test | Verdict |
+| Where | What was eased |
 |---|---|
-| `lab/test_checker`, `tools/test_outside_check` | Stricter. Cases that passed in silence must now be reported |
-| `lab/test_simulation` | Stricter in the same way. Random seeds and trials still pass with known bugs, as they did before those had names |
-| `test_audit_path` | As strict. The same 30 files keep the same bounds, and the whole list fails them (U-eased-2) |
-| The ledger's tests in 5fde5ba3 | Stricter. Each keeps its check that nothing is lost, and may fail only by its new last assertion |
-| `test_one_rotten_database_…_two_are_far_behind` | It waits longer for an answer, and then requires more: all five serve, and only the rotten one gave way |
-| `client/test_leaving`, `client/test_hiding` | **Weaker on time,** stricter on hiding. No queued question must be decided within 267 s any more, and four long prompts no longer run side by side. That is the cost of [one question at a time](one-question-at-a-time.md) |
-| `web/test_replay` | The same limits, with the drift held at zero. Only Python's tests show that asking does not move a poll that drifts |
-| `gateway/test_left` | Stricter: the same gateway must now prevent the loss |
-| `test_a_client_that_understates_…` | It no longer requires that the liar is answered. In a run it was not, which is the fix |
-| `tools/test_record` | As strict. The old outcome was U-offers-2 itself |
-| `test_the_same_words_get_no_more_committees` | **Weaker:** it had been the only check of that hint. This review added `test_committees_whose_machines_have_left_…`, which checks the hint's value, though not through a client |
-| `lab/test_tickets` | As strict. The first three seeds and every assertion stay, and a lie must still be told |
-| `ops/test_limits`, `bugs/test_open_page` | Stricter. The latter's 1.03 periods are just above the drift's 1.025 |
-| `ops/test_upgrade` | As strict for the new seat, which must still commit. The office now has to hear of that seat first |
+| `tests/support/one_write.py` | `save` and `read` had one try of 5 s, and now retry for 60 s. A replica that serves, drops out and returns now passes. The values are checked as before |
+| `tests/ledger/test_faults.py`, growth to five | Each newcomer had to join exactly once. Any number of joins now passes, until the restart |
+| `tests/client/test_question.py`, a second opinion | The comparison alone had to stop a lie. The replay now catches it first, so the comparison is not tested there |
+| `tests/web/test_notices.py`, a pause | The seconds are read from the announcement, and no longer from the visible status |
 
-## The checker for receipts
+The deleted tests of shedding required a full ledger to recover, with exact totals. At first their replacement did not. `tests/ledger/test_full_ledger.py` now does.
 
-[The copy](finds/record/check_record.py) differs from the original only as [its entry](a-checker-for-receipts.md) says, and the reasons hold. Its rule of pay is the protocol's, and it still compares pay with what honest askers read. It is laxer in two ways.
+## In doubt
 
-- An acceptance in an outage's first 3 s passes. A charge or any output does not.
-- A record that a restore carries over replaces its earlier self. So tickets that the restore dropped are no longer counted in that record.
+- N-clients-8's test lost its mark and keeps its assertion, now under fixed draws. But its fix lets one operator appear in the records of both halves, where D7 says that they share none.
+- `tests/lab/test_collusion.py` requires a second opinion with no replay to fail on a forgery, but 7d611b12 no longer compares the two opinions. It was not run, and should fail.
 
-## Chance
+## Follows from a fix
 
-No test was found that fails by chance.
-
-- **The starved network is deterministic.** Two processes, with fresh keys and different hash seeds, each failed 54 of 185. Every accepted ask ended at the same time in both.
-- **The drift** breaks no old test that was found. The tightest are the waits in `client/test_admission_and_deadline`, whose times did not vary in 397 runs.
-- Seven new tests with unseeded keys gave one outcome each, in 15 to 133 runs.
-
-**Reading cannot clear these,** which use real processes in real time. None was run.
-
-| Test | What a busy machine could do |
+| Tests | Why the old ones could not stay |
 |---|---|
-| `lab/test_changing_keys` | Pause one answer, with epochs of 5 s |
-| `ledger/test_slow_disks`, at 0.25 s | Keep the other replicas' syncs above about 60 ms |
-| K-6's and K-7's | Time out their one read, so that they pass |
-| T-ledger-3's and N-ledger-6's | Change the order of a recovery |
+| Shedding, in the ledger's, the federation's and the issuers' tests | They required paid tokens to be voided |
+| Backups, and the restored federation | They required a restore to forget records. The allowed excess fell from 7 and 20 to 3 and 3 |
+| The default second opinion, in both clients; six scenes, the excluded operators and N-clients-6's mark on the page | A model that cannot be replayed is refused, and the page has no second opinion |
+| The wallet's "older roster" | They required the lock. Tokens and payments are still counted exactly |
+| The library's earlier stream; a second try's temperature; a second question's own session | Each required the fault |
+| Draws at sign-in, on the page and in real federations | The page draws at the first key, and a wallet begins with two tokens. The counts are still exact |
+| A real write before a replica falls behind; databases sought in every folder | A copy can be checked against the former database, which is kept aside |
+| A withdrawn name's invitation; the exit code of a stopped network's status | The new refusal is asserted too |
+
+## As strict, or stricter
+
+- Promises B1, D32 and D65 are stronger. The audit path is unchanged.
+- The launcher's and the upgrade's pages no longer take time. `tests/web/test_slow_showing.py` covers that in three browsers, though with one fixed lot and a played gateway. Two more tests now check the answer's text.
+- The interrupted stream, second tries on real models, freed pages on both followers, and swapped polls ask for more than before. So does N-ledger-8's expected failure.
+- Sleeps became conditions in the tests of hiding and of write-offs. Clocks move by steps, or after the page is ready.
+- The wrong clock spares gRPC's deadlines, which a really wrong clock would not upset. The recorder unpacks packed rosters. A cheater's lie is put down to the request whose word it changed.
+- The rest follow new names and signatures, or add cases.
+
+## New tests that could fail by chance
+
+None was seen to fail by chance. Three others were mended, and a fixed bug's test that was still marked was removed.
+
+- `tests/web/test_page.py` moves a stopped clock by exactly 15 steps. If two pass with no reply heard, the wait begins anew and the steps can run out.
+- `tests/ledger/test_repairs.py` allows five revisions for a write that can make five tries.
+- `tests/client/test_leaving.py` leaves tasks unfinished, which gives warnings when they are collected.

@@ -12,4 +12,4 @@
 
 **Cost.** A program that counted on parts must now ask for them.
 
-**Since then.** A second try of a paid question could at first still come in parts. By a reading of `client/request.py`, it now goes on asking instead.
+**What remains.** A question that is paid for can no longer be refused. So if its second try finds slower volunteers, that try may come in parts, and says so.
