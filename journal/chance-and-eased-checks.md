@@ -47,3 +47,18 @@ So `make test` now has a worker for every six cores, and not every four. No test
 ## A cheater without a seat
 
 `test_the_device_stops_nothing_of_one_cheaters_…` failed every time for one trick, once changes to the nodes had reshuffled its three seeds: no lie was told in any. It keeps those seeds and its assertions, and now plays three more until a lie is told.
+
+## No second try that finished
+
+`test_every_promise_holds_…` wanted one ask, somewhere in its seeds, that finished when asked again. After a reshuffle, seeds 1 to 200 had nine second tries, and all failed.
+
+| Seeds | Tries | Why |
+|---|---|---|
+| 120 | 2 | All eight volunteers collude (K-30) |
+| 3, 27, 114 | 4 | Two cheaters have sent honest machines to rest (K-20) |
+| 75 | 1 | Of six volunteers, one is dead and two are suspended |
+| 19, 166 | 2 | A thief spends the same token at the same time |
+
+The last row is a cost of 31661d6e's receipts, and is not mended. A gateway refuses a ticket whose receipt denies output that was fetched, and the owner does not know what the thief fetched. With that check off, both asks finish, but then any client could underpay a committee. The simulator excuses them under N-pace-3.
+
+The test keeps its seeds and its other assertions. That one tally moved to `test_an_ask_that_failed_finishes_…`, which takes the asker, or both gateways, away in mid-answer until after the deadline. All six of its asks must fail, and then finish on the same token, under the same checker. Before, one lucky ask was enough.

@@ -25,7 +25,7 @@ SKETCHED = [seed for seed in range(1, 300) if seed % REAL_ENGINE_ONE_IN]
 REAL = range(0, 900, REAL_ENGINE_ONE_IN)
 SEEN_SOMEWHERE = (
     *("refused", "hung_up", "retries", "evictions", "replayed tokens", "in parts"),
-    *("stopped by the device", "tokens with 7 tickets used", "asked again: finished"),
+    *("stopped by the device", "tokens with 7 tickets used"),
 )
 
 

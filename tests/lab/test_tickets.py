@@ -94,3 +94,26 @@ def a_long_answer(schedule: Schedule) -> Schedule:
 def test_a_long_answer_comes_in_parts_on_one_token() -> None:
     tally = play(a_long_answer, range(4))
     assert tally["finished"] == tally["in parts"] == 4
+
+
+def _away_past_the_deadline(schedule: Schedule, harm: Harm, role: str, machines: int) -> Schedule:
+    """From the middle of the answer until just before it is asked again."""
+    faults = [ScheduledFault(12, harm, role, 85)] * machines
+    return staged(schedule, [Ask("?", 200, schedule.seed, 0, asks_again=True)], *faults)
+
+
+def the_asker_is_away(schedule: Schedule) -> Schedule:
+    return _away_past_the_deadline(schedule, Harm.CUT, "client", 1)
+
+
+def both_gateways_are_away(schedule: Schedule) -> Schedule:
+    return _away_past_the_deadline(schedule, Harm.RESTART, "gateway", 2)
+
+
+@pytest.mark.parametrize("stage", [the_asker_is_away, both_gateways_are_away])
+def test_an_ask_that_failed_finishes_on_the_same_token_when_asked_again(
+    stage: Callable[[Schedule], Schedule],
+) -> None:
+    """The checker counts a second token, or a wrong answer, as a violation."""
+    tally = play(stage, range(1, 4))
+    assert tally["failed"] == tally["asked again: finished"] == 3
