@@ -19,3 +19,6 @@ A registry that does not accept a verdict now says so and keeps the link, since 
 
 **An independent review** found no loop between machines, since each passes a verdict on only when it is news, and one at a time. But a machine that took a verdict before it heard that its judges had left would offer it every 2 s for good. It now gives that up.
 `test_a_verdict_that_we_heard_is_passed_on_only_while_a_registry_might_take_it`, in `net/test_follower.py`, shows it.
+
+**The test's own start.** Its verdict comes with the first roster. If that lacked a machine, the convict was evicted before all were listed, and the simulator, which waited for a listing of all, never began.
+It now counts an evicted machine as having joined, and the test demands a finished ask of each of its five seeds, where one seed was enough.

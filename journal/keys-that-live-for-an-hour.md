@@ -29,3 +29,5 @@ Under systemd the file goes when the service stops. A machine that has left the 
 Two groups' judges could have ended any draw by losing their keys, so a judge that is back no longer counts as lost.
 
 **A judge's kept canaries** were sealed to its lasting key. It now keeps what each envelope held beside the case, and does the same for old cases before it erases that key.
+
+**The audit** learned each node's keys from its folder, so it crashed at the first poll that was sealed to one of these. It now notes every key that a node holds. `tests/lab/test_audit.py` showed it.

@@ -22,6 +22,7 @@ from blindpair.mpc.host import BARE
 from blindpair.net.folder import Folder
 from blindpair.net.judges import JudgeCall
 from blindpair.net.links import Link
+from blindpair.net.sealing_keys import SealingKeys
 from blindpair.protocol import committee_messages, envelopes, hpke
 from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.envelopes import ReplyKey
@@ -81,12 +82,17 @@ class NodeTaps(_Taps):
         self._had_asker_at_s = -_ASKER_LINGERS_S
         self._is_askers = functools.cache(lambda name: (self._askers / name.hex()).exists())
         after(Folder, "secret", lambda *call: self._truth.write(OwnKey(call[-1])))
+        after(SealingKeys, "_hold", self._holds)
         after(Link, "post", self._posted)
         after(connection, "call_once", self._called_ledger)
         after(Attempt, "__init__", self._works_on)
         after(Attempt, "end_step", self._opened)
         after(Judge, "_seconders", self._passed_over)
         self._tap_visits()
+
+    def _holds(self, keys: SealingKeys, *_: object) -> None:
+        for secret in keys.secrets.values():
+            self._truth.write(OwnKey(secret))
 
     def _tap_visits(self) -> None:
         dial = JudgeCall.dial

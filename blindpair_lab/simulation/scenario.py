@@ -7,7 +7,7 @@ import json
 import math
 import traceback
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -18,6 +18,7 @@ from blindpair.client.mirror import follow
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
+from blindpair.protocol.roster import Removal, Roster
 from blindpair_lab.simulation import sketch
 from blindpair_lab.simulation.chances import Chances
 from blindpair_lab.simulation.faults import FaultPlayer
@@ -130,7 +131,7 @@ class Scenario:
         nodes = [machine.node for machine in self._world.living("volunteer")]
         rosters = [node.member.follower.directory.rosters if node else {} for node in nodes]
         members = len(self._world.config.groups)
-        is_listed = all(r and len(r[max(r)].listing.machines) == members for r in rosters)
+        is_listed = all(r and len(_listed_or_evicted(r)) == members for r in rosters)
         return is_listed and all(
             core and len(core.health.volunteers) == len(nodes) for core in cores
         )
@@ -294,6 +295,13 @@ class Scenario:
                 yield from ((it.at, f"{name} rejects token {it.index}") for it in each.stops)
                 ending = f"{each.outcome} ({each.error})"
                 yield each.ended_at or self._ended_at_s, f"{name} ends: {ending}"
+
+
+def _listed_or_evicted(rosters: Mapping[int, Roster]) -> set[bytes]:
+    """A machine that is evicted before the last has joined is never listed beside it."""
+    removals = (each for roster in rosters.values() for each in roster.removals.items())
+    evicted = {key for key, removal in removals if removal is Removal.EVICTED}
+    return evicted.union(each.key for each in rosters[max(rosters)].listing.machines)
 
 
 async def _until(holds: Callable[[], object], limit_s: float) -> bool:

@@ -66,7 +66,7 @@ def test_a_verdict_from_one_registry_fails_no_accepted_ask(
 ) -> None:
     monkeypatch.setenv("PYTHONPATH", f"{Path(__file__).parent}:{Path.cwd()}")
     results = list(simulate(range(1, 6), 2, f"{Path(__file__).stem}:{verdict}"))
-    assert any(each.tally.get("finished") for each in results)
+    assert all(each.tally.get("finished") for each in results)
     failures = [line for each in results for line in each.timeline if " ends: failed" in line]
     assert not failures, failures
 
