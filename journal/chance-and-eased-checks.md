@@ -62,3 +62,7 @@ So `make test` now has a worker for every six cores, and not every four. No test
 The last row is a cost of 31661d6e's receipts, and is not mended. A gateway refuses a ticket whose receipt denies output that was fetched, and the owner does not know what the thief fetched. With that check off, both asks finish, but then any client could underpay a committee. The simulator excuses them under N-pace-3.
 
 The test keeps its seeds and its other assertions. That one tally moved to `test_an_ask_that_failed_finishes_…`, which takes the asker, or both gateways, away in mid-answer until after the deadline. All six of its asks must fail, and then finish on the same token, under the same checker. Before, one lucky ask was enough.
+
+## An outage that was over before it began
+
+`test_every_token_counts_once_…` failed once on a busy machine, with the one error that it plants. It folds an epoch inside a read, and the sum's patience ran from that read's start. It now runs from the first failure. The test is unchanged.

@@ -207,11 +207,12 @@ async def _read_spans(store: Store, spans: list[Span]) -> dict[str, Entry]:
 
 
 async def _patiently(reading: Callable[[], Awaitable[T]]) -> T:
-    deadline = time.monotonic() + _OUTAGE_PATIENCE_S
+    deadline = None  # The outage counts from its first failure.
     while True:
         try:
             return await reading()
         except Unavailable:
+            deadline = deadline or time.monotonic() + _OUTAGE_PATIENCE_S
             if time.monotonic() > deadline:
                 raise
             await asyncio.sleep(_PAUSE_S)
