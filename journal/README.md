@@ -152,7 +152,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 128 | 102 | 5 | 2 | 19 |
+| New | 129 | 102 | 5 | 2 | 20 |
 | Of 0.5.0 | 224 | 158 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read
@@ -381,6 +381,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md): a ledger that takes over a minute to load was stopped a second time. Fixed.
 - [N-pace-7](bug-n-pace-7-waiting-taken-for-load.md): hosts refused what they had time for. Fixed.
 - [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md): newcomers took the time that an outage had left to accepted answers. Fixed, but for a gap. *Not reached.*
+- [N-pace-9](bug-n-pace-9-newcomers-fill-a-restarted-gateway.md): newcomers can fill a restarted gateway before the accepted asks reach it. **Open.** *Not reached.*
 - [N-relay-2](bug-n-relay-2-a-traceback-at-a-polite-stop.md): a relay that was stopped under load logged a traceback. Fixed.
 - [N-restores-1](bug-n-restores-1-two-ledgers-from-one-backup.md): merging two ledgers that were restored from one backup dropped one's draws and pay. Fixed.
 - [N-steady-1](bug-n-steady-1-a-pause-after-a-sleep.md): after a sleep that outlasts its session, the page says 10 s for a pause of minutes. Fixed.

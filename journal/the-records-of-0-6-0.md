@@ -14,8 +14,11 @@ Each was played once, on 14 cores. The other 18 were busy. From `unfetched` on, 
 | chaos | dd82f257 | 2.2% | 838 | 61 | 0 | 0 | 0 |
 | colluders | 198c81fd | 1.4% | 266 | 0 | 5 | 0 | 5 |
 | whole | d5fe2ac1 | 3.6%, and 6.7% in its first half | 1,665 | 1,062 | **106** | 0 | 0 |
+| `crashes`, with no ask before 88 s | 28409a77 | 0.3% | 480 | 615 | **114** | 0 | 0 |
 
 **No regression shows at b6a51a88.** When full, both make about 1,000 output tokens a second, and both serve again 31 s after the power is cut. The release had the worse machine, so this shows no gain either.
+
+**The last two runs are far worse, and the very last had a quiet machine.** In both, a restarted gateway [let newcomers in before the retries](bug-n-pace-9-newcomers-fill-a-restarted-gateway.md). That rule is as it was in 0.5.0. No run shows whether a later change made its race likelier.
 
 ## What was traced
 
@@ -34,3 +37,6 @@ Each was played once, on 14 cores. The other 18 were busy. From `unfetched` on, 
 | Five failed twice in `colluders` | Too many of their committees forged. Three were second opinions (T-record-13) |
 | The page said once that it could not reach the network | The schedule had just killed both issuers, both gateways and every registry |
 | Two charges were missing after the restore | They were saved 0.2 s before the ledger was destroyed, and the schedule restores from a backup alone |
+| 17 epochs in 250 s, where there had been 11 | By reading, each service that returns now has prompt renewals of its own |
+| In the last run, both checkers found one ask served without a majority | It was a second try, which read the rest of an attempt that was saved earlier |
+| The last run's askers began 65 s late | Not traced |

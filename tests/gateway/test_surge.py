@@ -440,3 +440,22 @@ def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answ
     later = world.ask(100)
     world.finish()
     assert later.is_answered
+
+
+@known_bug("N-pace-9", "newcomers took their time")
+def test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries() -> None:
+    world = OwnProcessors(volunteers=4, seats=32)
+    accepted = [world.ask() for _ in range(8)]
+    world.run(4)
+    for person in accepted:
+        person.is_cut_off = True
+    world.down.add(world.core)
+    world.run(48)
+    restart(world)
+    for _ in range(30):
+        world.ask(200)
+    world.run(3)
+    for person in accepted:
+        person.is_cut_off = False
+    world.run_until(lambda: all(person.request.is_over for person in accepted))
+    assert all(person.is_answered for person in accepted), "newcomers took their time"
