@@ -88,7 +88,9 @@ class Timetable:
         listed = max(len(self._newest.listing.machines), len(self._fit))
         if self._age_s < max(1 + listed / LISTED_PER_SECOND, self._spacing_s()):
             return False
-        return self._is_draw_due() or self._is_renewal_due()
+        is_due = self._is_draw_due() or self._is_renewal_due()
+        # Those that return while a listing is being agreed must wait for that, and for another.
+        return is_due and not self._is_futile()
 
     def renewal(self) -> Renewal | None:
         """What the next listing keeps, unless it is to be a new draw."""
@@ -130,13 +132,20 @@ class Timetable:
             return False
         if has_committee(newest) or self._is_committee_back():
             return False
+        return not (self._are_few() and all(drawn.is_seated(each.key) for each in waiting))
+
+    def _is_futile(self) -> bool:
+        """Whether a listing would have no committee, and concern no service and no newcomer."""
+        drawn = self._of_draw[0]
+        are_seated = (it.role is Role.VOLUNTEER and drawn.is_seated(it.key) for it in self._waiting)
+        return all(are_seated) and self._are_few() and not self._has_lost_judges()
+
+    def _are_few(self) -> bool:
+        """Whether no draw among the volunteers that we would list could have a committee."""
         fit = [each for each in self._fit if each.enrolment.machine.role is Role.VOLUNTEER]
         workers = [each.enrolment.machine for each in fit]
         hosts = [each.enrolment.machine for each in fit if each.reachable]
-        are_few = len({it.group for it in workers}) < MEMBERS or is_thin(
-            self._rules, hosts, workers
-        )
-        return not (are_few and all(drawn.is_seated(each.key) for each in waiting))
+        return len({it.group for it in workers}) < MEMBERS or is_thin(self._rules, hosts, workers)
 
     def _is_committee_back(self) -> bool:
         """Whether there is none, but the draw has one with the volunteers that have returned."""

@@ -311,3 +311,17 @@ def test_one_registrys_vote_neither_shrinks_a_groups_seats_nor_restores_them() -
         listing = derive_listing(federation.config, Agenda(Opening(2, (call,) * 3)), votes)
         groups = [listing.machines[at].group for at in listing.dealers]
         assert (listing.group_cap, groups.count("gate"), len(groups)) == (8, 2, 38)
+
+
+@pytest.mark.parametrize("early", [0, 2])
+def test_no_listing_is_begun_while_too_few_volunteers_are_back(early: int) -> None:
+    """Its votes would be cast without the rest, who would then have to wait for a second one."""
+    town = Town(four(8))
+    drawn, volunteers = town.roster, town.roster.listed(Role.VOLUNTEER)
+    town.remove([each.key for each in volunteers], for_good=True)
+    town.join(*volunteers[:early])
+    assert town.run(8) == []
+    town.join(*volunteers[early:])
+    assert town.run(8) == [0]
+    assert has_committee(town.roster)
+    assert town.roster.pairs == drawn.pairs
