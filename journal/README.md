@@ -416,7 +416,6 @@ The decisions, reviews and runs that go with them:
 - [Trying to break the clients' waits, and the complaints of gateways and dealers](breaking-waits.md)
 - [Chance in the suite, and checks that were eased](chance-and-eased-checks.md), and [putting them back](putting-back-what-was-eased.md)
 - [Chance in the tests of the page and the client](chance-in-the-browser-tests.md)
-- [Two sets of fixes that wait to be merged](fixes-that-wait.md)
 - [Keys that live for an hour](keys-that-live-for-an-hour.md)
 - [One state for a replica](one-state-for-a-replica.md)
 - [The promises that 0.5.0 replaced, weakened or dropped](promises-that-0-5-0-changed.md), and [a verdict on each of 144](a-verdict-on-each-promise.md)

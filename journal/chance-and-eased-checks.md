@@ -66,3 +66,13 @@ The test keeps its seeds and its other assertions. That one tally moved to `test
 ## An outage that was over before it began
 
 `test_every_token_counts_once_…` failed once on a busy machine, with the one error that it plants. It folds an epoch inside a read, and the sum's patience ran from that read's start. It now runs from the first failure. The test is unchanged.
+
+## A ledger that died before all had the roster
+
+`test_a_gateway_hears_of_a_suspension_without_the_ledger` failed in one of four runs. By its folders, it had killed the ledger when only one of three registries had the first roster, so the other two could not rule on a complaint. It now waits until all three have it. Its assertions are unchanged, and nobody else has checked this.
+
+That window is wider since N-gate-1's fix, because a registry now writes to the ledger before it adopts a roster with new machines. While a ledger that died in it stays down, complaints about that epoch find no majority.
+
+## The staller's test
+
+`test_a_stallers_pair_gets_no_more_work_…[8]` failed in three ways at a load of about 140. One was [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md). After that fix, one of five runs refused an ask because no committee was free. And once the cheater's pair rested with no lie noted, as in T-trial-1. About 500 staged runs did not repeat that, so it is not traced.

@@ -294,9 +294,12 @@ async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: Wo
 
 
 async def test_a_gateway_hears_of_a_suspension_without_the_ledger(
-    world: World, ledger: LocalLedger
+    world: World, ledger: LocalLedger, tmp_path: Path
 ) -> None:
+    """A registry rules on a complaint only once it has that epoch's roster, from the ledger."""
     victim, liar, *others = world.volunteers
+    folders = [tmp_path / f"registry-{index}/rosters" for index in range(3)]
+    await world.until(lambda: all((it / f"{world.roster.epoch}.roster").exists() for it in folders))
     ledger.kill(0, 1)
     await world.complain(victim, liar)
     await world.until(lambda: not world.directory.is_serving(key(liar)), EXCLUSION_S)
