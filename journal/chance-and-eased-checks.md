@@ -69,7 +69,7 @@ The test keeps its seeds and its other assertions. That one tally moved to `test
 
 ## A ledger that died before all had the roster
 
-`test_a_gateway_hears_of_a_suspension_without_the_ledger` failed in one of four runs. By its folders, it had killed the ledger when only one of three registries had the first roster, so the other two could not rule on a complaint. It now waits until all three have it. Its assertions are unchanged, and nobody else has checked this.
+`test_a_gateway_hears_of_a_suspension_without_the_ledger` failed in one of four runs. By its folders, it had killed the ledger when only one of three registries had the first roster, so the other two could not rule on a complaint. It and two like it now wait until all three have it. Their assertions are unchanged, and nobody else has checked this.
 
 That window is wider since N-gate-1's fix, because a registry now writes to the ledger before it adopts a roster with new machines. While a ledger that died in it stays down, complaints about that epoch find no majority.
 

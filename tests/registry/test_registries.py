@@ -222,6 +222,7 @@ async def test_an_eviction_spreads_without_the_ledger_and_outlasts_every_wipe(
     sibling = world.registries.join(Role.VOLUNTEER, "gate/v0")
     await world.until_serving(sibling)
     cheater, verdict = world.volunteers[0], world.verdict(world.volunteers[0])
+    await world.registries.until_all_have(world.roster.epoch)
     ledger.kill(0, 1)
     await world.judges[0].follower.report(verdict)
     await world.until(lambda: not world.directory.is_serving(key(cheater)), EXCLUSION_S)
@@ -294,12 +295,10 @@ async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: Wo
 
 
 async def test_a_gateway_hears_of_a_suspension_without_the_ledger(
-    world: World, ledger: LocalLedger, tmp_path: Path
+    world: World, ledger: LocalLedger
 ) -> None:
-    """A registry rules on a complaint only once it has that epoch's roster, from the ledger."""
     victim, liar, *others = world.volunteers
-    folders = [tmp_path / f"registry-{index}/rosters" for index in range(3)]
-    await world.until(lambda: all((it / f"{world.roster.epoch}.roster").exists() for it in folders))
+    await world.registries.until_all_have(world.roster.epoch)
     ledger.kill(0, 1)
     await world.complain(victim, liar)
     await world.until(lambda: not world.directory.is_serving(key(liar)), EXCLUSION_S)
@@ -379,6 +378,7 @@ async def test_a_letter_is_passed_on_only_while_the_partner_cannot_be_removed(
     await world.until(
         lambda: all(world.roster.epoch in it.follower.directory.rosters for it in (host, partner))
     )
+    await world.registries.until_all_have(world.roster.epoch)
     ledger.kill(0, 1)
     await host.follower.pass_on(key(partner), b"open it")
     assert await partner.follower.letters.get() == (key(host), b"open it")

@@ -94,6 +94,11 @@ class Registries:
                         task.result()
                 await asyncio.sleep(0.05)
 
+    async def until_all_have(self, epoch: int) -> None:
+        """Each takes a roster from the ledger, and only then rules on what is said of it."""
+        folders = list(self._folder.glob("registry-*"))
+        await self.until(lambda: all((it / f"rosters/{epoch}.roster").exists() for it in folders))
+
     def _spawn(self, name: object, job: Coroutine[Any, Any, None]) -> None:
         self._tasks[name] = asyncio.create_task(job)
 
