@@ -13,5 +13,8 @@
 
 **Cause.** In `gateway/core.py`, newcomers wait only if a retry asked while the gateway could not serve, and then for 4 s. In the last run it could serve before any retry asked. In the one before, the 4 s ended as the clients that had to change gateway arrived. The retries then take the spare seats, and every answer slows.
 
-**Open.** No fix has been run. `test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries`, in `tests/gateway/test_surge.py`, is expected to fail.
-One fix to try: in a gateway's first seconds of serving, each retry of an attempt that it does not know renews the wait. The bound on those seconds keeps one token from shutting it.
+**Open.** `test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries`, in `tests/gateway/test_surge.py`, is expected to fail.
+
+**[A patch](finds/record/n-pace-9.patch) waits, and is not applied.** In a gateway's first 12 s of serving, each retry that is new to it renews the 4 s. The bound keeps one token from shutting it for longer. The patch's test has the order of each bad run, and both cases fail without it.
+With it, the first 118 of the other tests of surges and admission gave no failure. The rest, the simulator and a recorded run have not been tried.
+It does not stop newcomers that come before every retry, so the expected failure stays. Only a wait at every start would.

@@ -16,7 +16,7 @@ Each was played once, on 14 cores. The other 18 were busy. From `unfetched` on, 
 | whole | d5fe2ac1 | 3.6%, and 6.7% in its first half | 1,665 | 1,062 | **106** | 0 | 0 |
 | `crashes`, with no ask before 88 s | 28409a77 | 0.3% | 480 | 615 | **114** | 0 | 0 |
 
-**No regression shows at b6a51a88.** When full, both make about 1,000 output tokens a second, and both serve again 31 s after the power is cut. The release had the worse machine, so this shows no gain either.
+**We first took the first three rows to show that there was no regression. That was too quick.** When full, both make about 1,000 output tokens a second, and both serve again 31 s after the power is cut. The release had the worse machine, so this shows no gain either.
 
 **The last two runs are far worse, and the very last had a quiet machine.** In both, a restarted gateway [let newcomers in before the retries](bug-n-pace-9-newcomers-fill-a-restarted-gateway.md). That rule is as it was in 0.5.0. No run shows whether a later change made its race likelier.
 
