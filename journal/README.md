@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 130 | 103 | 5 | 2 | 20 |
-| Of 0.5.0 | 224 | 158 | 4 | 1 | 61 |
+| Of 0.5.0 | 225 | 159 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read
 
@@ -612,6 +612,7 @@ The decisions, reviews and runs that go with them:
 - [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. **Open.** *Not reached.*
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.
 - [U-ledger-2](bug-u-ledger-2-mixed-releases.md): upgraded replicas refuse 0.5.0's registries, within one protocol. Fixed, but for a gap. *Not reached.*
+- [U-ledger-3](bug-u-ledger-3-a-stand-in-became-a-learner.md): a replica that stood in became a learner, and served nobody for a minute. Fixed.
 - [U-offers-1](bug-u-offers-1-newcomers-take-a-retrys-memory.md): newcomers take the memory that a paid question needs for its retry. **Partly fixed.** *Not reached.*
 - [U-offers-2](bug-u-offers-2-accepted-and-then-refused.md): an ask on a spent token is accepted, and then refused. Fixed.
 - [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed, but for a gap. *Not reached.*

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from pathlib import Path
+from typing import Any
 
 import grpc
 import msgspec
@@ -24,7 +25,14 @@ from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
 from tests.support.ledger import PATIENCE_S, PLAIN_ETCD, LocalLedger, patched
 from tests.support.ledger_faults import BEYOND_THE_LOG, EVERYONE, Rig, rigged
-from tests.support.ledger_storm import COPIED, MORTAL, UNSEATED, die_joining
+from tests.support.ledger_storm import (
+    COPIED,
+    COPYING,
+    MAY_DIE_JOINING,
+    MORTAL,
+    UNSEATED,
+    die_joining,
+)
 from tests.support.one_write import (
     MAY_BE_FULL,
     OFTEN_SNAPSHOTS,
@@ -34,6 +42,7 @@ from tests.support.one_write import (
     D,
     E,
     assert_nobody_answers,
+    assert_recovers_alone,
     assert_sound,
     logged,
     only,
@@ -59,10 +68,14 @@ async def charge(rig: Rig) -> None:
         raise TokenSpent
 
 
-async def voters(rig: Rig, asked: int) -> set[int]:
+async def members(rig: Rig, asked: int) -> list[Any]:
     async with rig.gates() as gates:
         reply = await call_once(gates[asked].cluster.MemberList, rpc.MemberListRequest())
-    return {each.ID for each in reply.members if not each.isLearner}
+    return list(reply.members)
+
+
+async def voters(rig: Rig, asked: int) -> set[int]:
+    return {each.ID for each in await members(rig, asked) if not each.isLearner}
 
 
 async def charge_on_a_majority_and_leave_out_a(rig: Rig) -> tuple[int, ...]:
@@ -185,6 +198,34 @@ async def test_no_write_is_confirmed_by_two_of_five_after_two_joins_have_died(
             await charge(rig)
         rig.ledger.start(C, D, E)
         await assert_sound(rig)
+
+
+async def test_nobody_stands_in_for_a_voter_that_the_furthest_only_lists_as_it_replays_its_log(
+    tmp_path: Path,
+) -> None:
+    """E's first address was a voter's, and is now a learner's. The others stand in after it."""
+    is_told_of_the_past = """
+from blindpair.ledger.replica import peers
+supervisor._START_PATIENCE_S = 600
+fetch, past = peers.Peers._fetch, pathlib.Path(settings.folder, "past-members")
+async def fetch_the_past(self, asked, address, request=b""):
+    if request and past.exists():
+        return b"\\r\\n\\r\\n" + past.read_bytes()
+    await asyncio.sleep(3 if request else 0)
+    return await fetch(self, asked, address, request)
+peers.Peers._fetch = fetch_the_past
+"""
+    async with rigged(tmp_path, patched(MAY_DIE_JOINING, is_told_of_the_past)) as rig:
+        await save(rig)
+        past = [{"id": each.ID, "peerURLs": [*each.peerURLs]} for each in await members(rig, A)]
+        rig.disk(E).root.with_name("past-members").write_bytes(msgspec.json.encode(past))
+        assert await die_joining(rig, E, UNSEATED, PATIENCE_S)
+        assert await die_joining(rig, E, COPYING, PATIENCE_S)
+        rig.ledger.kill(A, B, C, D)
+        rig.wipe(A)
+        rig.wipe(B)
+        await assert_recovers_alone(rig)
+        assert "stand_in" in rig.ledger.said(E)
 
 
 @pytest.mark.parametrize("step", [COPIED, UNSEATED])

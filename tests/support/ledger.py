@@ -223,5 +223,5 @@ class LocalLedger:
 def ledger(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalLedger]:
     with LocalLedger(tmp_path_factory.mktemp("ledger")) as local:
         local.start(0, 1, 2)
-        asyncio.run(local.leader())
+        asyncio.run(local.serving(0, 1, 2))
         yield local

@@ -47,7 +47,7 @@ _VALUE = re.compile(rb"count=(\d{8})")
 async def die_joining(rig: Rig, index: int, step: str, patience_s: float) -> bool:
     """Restarts it, and says whether it got to that step, which it cannot unless the others run."""
     mark = Path(rig.ledger.replicas[index].folder, step)
-    rig.ledger.kill(index)
+    rig.ledger.kill(*filter(rig.ledger.is_running, [index]))
     mark.touch()  # noqa: ASYNC240
     rig.ledger.start(index)
     with contextlib.suppress(TimeoutError):

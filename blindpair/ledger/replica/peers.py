@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence, Set
 
 import msgspec
 
@@ -22,6 +22,7 @@ _MAX_REPLY_BYTES = 16 << 10
 
 
 class _Member(msgspec.Struct):
+    id: int
     peer_urls: list[str] = msgspec.field(name="peerURLs")
     is_learner: bool = msgspec.field(default=False, name="isLearner")
 
@@ -96,13 +97,14 @@ class Peers:
         answers = await asyncio.gather(*map(self._report, others.values()))
         return {seat: each for seat, each in zip(others, answers, strict=True) if each}
 
-    async def votes_at(self, seat: int) -> dict[str, bool]:
-        """Each member's address, and whether it votes. etcd tells that even without a leader."""
+    async def votes_at(self, seat: int, known: Set[int]) -> dict[str, bool]:
+        """Each member's address, and whether it is a `known` one that votes. etcd tells that even
+        without a leader. But while it replays its log, it also lists voters that have long gone."""
         asked, request = self.seats[seat], b"GET /members HTTP/1.0\r\n\r\n"
         for reply in await asyncio.gather(*(self._fetch(asked, at, request) for at in asked.peers)):
             with contextlib.suppress(msgspec.DecodeError):
                 members = msgspec.json.decode(reply.partition(b"\r\n\r\n")[2], type=list[_Member])
-                return {member.peer_urls[0]: not member.is_learner for member in members}
+                return {it.peer_urls[0]: it.id in known and not it.is_learner for it in members}
         return {}
 
     def _others(self) -> dict[int, Addresses]:

@@ -157,7 +157,7 @@ class Supervisor:
 
     async def _follow_plan(self, state: State, step: Step, reports: Reports) -> None:
         self._begin(step)
-        seats, (leader, _) = self._peers.seats, recovery.furthest(reports) or (self._me, None)
+        seats, (leader, best) = self._peers.seats, recovery.furthest(reports) or (self._me, None)
         if step is not Step.FOUND:
             log(Furthest(leader))
             self.standing.sole_peer = None if leader == self._me else seats[leader].client
@@ -166,7 +166,8 @@ class Supervisor:
         elif step is Step.RESUME:
             self._resume(state)
         else:
-            await self._stand_in(state, leader)
+            assert best
+            await self._stand_in(state, leader, best.voters | best.learners)
         has_failed = not await self._watch() and self._etcd.has_crashed
         if has_failed and step is Step.RESUME and 0 < self._crashes < CRASHES_OF_DAMAGE:
             # If the others went on without us, we would join and never learn that our disk is bad.
@@ -182,9 +183,9 @@ class Supervisor:
             self._crashes += self._disk.has_room()
             raise
 
-    async def _stand_in(self, state: State, leader: int) -> None:
-        """etcd exits if the members have changed since we asked, as while the leader's replays its
-        log. So we ask again, until it runs."""
+    async def _stand_in(self, state: State, leader: int, known: frozenset[int]) -> None:
+        """Only for a member `known` to the plan: a learner may have a former one's address. etcd
+        exits if the others have changed since we asked. So we ask again, until it runs."""
         ours = self._peers.seats[self._me].peer_urls()
         deadline = time.monotonic() + self._patience_s
         while time.monotonic() < deadline and not await self._is_needed():
@@ -195,7 +196,7 @@ class Supervisor:
                 await self._admit_all_if_any_commits()
             elif await self._peers.sponsor():
                 break
-            elif any(map((votes := await self._peers.votes_at(leader)).get, ours)):
+            elif any(map((votes := await self._peers.votes_at(leader, known)).get, ours)):
                 port = int(votes.get(ours[1], False))
                 self._etcd.enter(port, sorted(votes), state.successor(Step.STAND_IN))
                 self._rely_on(port)
