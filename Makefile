@@ -41,11 +41,11 @@ bytecode: develop
 test: lint peers bytecode
 	$(PYTEST)
 
-# The same tests, with the statistical ones at their full counts: about an hour of one core.
+# The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what
 # those tests measure, such as the timing of journal/a-dealers-clock.md.
 thorough: lint peers bytecode
-	$(PYTEST) --thorough
+	$(PYTEST) --thorough --new-draws
 
 lint: develop $(WEB)
 	$(BIN)/ruff format --check

@@ -152,7 +152,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 130 | 103 | 5 | 2 | 20 |
+| New | 131 | 104 | 5 | 2 | 20 |
 | Of 0.5.0 | 225 | 159 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read
@@ -394,6 +394,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
 - [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed, but for a gap. *Unfixable.*
 - [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
+- [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md): the lab still lost a cheater's lie. Fixed.
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 
 ## The bugs of 0.5.0
@@ -416,6 +417,7 @@ The decisions, reviews and runs that go with them:
 - [Trying to break the clients' waits, and the complaints of gateways and dealers](breaking-waits.md)
 - [Chance in the suite, and checks that were eased](chance-and-eased-checks.md), and [putting them back](putting-back-what-was-eased.md)
 - [Chance in the tests of the page and the client](chance-in-the-browser-tests.md)
+- [The same draws in every run](the-same-draws-in-every-run.md)
 - [Keys that live for an hour](keys-that-live-for-an-hour.md)
 - [One state for a replica](one-state-for-a-replica.md)
 - [The promises that 0.5.0 replaced, weakened or dropped](promises-that-0-5-0-changed.md), and [a verdict on each of 144](a-verdict-on-each-promise.md)

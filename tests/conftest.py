@@ -2,21 +2,14 @@ import os
 import signal
 
 import pytest
-from hypothesis import HealthCheck, settings
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle threads spin
 # Or gRPC restarts its threads in a child that is about to exec, and now and then aborts it.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 
-# No property here is about speed, and a busy core can stall any example.
-# A failure prints the decorator that replays its example.
-settings.register_profile(
-    "untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow], print_blob=True
-)
-settings.load_profile("untimed")
-
 pytest_plugins = [
     "tests.support.agents",
+    "tests.support.draws",
     "tests.support.earlier_release",
     "tests.support.ledger",
     "tests.support.issuers",

@@ -178,11 +178,12 @@ class CheatingHost(Host):
         del self._plots[manifest]
         cheater = self._cheater
         special = {Trick.OUTPUT: cheater.on_false_output, Trick.WITHHELD: cheater.on_withholding}
-        if trick in (Trick.OPENING, Trick.UNOPENED, Trick.UNSIGNED):
-            self._unsigned[manifest] = [*self._checking, *self._ran]
-        else:
+        if trick not in (Trick.OPENING, Trick.UNOPENED, Trick.UNSIGNED):
             special.get(trick, cheater.on_lie)(manifest)
         return True
+
+    def _note_false_share(self, manifest: bytes) -> None:
+        self._unsigned.setdefault(manifest, [*self._checking, *self._ran])
 
     def _rows(self) -> Iterator[tuple[bytes, Cohort, int]]:
         """Each running request, with its cohort and its first row there."""
@@ -196,6 +197,7 @@ class CheatingHost(Host):
                 self._unopened.add(manifest)
             if is_unopened or self._strikes(manifest, Trick.OPENING):
                 outgoing(cohort)[row, :1] ^= 1  # in place, so it is signed for too
+                self._note_false_share(manifest)
 
     def _alter_checks(self) -> None:
         for outcome in self._checking if self._round is Round.COMMITMENTS else ():
@@ -206,10 +208,9 @@ class CheatingHost(Host):
 
     def _alter_frame(self, data: bytes) -> bytes:
         running = [manifest for manifest, _, _ in self._rows()]
-        plotted = next((each for each in running if self._strikes(each, Trick.UNSIGNED)), None)
-        if plotted is None:
+        if not any(self._strikes(each, Trick.UNSIGNED) for each in running):
             return data
-        self._unsigned.setdefault(running[0], self._unsigned.pop(plotted))  # whose word this is
+        self._note_false_share(running[0])  # whose word this is
         frame = decode_frame(data)
         return encode(replace(frame, words=flipped(frame.words, 0)))
 

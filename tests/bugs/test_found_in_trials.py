@@ -34,6 +34,26 @@ def test_a_cheater_notes_the_lie_that_fell_on_another_attempt_than_it_plotted(ke
     assert lies, "its partner has complained, and a checker would call both honest"
 
 
+def test_nor_does_it_forget_that_lie_when_that_attempts_own_falls_on_a_third():
+    """The third has joined meanwhile, and is signed for later."""
+    rig, lies, dice, moments = Rig(), [], Random(2), iter((9, 1))
+    dice.randrange = lambda count: next(moments) if count > 1 else 0
+    cheater = Cheater(lambda: Orders(1, (Trick.UNSIGNED,)), lies.append, dice)
+    rig.restart(rig.member(Seat.HOST_A).key, cheater.engine)
+    cheater.dares = lambda _: False
+    rig.until(rig.ask().is_answered)  # so that all are linked
+    third, struck, other = sorted((rig.seal(length=16) for _ in range(3)), key=lambda it: it.id)
+    cheater.dares = lambda manifest: manifest != third.id
+    for asking in (struck, other):
+        rig.release(asking, *Seat)
+    for _ in range(18):
+        for machine in rig.machines.values():
+            machine.work()
+    rig.release(third, *Seat)
+    rig.until(lambda: rig.member(Seat.HOST_B).complaints)
+    assert lies == [struck.id]
+
+
 async def test_the_recorder_of_rosters_outlives_a_packed_reply(monkeypatch):
     """T-trial-2: a lying relay replays what it had packed for a client."""
     packed, noted = gzip.compress(encode(Federation().populate(4).roster().signed)), []

@@ -5,6 +5,7 @@ comes after the check of signatures.
 """
 
 from collections import Counter
+from itertools import takewhile
 from random import Random
 from typing import NamedTuple
 
@@ -83,8 +84,12 @@ def test_or_for_three_while_a_failed_check_has_no_verdict(history: History, cap:
 @thorough
 @given(histories(is_one_group=True), caps)
 def test_a_group_gives_up_a_seat_for_each_honest_machine(history: History, cap: int) -> None:
-    spent = Standing(history.entries, cap, history.convicts).spent["g0"]
-    assert honest_and_cheats(history, cap)[0] <= spent < cap + HOST_PRICE
+    """No quarrel begins once its cap is spent. A convict forfeits its seat even then."""
+    standing = Standing(history.entries, cap, history.convicts)
+    assert honest_and_cheats(history, cap)[0] <= standing.spent["g0"]
+    own = [rest for rest in standing.resting.values() if group_of(rest.operator) == "g0"]
+    late = takewhile(lambda rest: isinstance(rest.entry.notice, Forfeit), reversed(own))
+    assert standing.spent["g0"] - len(list(late)) < cap + HOST_PRICE
 
 
 @thorough

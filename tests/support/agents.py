@@ -43,6 +43,7 @@ async def served(client: Client, folder: Path) -> AsyncIterator[str]:
 
 def processes_of(home: Path) -> list[psutil.Process]:
     """Those that are the agent of the wallet in `home`."""
+    psutil.process_iter.cache_clear()  # It would take a new process for an old one with its id.
     return [
         each
         for each in psutil.process_iter(["cmdline", "cwd"])
