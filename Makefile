@@ -38,8 +38,9 @@ peers: develop .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browse
 bytecode: develop
 	$(BIN)/python -m compileall -q blindpair blindpair_lab
 
+# The order of a set is a draw too (journal/the-same-draws-in-every-run.md).
 test: lint peers bytecode
-	$(PYTEST)
+	PYTHONHASHSEED=0 $(PYTEST)
 
 # The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what

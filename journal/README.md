@@ -379,6 +379,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Partly fixed.** *Not reached.*
 - [N-registry-5](bug-n-registry-5-more-grounds-than-fit.md): one registry can keep the others from signing the same removals. **Partly fixed.** *Not reached.*
 - [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md): volunteers that came back waited for a listing of nobody. Fixed.
+- [N-registry-7](bug-n-registry-7-a-roster-that-one-registry-had.md): complaints about a roster that only one registry had found no majority. **Open.** *Not reached.*
 - [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md): a ledger that takes over a minute to load was stopped a second time. Fixed.
 - [N-pace-7](bug-n-pace-7-waiting-taken-for-load.md): hosts refused what they had time for. Fixed.
 - [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md): newcomers took the time that an outage had left to accepted answers. Fixed, but for a gap. *Not reached.*

@@ -63,16 +63,21 @@ The last row is a cost of 31661d6e's receipts, and is not mended. A gateway refu
 
 The test keeps its seeds and its other assertions. That one tally moved to `test_an_ask_that_failed_finishes_…`, which takes the asker, or both gateways, away in mid-answer until after the deadline. All six of its asks must fail, and then finish on the same token, under the same checker. Before, one lucky ask was enough.
 
+**An independent review** found that stricter for its purpose. With a client that never goes on with its token, both schedules fail. What went is an alarm, and it had rung truly: no random schedule's second try finishes. The staged ones have no cheater and no thief, so no test wants a second try to finish beside either.
+
 ## An outage that was over before it began
 
 `test_every_token_counts_once_…` failed once on a busy machine, with the one error that it plants. It folds an epoch inside a read, and the sum's patience ran from that read's start. It now runs from the first failure. The test is unchanged.
 
 ## A ledger that died before all had the roster
 
-`test_a_gateway_hears_of_a_suspension_without_the_ledger` failed in one of four runs. By its folders, it had killed the ledger when only one of three registries had the first roster, so the other two could not rule on a complaint. It and two like it now wait until all three have it. Their assertions are unchanged, and nobody else has checked this.
+`test_a_gateway_hears_of_a_suspension_without_the_ledger` failed in one of four runs. By its folders, it had killed the ledger when only one of three registries had the first roster, so the other two could not rule on a complaint. It and two like it now wait until all three have it. Their assertions are unchanged.
 
 That window is wider since N-gate-1's fix, because a registry now writes to the ledger before it adopts a roster with new machines. While a ledger that died in it stays down, complaints about that epoch find no majority.
 
+**An independent review** found every assertion and limit as it was, but the three less strict than before: they no longer met that window, which is a real gap, and nothing else showed it. It is now [N-registry-7](bug-n-registry-7-a-roster-that-one-registry-had.md), whose test meets it every time. With that, nothing is lost.
+Every other test that complains just after a new roster had the same race, with the ledger alive, since a registry waits only 1 s for a roster. So the wait is now in their common set-up.
+
 ## The staller's test
 
-`test_a_stallers_pair_gets_no_more_work_…[8]` failed in three ways at a load of about 140. One was [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md). After that fix, one of five runs refused an ask because no committee was free. And once the cheater's pair rested with no lie noted, as in T-trial-1. About 500 staged runs did not repeat that, so it is not traced.
+`test_a_stallers_pair_gets_no_more_work_…[8]` failed in three ways at a load of about 140. One was [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md). After that fix, one of five runs refused an ask because no committee was free. And once the cheater's pair rested with no lie noted, as in T-trial-1. That was probably [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md).

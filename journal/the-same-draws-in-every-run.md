@@ -9,7 +9,7 @@
 | Whatever another process draws | No real node has a switch for it |
 | Tests that have a folder | A folder's key names its entries in the kernel's keyring, so two runs would read each other's |
 | `tests/ledger/`, but for Hypothesis | Its tests of faults draw and print their own seeds |
-| What OpenSSL and libsodium draw, the time, and the order of a set | They are beyond a patch |
+| What OpenSSL and libsodium draw, and the time | They are beyond this patch. The order of a set is fixed by `make test` |
 
 **Cost.** Many runs of `make test` no longer search more than one does.
 

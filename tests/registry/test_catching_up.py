@@ -34,6 +34,7 @@ async def world(ledger: LocalLedger, tmp_path: Path, startup: None) -> AsyncIter
     async with registries:
         world = World(registries)
         await world.until_serving(world.gateway, *world.judges, *world.volunteers)
+        await registries.until_all_have(world.roster.epoch)
         yield world
 
 
@@ -45,6 +46,7 @@ async def test_a_wiped_and_a_rewound_registry_list_nobody_that_was_out(
     shutil.copytree(tmp_path / "registry-2", tmp_path / "old")
     registries.start(2)
     await world.until_later_epoch()
+    await registries.until_all_have(world.roster.epoch)
     cheater = world.volunteer(world.roster.partner(key(accuser)) or b"")
     await world.complain(accuser, cheater)
     await world.until(lambda: not world.roster.is_serving(key(cheater)))

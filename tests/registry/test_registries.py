@@ -29,11 +29,13 @@ from blindpair.protocol.notices import (
     complain,
     convict,
 )
-from blindpair.protocol.roster import Publication, Removal, Roster
+from blindpair.protocol.roster import Publication, Removal, Roster, SignedRoster
 from blindpair.registry.amendments import CHAIN_FILE
 from blindpair.registry.archive import WRITE_S
+from blindpair.registry.handover import Handover
 from tests.support.asking import Asking
 from tests.support.federation import JUDGES, operator_of
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import PATIENCE_S, Registries
 
@@ -154,6 +156,7 @@ async def world(ledger: LocalLedger, tmp_path: Path, startup: None) -> AsyncIter
     async with Registries(tmp_path, ledger.settings, heartbeat_s=0.5, silence_s=3.0) as registries:
         world = World(registries)
         await world.until_serving(world.gateway, *world.judges, *world.volunteers)
+        await registries.until_all_have(world.roster.epoch)
         yield world
 
 
@@ -278,6 +281,7 @@ async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: Wo
     # Enough of them that two lost pairs are no upheaval.
     more = [world.registries.join(Role.VOLUNTEER, operator_of(index)) for index in range(8, 22)]
     await world.until_serving(*more)
+    await world.registries.until_all_have(world.roster.epoch)
     everyone = [*world.volunteers, *more]
     liar, *honest = everyone
     victim = await world.accuse_six(liar, honest)
@@ -298,7 +302,6 @@ async def test_a_gateway_hears_of_a_suspension_without_the_ledger(
     world: World, ledger: LocalLedger
 ) -> None:
     victim, liar, *others = world.volunteers
-    await world.registries.until_all_have(world.roster.epoch)
     ledger.kill(0, 1)
     await world.complain(victim, liar)
     await world.until(lambda: not world.directory.is_serving(key(liar)), EXCLUSION_S)
@@ -306,6 +309,25 @@ async def test_a_gateway_hears_of_a_suspension_without_the_ledger(
     assert all(world.directory.is_serving(key(each)) for each in others)
     ledger.start(0, 1)
     await ledger.leader()
+
+
+@known_bug("N-registry-7", "too few registries took the report")
+async def test_a_complaint_counts_though_only_one_registry_had_its_roster_when_the_ledger_went(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    enrol, epoch, first = Handover.enrol, world.roster.epoch, list[Handover]()
+
+    async def lose_all_but_the_first(handover: Handover, signed: SignedRoster) -> None:
+        if signed.certificate.version.epoch > epoch:
+            first.append(handover)
+            if handover is not first[0]:
+                raise Unavailable("the ledger has gone")
+        await enrol(handover, signed)
+
+    monkeypatch.setattr(Handover, "enrol", lose_all_but_the_first)
+    world.registries.join(Role.RELAY, "front")
+    await world.until(lambda: world.roster.epoch > epoch)
+    await world.complain(*world.volunteers[:2])
 
 
 async def test_a_complaint_counts_only_from_a_host_and_of_the_partner_that_it_was_given(
@@ -378,7 +400,6 @@ async def test_a_letter_is_passed_on_only_while_the_partner_cannot_be_removed(
     await world.until(
         lambda: all(world.roster.epoch in it.follower.directory.rosters for it in (host, partner))
     )
-    await world.registries.until_all_have(world.roster.epoch)
     ledger.kill(0, 1)
     await host.follower.pass_on(key(partner), b"open it")
     assert await partner.follower.letters.get() == (key(host), b"open it")
