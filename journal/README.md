@@ -152,7 +152,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 131 | 104 | 5 | 2 | 20 |
+| New | 132 | 104 | 5 | 2 | 21 |
 | Of 0.5.0 | 225 | 159 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read

@@ -19,3 +19,7 @@ Hypothesis's own switch was not enough. It mixes in the constants of every impor
 
 That showed in `test_a_group_gives_up_a_seat_for_each_honest_machine`, which had the switch on, and failed when it was run beside other files. With a cap of 1, it failed for 37 of 6,001 histories. In the three that we read, a host's failed check took three seats, and a convict of its group then forfeited a fourth. The test allowed three.
 The system is right: by the protocol, an eviction takes a seat whatever is left. The test now holds the same bound up to the group's last quarrel, and leaves out only the forfeits that follow it. All 6,001 pass.
+
+## Garbage
+
+A worker imports every test, which is 431,000 objects, so a full collection took 0.39 s before any test had run. It falls in whichever test is running, and several allow less than that, such as 50 ms of the thread's time. Each file now begins with a collection, and freezes what is left. This was found by reading: no failure is traced to it.

@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 
@@ -28,6 +29,17 @@ def _sigterm_as_it_was():
     yield
     if signal.getsignal(signal.SIGTERM) != before:
         signal.signal(signal.SIGTERM, before)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _no_garbage_of_earlier_files():
+    """A full collection stops a worker for 0.4 s or more, in whichever test it falls. And nodes
+    that ran in this process have changed how often one comes."""
+    before = gc.get_threshold()
+    gc.collect()
+    gc.freeze()
+    yield
+    gc.set_threshold(*before)
 
 
 @pytest.fixture(scope="session", autouse=True)

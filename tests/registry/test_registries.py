@@ -327,7 +327,7 @@ async def test_a_complaint_counts_though_only_one_registry_had_its_roster_when_t
     monkeypatch.setattr(Handover, "enrol", lose_all_but_the_first)
     world.registries.join(Role.RELAY, "front")
     await world.until(lambda: world.roster.epoch > epoch)
-    await world.complain(*world.volunteers[:2])
+    await world.complain(world.volunteers[0], world.volunteers[1])
 
 
 async def test_a_complaint_counts_only_from_a_host_and_of_the_partner_that_it_was_given(
