@@ -78,6 +78,17 @@ That window is wider since N-gate-1's fix, because a registry now writes to the 
 **An independent review** found every assertion and limit as it was, but the three less strict than before: they no longer met that window, which is a real gap, and nothing else showed it. It is now [N-registry-7](bug-n-registry-7-a-roster-that-one-registry-had.md), whose test meets it every time. With that, nothing is lost.
 Every other test that complains just after a new roster had the same race, with the ledger alive, since a registry waits only 1 s for a roster. So the wait is now in their common set-up.
 
+## Short waits in the ledger's tests
+
+Each failed only on cores that were overloaded. No assertion changed, and nobody else has checked this.
+
+| Where | Cause | Now |
+|---|---|---|
+| The `ledger` fixture | It waited for a leader, which etcd has before any replica serves | It waits until all three serve |
+| `empty_store` | It gave 6,000 single deletions 5 s together | It deletes 100 keys at a time |
+| `test_a_batch_that_an_outage_left_…` | It cut the store's patience to 1 s, so the batch might never be sent | It has the usual 5 s |
+| `commits` in `test_membership.py` | One call had 1 s to dial and be answered | It asks until there is a commit or a refusal |
+
 ## The staller's test
 
 `test_a_stallers_pair_gets_no_more_work_…[8]` failed in three ways at a load of about 140. One was [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md). After that fix, one of five runs refused an ask because no committee was free. And once the cheater's pair rested with no lie noted, as in T-trial-1. That was probably [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md).

@@ -222,7 +222,6 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
 
     uses = {BOOK.id: BOOK.use()}
     monkeypatch.setattr(connection.Rotation, "call", saved_in_silence)
-    monkeypatch.setattr("blindpair.ledger.store.PATIENCE_S", 1)
     with pytest.raises(Unavailable):
         await write_batch(store, uses, 7)
     monkeypatch.undo()

@@ -30,6 +30,7 @@ from blindpair.protocol import amendments
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.roster import Certificate, RosterVersion, SignedRoster, sign_version
 from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.one_write import patiently
 
 NEW_REGISTRY = Signer(bytes(32))
 
@@ -100,16 +101,22 @@ def test_an_amendment_admits_once_it_is_signed_and_bars_once_it_is_in_force(
 
 
 async def commits(ledger: LocalLedger, folder: str | Path, at: int = 0) -> bool:
+    """Only a commit or a refusal is an answer. One call has a second, and must dial in it too."""
     replica = Replica(ledger.settings.replicas[at], Credentials(folder))
+
+    async def ask() -> bool:
+        try:
+            await replica.commit_nothing()
+        except Unavailable as error:
+            if "PERMISSION_DENIED" not in str(error):
+                raise
+            return False
+        return True
+
     try:
-        await replica.commit_nothing()
-    except Unavailable as error:
-        if "PERMISSION_DENIED" not in str(error):
-            raise
-        return False
+        return await patiently(ask)
     finally:
         await replica.close()
-    return True
 
 
 @contextlib.asynccontextmanager
@@ -184,7 +191,7 @@ async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_th
     async def show(proof: Proof) -> None:
         for address in running.settings.replicas:
             replica = Replica(address, Credentials(new))
-            await call_once(replica.amend, encode(proof))
+            await call_once(replica.amend, encode(proof), PATIENCE_S)
             await replica.close()
 
     assert not await commits(running, new)

@@ -28,7 +28,7 @@ from blindpair.ledger.credentials import OFFICE, Authority, holder_in
 from blindpair.ledger.founding import equip_replica, found_ledger
 from blindpair.ledger.membership import CONFIG_FILE
 from blindpair.ledger.node import Addresses, Settings
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.store import Change, Store, StoreSettings, slices
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.amendments import lineage
 from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules
@@ -199,8 +199,8 @@ class LocalLedger:
     async def empty_store(self) -> Store:
         await self.leader()
         store = Store(self.settings)
-        keys = await store.list("")
-        await asyncio.gather(*(store.compare_and_set(k, e.version, None) for k, e in keys.items()))
+        for keys in slices(dict.fromkeys(await store.list(""), b""), 0):
+            await store.commit(Change({}, dict.fromkeys(keys)))
         return store
 
     def _genesis(self) -> Config:
