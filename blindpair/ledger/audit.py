@@ -85,6 +85,11 @@ class Audit:
         return +shares
 
     def violations(self) -> list[str]:
+        unpaid = ["more tokens are charged than were drawn"] if self.minted else []
+        return self.contradictions() + unpaid
+
+    def contradictions(self) -> list[str]:
+        """No sound ledger has any, whatever its issuers and its office have done."""
         return [complaint for holds, complaint in self._rules() if not holds]
 
     def _rules(self) -> Iterator[tuple[bool, str]]:
@@ -95,7 +100,6 @@ class Audit:
         yield all(group.balance >= 0 for group in groups), "a group is overdrawn"
         yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
-        yield not self.minted, "more tokens are charged than were drawn"
         shares = self.payouts.total() + self.unlisted
         yield shares == COMMITTEE_SIZE * self.paid, "payouts do not match the output"
         yield all(map(self._is_signed, self.tokens)), "a ticket is not its holder's"

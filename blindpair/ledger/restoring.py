@@ -3,17 +3,19 @@
 import asyncio
 import contextlib
 import hashlib
+import heapq
 import os
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from itertools import islice
+from itertools import groupby, islice, permutations
+from operator import itemgetter
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.ledger import codes, layout, records
+from blindpair.ledger import codes, layout, outvoting, records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import PAGE_TIMEOUT_S, excess_after, read
 from blindpair.ledger.records import Group, Totals
@@ -51,6 +53,7 @@ class _Contents:
                 self.values[key] = value
         self.name, accounts = hashed.digest(), read_audit(0, self.values)
         self.ledger = self.values.pop(layout.RESTORED_FROM, b"")  # It tells one from the next.
+        self.minted = accounts.minted
         self.has_records = bool(tokens or accounts.draws)
         self.folded = replace(accounts.folded, folded_below=0)
         self.extent = accounts.granted + accounts.drawn + accounts.charged + tokens, tokens
@@ -71,34 +74,49 @@ class _Contents:
         is_as_far = drawn >= later.folded.drawn and charged >= later.folded.charged
         return began_so and is_as_far and self.has_records and not self.ledger
 
-    def tokens(self) -> Iterator[dict[str, bytes]]:
-        found = (each for each in self.copy.items() if each[0].startswith(_MANY))
-        while part := dict(islice(found, _TOKENS_AT_ONCE)):
-            yield part
+    def overcounts(self, other: "_Contents") -> bool:
+        """No sum checks the count of folded charges. But every fold of a charge adds to the pay,
+        so a count that exceeds the draws is damage if another copy has that pay for fewer."""
+        but_for_charges = replace(self.folded, charged=other.folded.charged)
+        is_same_fold = (other.ledger, other.folded) == (self.ledger, but_for_charges)
+        is_fewer = other.has_accounts and other.folded.charged < self.folded.charged
+        return bool(self.minted) and is_same_fold and is_fewer
+
+    def take_count_of(self, other: "_Contents") -> None:
+        surplus, self.folded = self.folded.charged - other.folded.charged, other.folded
+        self.extent = self.extent[0] - surplus, self.extent[1]
+        self.sums = self.sums[0], self.sums[1] - surplus
+        saved = records.totals(self.values[records.TOTALS])
+        self.values[records.TOTALS] = encode(replace(saved, charged=other.folded.charged))
+
+    def tokens(self) -> Iterator[tuple[str, bytes]]:
+        return (each for each in self.copy.items() if each[0].startswith(_MANY))
 
 
 class Restore:
     """`members` are the codes that are known apart from the copies."""
 
     def __init__(self, copies: Sequence[Copy], members: Mapping[str, str] | None = None) -> None:
-        found = {each.name: each for each in map(_Contents, copies)}
-        if not any(each.has_accounts for each in found.values()):
+        found = list(map(_Contents, copies))
+        if not any(each.has_accounts for each in found):
             raise BadInput("none of those files holds the accounts: name the last backup too")
-        self._name = hashlib.sha256(b"".join(sorted(found))).digest()
+        self._name = hashlib.sha256(b"".join(sorted({each.name for each in found}))).digest()
+        _mend_counts(found)
 
         def rank(copy: _Contents) -> tuple[bool, bool, tuple[int, int], bytes]:
-            is_spelt_out = any(each.spells_out(copy) for each in found.values())
+            is_spelt_out = any(each.spells_out(copy) for each in found)
             return copy.has_accounts, not is_spelt_out, copy.extent, copy.name
 
-        *others, furthest = sorted(found.values(), key=rank)
-        is_summary = not any(each.has_records or each.ledger for each in found.values())
+        *others, furthest = sorted(found, key=rank)
+        is_summary = not any(each.has_records or each.ledger for each in found)
         self._summary = encode(furthest.folded) if is_summary else b""
         # Unless two copies have folded the same, a record in one may be in the other's totals.
         self._alike = [
             furthest,
             *(it for it in others if it.folded == furthest.folded or furthest.spells_out(it)),
         ]
-        values = dict(furthest.values)
+        peers = (it for it in self._alike[1:] if it.has_accounts and it.ledger == furthest.ledger)
+        values = outvoting.mended(furthest.values, [it.values for it in peers])
         for other in reversed(others):
             _add_transfers(values, other.values, records.GRANTS)
             if other in self._alike:
@@ -133,9 +151,8 @@ class Restore:
         with store.lane(PAGE_TIMEOUT_S) as patient:
             await self._claim(patient)
             await _write(patient, {key: it for key, it in self._values.items() if key not in _LAST})
-            for contents in self._alike:
-                for part in contents.tokens():
-                    await _write(patient, part)
+            for part in _best_tokens(self._alike):
+                await _write(patient, part)
             return await patient.transact(partial(self._finish, max(self._floor, known_floor)))
 
     async def has_begun(self, store: Store) -> bool:
@@ -184,6 +201,36 @@ async def _write(store: Store, values: Mapping[str, bytes]) -> None:
     waiting = slices(values, _SLICE_BYTES)
     while some := list(islice(waiting, _SLICES_AT_ONCE)):
         await asyncio.gather(*(store.transact(partial(body, keys)) for keys in some))
+
+
+def _mend_counts(copies: Sequence[_Contents]) -> None:
+    for one, other in permutations(copies, 2):
+        if one.overcounts(other):
+            one.take_count_of(other)
+
+
+def _best_tokens(copies: Sequence[_Contents]) -> Iterator[dict[str, bytes]]:
+    """Of each record or sheet, the one with most tickets, and then the one that most copies hold.
+
+    Every copy has its records in the order of their keys, and then its sheets.
+    """
+
+    def place(item: tuple[str, bytes]) -> tuple[bool, str]:
+        return item[0].startswith(records.STUBS), item[0]
+
+    def best(key: str, held: list[bytes]) -> bytes:
+        if len(set(held)) == 1:
+            return held[0]
+        return max(held, key=lambda value: (_tickets(key, value), held.count(value)))
+
+    by_key = groupby(heapq.merge(*(each.tokens() for each in copies), key=place), itemgetter(0))
+    while True:
+        part: dict[str, list[bytes]] = {}
+        for key, items in islice(by_key, _TOKENS_AT_ONCE):
+            part.setdefault(key, []).extend(value for _, value in items)
+        if not part:
+            return
+        yield {key: best(key, held) for key, held in part.items()}
 
 
 def _granted(values: Mapping[str, bytes]) -> int:
@@ -237,8 +284,8 @@ def _add_signed_sets(values: dict[str, bytes], other: Mapping[str, bytes]) -> No
 
 def _agreed_floor(furthest: _Contents, others: Sequence[_Contents]) -> int:
     """One damaged copy must not void every wallet. If it is right, a signed roster says so too."""
-    copies = (each for each in (furthest, *others) if each.has_accounts)
-    floors = [_noted_floor(each.values.get(records.FLOOR)) for each in copies]
+    copies = {each.name: each for each in (furthest, *others) if each.has_accounts}
+    floors = [_noted_floor(each.values.get(records.FLOOR)) for each in copies.values()]
     folded_below = read_audit(0, furthest.values).folded.folded_below
     return max(min(sorted(floors)[-2:]), min(folded_below, floors[0]))
 

@@ -24,7 +24,7 @@ from blindpair.ledger.replica import tether, wal
 from blindpair.ledger.replica.disk import PEER_SOCKETS, SOCKET, record_in
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.state import Origin
-from blindpair.ledger.store import Entry, Store, payload
+from blindpair.ledger.store import Entry, Store, payload, span_of
 
 _CALL_S = 60.0
 _LOADING_S = 1800.0
@@ -32,31 +32,32 @@ _OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.max_reconnect_backof
 
 
 async def salvage(
-    root: Path, into: Sink, scratch: Path, *, must_have_served: bool = False
+    root: Path, into: Sink, scratch: Path, *, aside: dict[str, bytes] | None = None
 ) -> int | None:
     """Copies the furthest sound data under a replica's `root`, and returns its Unix time.
 
     It makes the folder `scratch` for that data, and deletes it.
     None if that ledger was never used. Raises `BadInput` if all its data is damaged.
+
+    With `aside`, a restored ledger that only the office has used counts as unused too, and the
+    office's changes go there.
     """
-    logs, fault = {}, None
-    for member in root.glob("*/member"):  # noqa: ASYNC240 (nothing else runs)
-        try:
-            segments, snapshots = _contents(member, "wal/*.wal"), _contents(member, "snap/*.snap")
-            if log := wal.read_log(segments, snapshots):
-                logs[member] = log.reach
-        except (wal.Damaged, OSError):
-            fault = BadInput("its log is damaged")
-    for member in sorted(logs, key=logs.__getitem__, reverse=True):
+    members, fault = _furthest_first(root)
+    for member in members:
         try:
             if record_in(member.parent).origin is Origin.OUTVOTED:
                 raise BadInput("the other replicas found its database to be wrong")
             async with _opened(member, scratch) as store:
-                if must_have_served and await _was_only_restored(store):
+                changes = None if aside is None else await _offices_changes(store)
+                if changes == {}:
                     return None
                 await copy_ledger(store, checked := _Checked(into))
             if checked.was_used():
-                return int(max(each.stat().st_mtime for each in member.glob("wal/*.wal")))
+                if aside is None or changes is None:
+                    return int(max(each.stat().st_mtime for each in member.glob("wal/*.wal")))
+                aside |= changes
+                into.clear()
+                return None
         except BadInput as error:
             fault = error
         into.clear()
@@ -65,16 +66,33 @@ async def salvage(
     return None
 
 
-async def _was_only_restored(store: Store) -> bool:
-    """No registry has used it, and no account or code has changed since a restore's last write."""
+def _furthest_first(root: Path) -> tuple[list[Path], BadInput | None]:
+    """The data folders whose logs can be read, and the fault of any other."""
+    logs, fault = {}, None
+    for member in root.glob("*/member"):
+        try:
+            segments, snapshots = _contents(member, "wal/*.wal"), _contents(member, "snap/*.snap")
+            if log := wal.read_log(segments, snapshots):
+                logs[member] = log.reach
+        except (wal.Damaged, OSError):
+            fault = BadInput("its log is damaged")
+    return sorted(logs, key=logs.__getitem__, reverse=True), fault
 
-    async def last_version(prefix: str) -> int:
-        return max((each.version for each in (await store.list(prefix)).values()), default=0)
 
-    if not await last_version(layout.RESTORED_FROM) or await last_version(layout.STATEMENTS):
-        return False
-    changed = max(await last_version(records.GROUPS), await last_version(layout.CODES))
-    return changed < await last_version(records.EXCESS)
+async def _offices_changes(store: Store) -> dict[str, bytes] | None:
+    """Since a restore's last write. None if there was none, or if a service has used the ledger."""
+    finish = (await store.list(records.EXCESS)).get(records.EXCESS)
+    if not finish or not await store.list(layout.RESTORED_FROM):
+        return None
+
+    async def since(*prefixes: str) -> dict[str, bytes]:
+        spans = map(span_of, prefixes)
+        parts = [await store.between(*it, 0, least_version=finish.version + 1) for it in spans]
+        return {key: entry.value for part in parts for key, entry in part.items()}
+
+    if await store.list(layout.STATEMENTS) or await since(records.DRAWS):
+        return None
+    return await since(records.GROUPS, records.GRANTS, layout.CODES)
 
 
 def _contents(member: Path, pattern: str) -> Iterator[bytes]:
@@ -103,7 +121,7 @@ class _Checked:
         accounts = read_audit(0, self._balances)
         if accounts.folded.folded_below > accounts.floor:  # A restore into it was never finished.
             return False
-        if accounts.violations():
+        if accounts.contradictions():
             raise BadInput("its accounts do not add up")
         return bool(accounts.groups)
 

@@ -29,7 +29,9 @@ from blindpair.registry import archive, pages, upholding
 
 _MEMBERS_LOCK = "members.lock"
 _ENCLOSURE = "enclosure"
+_CHANGES = "between restores"
 _GRANTS = "grants"
+_decode_changes: Decoder[list[dict[str, bytes]]] = Decoder(list[dict[str, bytes]], BadInput)
 _decode_enclosure: Decoder[Enclosure] = Decoder(Enclosure)
 
 
@@ -114,7 +116,9 @@ class Treasurer:
     async def restore(self, copies: Sequence[Backup]) -> None:
         office, kept = self.office, sorted((self.office.path / _GRANTS).glob("[0-9a-f]" * 64))
         grants = {records.GRANTS + each.name: each.read_bytes() for each in kept}
-        restore = Restore([*copies, grants], read_members(office.path))
+        sent = (copy.enclosed[_CHANGES] for copy in copies if _CHANGES in copy.enclosed)
+        changes = [each for stored in sent for each in _decode_changes(stored)]
+        restore = Restore([*copies, grants, *changes], read_members(office.path))
         if not office.is_ledger_closed:
             # Unless the same command was stopped at its very end, and nothing has happened since.
             if not await restore.has_begun(self.store) or await self.store.list(layout.STATEMENTS):
@@ -213,6 +217,11 @@ async def verdicts(store: Store, config: Config) -> list[Verdict]:
 def enclosed(enclosure: Enclosure) -> dict[str, bytes]:
     """As a backup holds it."""
     return {_ENCLOSURE: encode(enclosure)}
+
+
+def enclosed_changes(changes: list[dict[str, bytes]]) -> dict[str, bytes]:
+    """The office's grants and codes in each ledger that was restored, and given up unused."""
+    return {_CHANGES: encode(changes)} if changes else {}
 
 
 def _enclosures(values: Mapping[str, bytes]) -> Iterator[Enclosure]:

@@ -17,7 +17,7 @@ from blindpair.net.files import Files
 from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.ops import amendments
-from blindpair.ops.accounts import enclosed
+from blindpair.ops.accounts import enclosed, enclosed_changes
 from blindpair.ops.backups import Draft
 from blindpair.ops.founding import Enclosure
 from blindpair.ops.group import WITHDRAWN_FOLDER, GroupFolder
@@ -28,14 +28,20 @@ from blindpair.registry.upholding import saved_words
 async def salvage_folder(group: GroupFolder, draft: Draft, scratch: Path) -> str:
     """Returns why the replica is of no use, if so. The draft's time is 0 unless it has accounts."""
     path, complaint, draft.taken_at_s = group.path, "", 0
+    abandoned: dict[Path, dict[str, bytes]] = {}  # What the office did in each, the newest first.
     with _last_roots(group) as roots:
         try:
             while roots and not draft.taken_at_s:
                 # A restore that was abandoned must not hide the ledger that it was to replace.
-                found_s = await salvage(roots.pop(), draft, scratch, must_have_served=bool(roots))
-                draft.taken_at_s = found_s or 0
+                root, aside = roots.pop(), dict[str, bytes]() if roots else None
+                draft.taken_at_s = await salvage(root, draft, scratch, aside=aside) or 0
+                abandoned |= {root: aside} if aside else {}
         except BadInput as error:  # An earlier ledger may have been given up as a thief's work.
             complaint = str(error)
+        if abandoned and not draft.taken_at_s:
+            with contextlib.suppress(BadInput):
+                draft.taken_at_s = await salvage(next(iter(abandoned)), draft, scratch) or 0
+    draft.update(enclosed_changes(list(abandoned.values())))
     folders = (path / WITHDRAWN_FOLDER, path / "registry/verdicts", *path.glob("*/notices"))
     notices = (encode(notice) for folder in folders for notice in SavedNotices(folder).read())
     draft.update(_pages(layout.NOTICES, notices))

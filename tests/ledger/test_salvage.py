@@ -9,6 +9,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit
+from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.salvage import salvage
@@ -56,6 +57,19 @@ async def test_all_is_read_though_the_log_never_heard_that_its_last_write_was_co
 
     assert await salvage(disk.root, found := {}, disk.root.with_name("scratch"))
     assert read_audit(0, found) == read_audit(0, expected)
+
+
+async def test_a_sound_disk_is_read_though_more_tokens_were_spent_than_drawn(doomed, tmp_path):
+    """As after a grant that a restore lost, or when an issuer has minted."""
+    async with Store(doomed.settings) as store:
+        await Accounts(store).grant("alder", 1, b"")
+        await enter(store, Book.made_up(), Book.made_up())
+        await Accounts(store).raise_floor(1)
+        await fold_retired_epoch(store)
+        expected = read_audit(0, await copy_of(store))
+    assert expected.minted == 1
+    assert await salvage(furthest_disk(doomed).root, found := {}, tmp_path / "scratch")
+    assert read_audit(0, found) == expected
 
 
 async def test_accounts_that_do_not_add_up_are_refused(doomed, tmp_path):
