@@ -79,3 +79,5 @@ So old codes go on working, and **a group that had credit under an earlier relea
 - An issuer that gets hold of one of a group's codes, even a revoked one, can debit that group. Nothing yet replaces a group's key. A member who enters only the last 20 letters shows them, since they look like a short code.
 - An issuer can keep a signed draw that it refused, and enter it later, once.
 - An issuer can still mint. `Audit.minted` and `office payouts` give the least that it has: charges beyond all draws. Tokens are blind, so each one that lies unspent hides one more, as does the allowance after a restore.
+
+The expected failures for minting and for cover's balance are in `tests/bugs/test_open_books.py`.

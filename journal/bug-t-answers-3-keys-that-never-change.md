@@ -17,3 +17,4 @@ The original script exits 0. Erasure by age was seen on real processes only by t
 [On real processes](finds/keys/reboots_in_turn.py), with five people asking, both gateways lost their keys twice in turn, then three judges, and then three volunteers of the eight. All 71 answers were right, none failed or was refused, and the longest took 28 s. Each server was in the client's roster 7 to 10 s after its start. So were two volunteers, and the third was not within 15 s. After all 34 machines were rebooted at once, they were listed in 25 s, and three asks were refused meanwhile. That is one run, on three cores.
 
 **What is left.** Copies of a folder from before the upgrade hold the lasting key. Outside systemd, a role that is stopped while in service leaves its last keys in `/dev/shm` until it runs again or the machine restarts.
+That has an expected failure in `tests/bugs/test_open_sealing_keys.py`.

@@ -13,3 +13,4 @@ A registry counts the times that it wished for one, and not the listings that to
 **Tests.** `registry/test_returning_services.py`; all six cases fail without the fix. The original script exits 0 for gateways and for relays. With relays, a new question was answered 13 s after the kill, on an overloaded machine, where it took 83 and 103 s. The answer under way finished.
 
 **Cost.** Every machine and client downloads one more listing when a service returns. A group can end two epochs of each draw for each of its roles. A role's third return in one draw still waits until the listing is 90 s old.
+That is the expected failure among those tests.

@@ -17,3 +17,5 @@ One replica that still runs 0.5.0 hides the fault (`rolling_upgrade.py 4 0`, one
 **Test.** `tests/ops/test_upgrade_from_protocol_6.py` leaves one replica of the real 0.5.0 running through the upgrade.
 
 **What remains.** Its etcd still takes part in Raft, and its gate proposes a write before it asks for witnesses. An honest gateway never gets that far, since its read fails first. A lying one could write a kept ticket 0 over a stub through it, until that group upgrades.
+
+**Its expected failure** is in `tests/bugs/test_open_books.py`. It plays the old gate, at one replica's etcd, and the token is charged twice.

@@ -15,4 +15,8 @@ The runbook says to leave out a replica that one suspects, but nothing points to
 
 **Test.** `test_one_damaged_copy_changes_nothing`, in `tests/ledger/test_restore_of_doubtful_copies.py`.
 
-**What remains.** Copies do not vote on every value. If the damaged one is the furthest, its misspelt name is kept, so a repeat of that draw is debited again. A changed code, stub or date of a charge is kept too. Only rows that check themselves would end that.
+**Narrowed again.** That left the furthest copy's own damage in place: a misspelt draw, group or payout, or a changed code, stub or date. Now the copies of one ledger that have folded the same vote on each.
+A name or a small value gives way only to one that differs by a single bit, and that more copies hold (`ledger/outvoting.py`), so old backups cannot outvote a true change. Of records with equally many tickets, and of sheets, the commonest is kept.
+The tests are `test_sound_copies_outvote_the_furthest` and `test_older_copies_do_not_outvote_a_change`.
+
+**What remains,** as the first test's expected failure. One sound copy against one damaged one is a tie, and the furthest wins it. A name with several bad bits is not mended, nor is the key's number in a record's name. Only rows that check themselves would end that.

@@ -11,3 +11,5 @@
 **Test.** `test_tokens_from_a_grant_after_the_backup_are_not_called_minted`.
 
 **Cost.** As many more minted tokens can go unseen.
+
+**Its expected failure,** for the grant that is repeated by hand, is in `tests/bugs/test_open_books.py`.

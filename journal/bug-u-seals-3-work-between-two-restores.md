@@ -8,4 +8,4 @@
 
 **Fix.** A ledger is passed over only if no account or code has changed since its restore. The former expected failure in `tests/bugs/test_found_in_seals.py` passes.
 
-**Cost.** In that case [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md) is back.
+**Cost.** In that case [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md) was back, until a salvage read both ledgers.

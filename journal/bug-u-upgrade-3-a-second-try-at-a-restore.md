@@ -10,4 +10,9 @@
 
 **Test.** `test_a_second_try_at_a_restore_salvages_the_ledger_that_was_lost`.
 
-**What remains.** A ledger in which the office has changed an account or a code is not passed over, since that lost those changes (U-seals-3). The earlier one is then not read. A cure would salvage both. No test shows this gap.
+**The gap that this left.** A ledger in which the office had changed an account or a code was not passed over, since that lost those changes (U-seals-3). The earlier one was then not read: a balance of 1,530 came back as 1,030.
+
+**Its fix.** A salvage now takes from both. The office's changes are the keys whose versions are later than the restore's last write. They go into the same file, and a restore merges them as it does the grants in the office's folder. If no earlier ledger can be read, the abandoned one is salvaged whole.
+Two whole ledgers in one file would not do: once they have folded different records, the restore refuses them, and nobody could name just one.
+
+The test now has two abandoned tries, one with a grant. Its earlier form was the first of them.

@@ -27,6 +27,7 @@ from tests.client.test_second_try import OTHER, amend
 from tests.support.agents import process_of, processes_of
 from tests.support.federation import Federation
 from tests.support.front import ANSWER, answer, expected, run, signed_in, stock, withhold
+from tests.support.known_bugs import known_bug
 from tests.support.network import COMMAND
 from tests.support.waiting import eventually
 
@@ -132,6 +133,16 @@ def test_committees_whose_machines_have_left_count_for_just_as_long_as_the_hint_
     due_at_s = 100 + later.wait_for_places_s(1, 100)
     assert not later.choose(0, set(), due_at_s - 1)
     assert later.choose(0, set(), due_at_s)
+
+
+@known_bug("U-tally-5", "it must wait")
+def test_a_question_goes_on_after_a_crash_though_each_of_its_committees_has_lost_a_machine():
+    federation = Federation().populate(40)
+    earlier = Shortlist(federation.roster(), bytes(32))
+    gone = {earlier.choose(place, set(), 0).committee.hosts[0] for place in range(3)}
+    federation.machines = [each for each in federation.machines if each.key not in gone]
+    later = Shortlist(federation.roster(2), bytes(32), earlier.counted_names(60))
+    assert later.choose(0, set(), 60), "it must wait"
 
 
 async def test_credit_is_the_last_to_lose_its_room(front, home, monkeypatch):

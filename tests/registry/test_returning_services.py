@@ -6,6 +6,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Machine
 from tests.registry.test_timetable import Town, four
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 
 GROUPS = {Role.GATEWAY: "gate", Role.RELAY: "front", Role.ISSUER: "front", Role.JUDGE: "court7"}
 
@@ -55,3 +56,17 @@ def test_one_that_hides_from_each_vote_ends_two_epochs_and_delays_no_other() -> 
     town.join(relay := two(federation, Role.RELAY)[0])
     assert town.run(5) == [0]
     assert town.roster.is_serving(relay.key)
+
+
+@known_bug("T-answers-7", "the third waits")
+def test_a_groups_third_service_to_return_in_one_draw_is_listed_at_once() -> None:
+    federation = four(8)
+    relay, _ = two(federation, Role.RELAY)
+    town, renewals = Town(federation), []
+    for _ in range(3):
+        town.remove([relay.key], for_good=True)
+        assert town.run(5) == []
+        town.attendance.presences[relay.key].draining = False
+        renewals.append(town.run(5))
+    assert renewals[:2] == [[0], [0]]
+    assert town.roster.is_serving(relay.key), "the third waits"
