@@ -1,6 +1,7 @@
 """The hashes of members' codes, each with the group that pays for it. Issuers keep a copy."""
 
-from collections.abc import Mapping
+import itertools
+from collections.abc import Iterable, Mapping
 
 from blindpair.ledger import layout
 from blindpair.ledger.store import ABSENT, Store, span_of
@@ -12,6 +13,8 @@ FORMER_COVER = "/former cover"  # An amendment may give its group that role agai
 
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
+_FILTERED_AT_ONCE = 4000
+_FILTERING_S = 5.0  # A call that is tried again at other replicas only adds to their load.
 
 
 def awaiting_cover(group_key: bytes) -> str:
@@ -61,7 +64,12 @@ class Codes:
     async def list(self) -> dict[str, str]:
         return among({key: entry.value for key, entry in (await self._store.list(_HASHES)).items()})
 
-    async def changed_since(self, version: int) -> dict[str, str]:
+    async def changed_since(self, version: int, known: Iterable[str]) -> dict[str, str]:
+        """etcd loads all of a range to filter it, so the `known` hashes cut it into short ones."""
+        (first, end), found = span_of(_HASHES), dict[str, bytes]()
+        cuts = sorted(known)[_FILTERED_AT_ONCE::_FILTERED_AT_ONCE]
         now = await self._store.revision()
-        found = await self._store.between(*span_of(_HASHES), now, least_version=version + 1)
-        return among({key: entry.value for key, entry in found.items()})
+        for span in itertools.pairwise([first, *(first + cut.encode() for cut in cuts), end]):
+            part = await self._store.between(*span, now, _FILTERING_S, least_version=version + 1)
+            found |= {key: entry.value for key, entry in part.items()}
+        return among(found)

@@ -8,7 +8,7 @@ import pytest
 
 from blindpair.base.errors import Refused, Unavailable
 from blindpair.issuer import copier
-from blindpair.issuer.folder import IssuerFolder
+from blindpair.issuer.folder import IssuerFolder, read_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.issuer.service import Issuer
 from blindpair.ledger.codes import REVOKED, Codes
@@ -82,3 +82,23 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
             await send(issuers, new_draw(1), -1, stolen)
         assert await send(issuers, new_draw(1), -1, others[0])
     assert sizes == [1]
+
+
+async def test_after_a_change_no_call_has_etcd_load_all_of_very_many_codes(issuers, monkeypatch):
+    """It filters only what it has loaded. Such a call timed out, and was repeated for ever."""
+    monkeypatch.setattr("blindpair.ledger.codes._FILTERED_AT_ONCE", 10)
+    between, loaded = issuers.store.between, []
+
+    async def counted(first, end, revision, *arguments, **options):
+        loaded.append(len(await between(first, end, revision)))
+        return await between(first, end, revision, *arguments, **options)
+
+    hashes = [code_hash(new_code()) for _ in range(50)]
+    await Codes(issuers.store).put(dict.fromkeys(hashes, GROUP))
+    async with copying_issuer(issuers) as codes:
+        monkeypatch.setattr(issuers.store, "between", counted)
+        await codes.put(revoked := dict.fromkeys(["!first", *hashes, "~last"], REVOKED))
+        await eventually(
+            lambda: read_members(issuers.folder).items() >= revoked.items(), PATIENCE_S
+        )
+    assert max(loaded) <= 12
