@@ -153,7 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 104 | 5 | 2 | 21 |
-| Of 0.5.0 | 225 | 159 | 4 | 1 | 61 |
+| Of 0.5.0 | 228 | 163 | 4 | 1 | 60 |
 
 ### Wrong answers, and who can read
 
@@ -661,5 +661,7 @@ The decisions, reviews and runs that go with them:
 - [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
 - [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md): a second try at a restore salvaged the abandoned ledger. Fixed.
 - [U-seals-4](bug-u-seals-4-a-salvage-refuses-sound-disks.md): a salvage refused every sound disk once more tokens were spent than drawn. Fixed.
+- [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
+- [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed.
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.
 - [U-locks-1](bug-u-locks-1-keys-outlast-a-pause.md): a volunteer that paused or stopped while it was offline left its keys in memory. Fixed.
