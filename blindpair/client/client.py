@@ -147,10 +147,10 @@ class Client:
 
         self.unanswered.forget_old(clock.now_s())
         self.unanswered.renew(prompt, sent, clock.now_s())
-        self.keepsakes.renew(prompt, sent, seed)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(lambda: self.unanswered.renew(prompt, sent, clock.now_s()))
             stack.enter_context(self.unanswered.awaiting(prompt))
+            stack.enter_context(self.keepsakes.awaiting(prompt, sent, seed))
             stack.callback(departure.close)
             began_at_s, query = clock.now_s(), await fresh_query()
             if not departure.is_hurried:

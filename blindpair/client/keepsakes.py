@@ -76,7 +76,9 @@ class Keepsakes:
                 self._kept[name] = _decode(data)
         self._inherited = set(self._kept)  # which no question of ours has yet
         self._stored = set(self._kept)  # The others have lost their room in the vault.
+        self._refused = set[str]()  # The vault lacks these, or has an earlier form of them.
         self._claimed = set[str]()
+        self._awaited: list[str] = []
 
     @classmethod
     def of_folder(cls, home: Path) -> Self:
@@ -86,13 +88,15 @@ class Keepsakes:
             return cls()
 
     def hold(self, credit: Credit) -> None:
-        """It has just been taken from the wallet."""
+        """It is free, and not in the wallet's file."""
         if self._vault:
             self._put(_name(credit), _Unused(clock.now_s() + PAID_KEPT_S, credit))
 
     async def give_back(self, wallet: Wallet, credit: Credit) -> None:
         self._erase(_name(credit))  # first, since another question may take it at once
         await wallet.give_back(credit)
+        if credit in wallet.unsaved:
+            self.hold(credit)
 
     async def refill(self, wallet: Wallet) -> None:
         """With the tokens that an earlier agent had taken, and not used. Call it before any ask."""
@@ -163,13 +167,19 @@ class Keepsakes:
             if name in free and isinstance(it, Paid) and it.has(seed) and it.opinions == opinions
         }
 
-    def renew(self, prompt: str, sent: Hashable, seed: int | None) -> None:
-        """It is asked again, and must not lapse while that try waits to leave."""
-        for name, it in self._tries_at(sent, seed).items():
-            if name in self._inherited:
-                self._put(name, replace(it, until_s=max(it.until_s, clock.now_s() + PAID_KEPT_S)))
-                self._inherited.add(name)
-                self._prompts[name] = prompt
+    @contextlib.contextmanager
+    def awaiting(self, prompt: str, sent: Hashable, seed: int | None) -> Iterator[None]:
+        """It is asked again, so its hour begins only when this try ends, however long it waits."""
+        names = list(self._tries_at(sent, seed))
+        self._prompts |= dict.fromkeys(self._inherited.intersection(names), prompt)
+        self._awaited += names
+        try:
+            self.forget_old()
+            yield
+        finally:
+            self.forget_old()
+            for name in names:
+                self._awaited.remove(name)
 
     def hand_over(self, paid: Paid | None, question: Question) -> None:
         """Raises if no committee may be named yet."""
@@ -186,8 +196,16 @@ class Keepsakes:
             self._erase(name)
 
     def forget_old(self) -> None:
-        for name in [name for name, it in self._kept.items() if it.until_s <= clock.now_s()]:
+        """Call it often. It also renews what is awaited, and repeats each write that failed."""
+        now_s = clock.now_s()
+        for name in self._kept.keys() & self._awaited:
+            if (entry := self._kept[name]).until_s < now_s + PAID_KEPT_S:
+                self._kept[name] = replace(entry, until_s=now_s + PAID_KEPT_S + _RENEW_EVERY_S)
+                self._share_room(changed=name)
+        for name in [name for name, it in self._kept.items() if it.until_s <= now_s]:
             self._erase(name)
+        if self._refused:
+            self._share_room()
 
     def _tries_at(self, sent: Hashable, seed: int | None) -> dict[str, Paid]:
         self.forget_old()
@@ -213,10 +231,12 @@ class Keepsakes:
             used_bytes += len(data := encode(entry)) + _AROUND_ENTRY_BYTES
             if used_bytes > _ROOM_BYTES:
                 self._unstore(name)
-            elif self._vault and (name == changed or name not in self._stored):
+            elif self._vault and (name in {changed, *self._refused} or name not in self._stored):
                 self._stored.add(name)
+                self._refused.add(name)
                 with contextlib.suppress(OSError):
                     self._vault.put(name, data, entry.until_s - clock.now_s())
+                    self._refused.remove(name)
 
     def _erase(self, name: str) -> None:
         self._prompts.pop(name, None)
@@ -227,6 +247,7 @@ class Keepsakes:
     def _unstore(self, name: str) -> None:
         if self._vault and name in self._stored:
             self._stored.remove(name)
+            self._refused.discard(name)
             with contextlib.suppress(OSError):
                 self._vault.erase(name)
 

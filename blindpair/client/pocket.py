@@ -7,15 +7,12 @@ import contextlib
 import os
 from pathlib import Path
 
-from blindpair.base.codec import Decoder, encode
-from blindpair.base.errors import BadInput
+from blindpair.base.codec import encode
+from blindpair.client.remains import credits_in
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.privacy_pass import Credit
 
 _BYTES = 2**16  # for two tokens of each question that an agent takes at once
-_LENGTH_BYTES = 4
-
-_decode: Decoder[tuple[Credit, ...]] = Decoder(tuple[Credit, ...], BadInput)
 
 
 class Pocket:
@@ -25,14 +22,14 @@ class Pocket:
         self.path = wallet.with_suffix(".pocket")
 
     def read(self) -> tuple[Credit, ...]:
-        with contextlib.suppress(FileNotFoundError, BadInput), self.path.open("rb") as file:
-            return _decode(file.read(min(_BYTES, int.from_bytes(file.read(_LENGTH_BYTES)))))
+        with contextlib.suppress(FileNotFoundError):
+            return credits_in(self.path.read_bytes())
         return ()
 
     def add(self, returned: tuple[Credit, ...]) -> None:
         data = encode(tuple(dict.fromkeys((*returned, *self.read()))))
         with self.path.open("r+b") as file:
-            file.write(len(data).to_bytes(_LENGTH_BYTES) + data)
+            file.write(data)
             file.flush()
             os.fsync(file.fileno())
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.client.pocket import Pocket
+from blindpair.client.remains import credits_in, draws_in
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.privacy_pass import Credit, Draw
 
@@ -56,6 +57,17 @@ class Contents(Message):
 _decode_contents: Decoder[Contents] = Decoder(Contents, BadInput)
 
 
+def _contents_in(data: bytes) -> Contents:
+    """If its structure is damaged, all that was paid for and is still whole."""
+    try:
+        return _decode_contents(data)
+    except BadInput:
+        left = Contents(credits_in(data), set_aside=tuple(draws_in(data)))
+        if left == Contents():
+            raise
+        return left
+
+
 class Purse:
     def __init__(self, path: Path | None) -> None:
         self._path = path
@@ -70,7 +82,7 @@ class Purse:
     def read(self) -> Contents:
         """What is saved. It waits for the disk."""
         try:
-            return _decode_contents(self._path.read_bytes()) if self._path else self._contents
+            return _contents_in(self._path.read_bytes()) if self._path else self._contents
         except FileNotFoundError:
             return Contents()
         except BadInput:

@@ -95,9 +95,13 @@ class Wallet:
         self._taken_from = deque[tuple[Credit, Contents]](maxlen=_TAKEN_KEPT)
 
     @property
+    def unsaved(self) -> tuple[Credit, ...]:
+        """The tokens that were given back, and that the disk has refused."""
+        return self._purse.unsaved
+
+    @property
     def is_saved(self) -> bool:
-        """Otherwise the disk has refused a token that was given back, and only we have it."""
-        return not self._purse.unsaved
+        return not self.unsaved
 
     async def count(self) -> int:
         return len((await self._purse.look()).credits)

@@ -91,6 +91,12 @@ def test_a_question_that_is_asked_in_an_outage_waits_once_the_line_is_back(down_
     assert line.asked_at_s[0] >= down_s[1] + WAIT_S
 
 
+@known_bug("T-clients-9", "it left as the replies returned")
+def test_so_does_one_that_is_asked_in_a_short_silence():
+    line = Line((100, 108)).play(lambda client: ask_at(client, 104))
+    assert line.asked_at_s[0] >= 108 + WAIT_S, "it left as the replies returned"
+
+
 def test_if_the_line_stays_down_it_is_refused_in_time():
     async def scene(client):
         with pytest.raises(Refused):

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import threading
+from itertools import product
 from unittest import mock
 
 import pytest
@@ -11,6 +12,8 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused
+from blindpair.client.pocket import Pocket
+from blindpair.client.purse import Contents, Purse
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.privacy_pass import Draw, keyring
 from tests.client.test_wallet import lose, plead_poverty, wallet_of
@@ -54,6 +57,57 @@ async def test_a_bad_bit_costs_only_what_it_is_in(issuers, tmp_path):
         assert second in taken
         for each in taken:
             keyring(issuers.roster.listing.publication).verify(each.token, each.holder.public)
+
+
+def with_each_bad_bit(path, data):
+    """Flips one after another in the file, and yields which byte it is in."""
+    path.write_bytes(data)
+    with path.open("r+b", buffering=0) as file:
+        for at, bit in product(range(len(data)), range(8)):
+            os.pwrite(file.fileno(), bytes([data[at] ^ 1 << bit]), at)
+            yield at
+            os.pwrite(file.fileno(), data[at : at + 1], at)
+
+
+def is_hit(data, part, at):
+    return 0 <= at - data.index(encode(part)) < len(encode(part))
+
+
+def test_so_does_any_in_the_files_structure(tmp_path):
+    key, held = issuer_key(0).public, (mint(issuer_key(0)), mint(issuer_key(0)))
+    draws = Draw(key.encoded, bytes(32), 8), Draw(key.encoded, bytes(range(32)), 64)
+    marked = frozenset([held[0].token.id])
+    data = encode(Contents(held, draws[0], 1, draws[1:], marked, marked, {key.id: 1}, 2))
+    for at in with_each_bad_bit(tmp_path / "wallet", data):
+        read = Purse(tmp_path / "wallet").read()
+        lost = {*held, *draws} - {*read.credits, read.pending, *read.set_aside}
+        assert all(is_hit(data, each, at) for each in lost)
+
+
+def test_or_in_the_pocket(tmp_path):
+    (pocket := Pocket(tmp_path / "wallet")).empty()
+    pocket.add(held := (mint(issuer_key(0)), mint(issuer_key(0))))
+    data = pocket.path.read_bytes()[:1000]
+    for at in with_each_bad_bit(pocket.path, data):
+        assert all(is_hit(data, each, at) for each in {*held} - {*pocket.read()})
+
+
+async def test_a_damaged_wallet_is_spent_whole_and_its_paid_draw_is_collected(issuers, tmp_path):
+    wallet, path = wallet_of(issuers, tmp_path), tmp_path / "wallet"
+    await wallet.top_up(issuers.roster)
+    issuers.tampers += [lose, lose]
+    with pytest.raises(Refused):
+        await wallet.draw_up_to(issuers.roster, 9)
+    path.write_bytes(b"\xc1" + path.read_bytes()[1:])
+    taken = {await wallet_of(issuers, tmp_path).take(issuers.roster) for _ in range(16)}
+    assert (len(taken), await issuers.paid(), await wallet.count()) == (16, 16, 0)
+
+
+async def test_a_file_in_which_nothing_is_whole_is_left_as_it_is(issuers, tmp_path):
+    (tmp_path / "wallet").write_bytes(b"something else")
+    with pytest.raises(BadInput, match="damaged"):
+        await wallet_of(issuers, tmp_path).take(issuers.roster)
+    assert (tmp_path / "wallet").read_bytes() == b"something else"
 
 
 async def test_a_token_that_a_full_disk_refuses_is_kept_and_saved_later(issuers, tmp_path):
