@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 104 | 5 | 2 | 21 |
-| Of 0.5.0 | 228 | 163 | 4 | 1 | 60 |
+| New | 132 | 104 | 5 | 4 | 19 |
+| Of 0.5.0 | 231 | 165 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read
 
@@ -220,12 +220,12 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed.
 - [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. Fixed.
 - [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. Fixed.
-- [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.** *Unfixable:* the same command after a reboot. *Not reached:* a stop, and systems with no keyring.
+- [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.** *Unfixable:* a stop. *Tried and failed:* a reboot, over an hour, and systems with no keyring.
 - [N-clients-2](bug-n-clients-2-a-timeout-paid-three-times.md): a program that timed out on `serve` paid for every retry. Fixed.
 - [N-clients-3](bug-n-clients-3-another-answer-ended-a-failed-run.md): another answer to the same words threw a failed run's credit away. Fixed.
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
 - [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
-- [N-wallet-3](bug-n-wallet-3-a-backup-put-back-twice.md): a backup that is put back twice drops unspent credits. **Open.** *Not reached.*
+- [N-wallet-3](bug-n-wallet-3-a-backup-put-back-twice.md): a backup that is put back twice drops unspent credits. **Open.** *Tried and failed.*
 - [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. Fixed.
 - [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
 - [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
@@ -505,7 +505,7 @@ The decisions, reviews and runs that go with them:
 - [T-clients-10, T-user-12](bug-t-clients-10-threads-cut-an-answer.md): threads that shared a connection got cut answers. Fixed.
 - [T-clients-11](bug-t-clients-11-a-slow-reader-pays-twice.md): `serve` charged twice if the program hung up after the answer was made. Fixed.
 - [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed, but for a gap. *Not reached.*
-- [T-clients-13](bug-t-clients-13-a-bad-bit-blocked-a-wallet.md): one bad bit in a token blocked the whole wallet. Fixed, but for a gap. *Not reached.*
+- [T-clients-13](bug-t-clients-13-a-bad-bit-blocked-a-wallet.md): one bad bit in a token blocked the whole wallet. Fixed.
 - [T-clients-14, T-review-3](bug-t-clients-14-a-small-balance-needed-every-issuer.md): with one issuer dead, a group with a small balance could draw nothing. Fixed.
 - [T-clients-15](bug-t-clients-15-stop-is-undone.md): an `ask` that was starting went online again after `stop`. Fixed.
 - [T-clients-16, T-user-14](bug-t-clients-16-a-core-file-holds-the-question.md): a core file of `ask` or `serve` held the question. Fixed.
@@ -663,5 +663,8 @@ The decisions, reviews and runs that go with them:
 - [U-seals-4](bug-u-seals-4-a-salvage-refuses-sound-disks.md): a salvage refused every sound disk once more tokens were spent than drawn. Fixed.
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed.
+- [U-turns-4](bug-u-turns-4-a-credit-lapses-in-the-queue.md): an inherited question lost its credit in a long queue. Fixed.
+- [U-receipts-1](bug-u-receipts-1-a-thief-stops-a-second-try.md): a second try fails while a thief spends the same token. **Open.** *Not reached.*
+- [U-receipts-2](bug-u-receipts-2-a-write-that-the-keyring-refused.md): a write that the keyring refused leaves the next agent behind. **Partly fixed.** *Not reached.*
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.
 - [U-locks-1](bug-u-locks-1-keys-outlast-a-pause.md): a volunteer that paused or stopped while it was offline left its keys in memory. Fixed.

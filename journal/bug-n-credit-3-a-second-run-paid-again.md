@@ -39,3 +39,16 @@ Another ran it on real processes, with the real wait. Runs with a seed and witho
 **Narrowed after 0.5.0.** A kill or a crash of the agent no longer causes it, by [the kernel's keyring](a-question-that-outlives-its-agent.md). The expected failure in `tests/client/test_credit.py` is of `stop`, which stands for a restart too.
 
 **A file that is sealed under the drawn seed** was weighed too, since `ask` shows that seed and stores it nowhere. But the second run puts it in the shell's history, and a disk may keep a deleted file. Together they test a guess.
+
+**After `stop`, no fix keeps 0.5.0's promises.** This is a proof. `stop` "forgets every question", so what the client does next cannot depend on the words that were asked before it. If it gives the charged token to the same words, it therefore gives it to any others. But "a token that the ledger may have seen pays for no other question".
+
+**For the other faults, a fix was built and failed.** A file would outlast a reboot, an hour and a missing or full keyring alike. `journal/finds/attempts/n-credit-3_a_sealed_file.py` puts today's keepsakes in sealed files, under the real client on a made-up clock.
+
+| What outlives the client | Charges | A searcher with a copy of the folder, and 10,000 guesses |
+|---|---|---|
+| Nothing | 2 | Finds nothing |
+| Sealed files | 1 | Finds the question in 0.05 s |
+
+It also breaks the promise that such a token "never goes on a disk". Any state that survives a reboot has the first fault, even one that a server holds, since the searcher can do whatever the second run does.
+
+Two narrower ways were not built: a second process in place of a missing keyring, and entries that last for weeks. The latter would let whoever uses the computer test a guess for as long.

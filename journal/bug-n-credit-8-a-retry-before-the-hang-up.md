@@ -11,3 +11,4 @@
 **Test.** `test_so_does_one_that_comes_before_the_hang_up`, in `tests/client/test_serve_again.py`, fails without it.
 
 **What remains.** Two requests with no seed that both stay open until both have left are two samples, for two credits. With `--now` that takes a second or two. Nothing tells them from a retry, so a rule that spared the retry would give two callers one sample.
+`test_a_retry_with_no_seed_pays_nothing_though_the_first_caller_lingers`, in `tests/bugs/test_open_second_tries.py`, is expected to fail.

@@ -14,3 +14,6 @@
 
 **A kill or a stop** while the disk was still full lost that token all the same. So each wallet now has a file of 64 KiB of zeros beside it (`client/pocket.py`). A token that the wallet cannot take is written there in place, and wiped at the wallet's next write. A file system that copies on every write may refuse that too.
 `test_a_token_given_back_on_a_full_disk_outlives_the_agent` was expected to fail. It is now in the same file, has two tokens and two faults, and passes.
+
+**If the disk takes no write at all,** the token now stays in the keyring for an hour, so a kill no longer loses it. Before, it was erased there first. This was tested with refused writes, and on no such file system.
+`test_a_token_outlives_its_agent_though_the_disk_takes_no_write_at_all`, in `tests/client/test_keepsakes.py`, fails without that. Its case of `stop`, which erases the keyring as a reboot does, is expected to fail.

@@ -15,3 +15,4 @@
 **What failed.** 7d611b12 also held an answer that was under way, which then missed its deadline. Its gateway has seen that answer stop already, so now it goes on.
 
 **What remains.** After a silence of under 10 s, which a change of gateway can take, a question leaves as the replies return.
+`test_so_does_one_that_is_asked_in_a_short_silence`, in the same file, is expected to fail.

@@ -13,3 +13,4 @@
 **Cost.** A program that counted on parts must now ask for them.
 
 **What remains.** A question that is paid for can no longer be refused. So if its second try finds slower volunteers, that try may come in parts, and says so.
+`test_a_second_try_comes_in_no_parts_that_its_asker_did_not_choose`, in `tests/bugs/test_open_second_tries.py`, is expected to fail.

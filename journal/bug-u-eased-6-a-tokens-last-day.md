@@ -7,3 +7,5 @@
 **Cause.** `_lasting_keys` in `client/wallet.py` keeps a day for retries. A charged token now keeps its later tickets after its key is retired, so only one whose first ticket is still in doubt needs that margin. Two promises meet here: PROTOCOL asks for that day.
 
 **Open.** No fix has been run. `test_a_token_lasts_until_the_second_change_of_key`, in `tests/bugs/test_open_promises.py`, is expected to fail.
+
+To spend such tokens would break PROTOCOL's rule, and bring back N-credit-7 for a client whose gateway calls its charged token expired. Both promises hold only if a key takes charges for a day after the second change. That changes the issuers, the ledger and the gateways, and was not built.

@@ -59,7 +59,7 @@ So `make test` now has a worker for every six cores, and not every four. No test
 | 75 | 1 | Of six volunteers, one is dead and two are suspended |
 | 19, 166 | 2 | A thief spends the same token at the same time |
 
-The last row is a cost of 31661d6e's receipts, and is not mended. A gateway refuses a ticket whose receipt denies output that was fetched, and the owner does not know what the thief fetched. With that check off, both asks finish, but then any client could underpay a committee. The simulator excuses them under N-pace-3.
+The last row is a cost of 31661d6e's receipts, and is not mended ([U-receipts-1](bug-u-receipts-1-a-thief-stops-a-second-try.md)). A gateway refuses a ticket whose receipt denies output that was fetched, and the owner does not know what the thief fetched. With that check off, both asks finish, but then any client could underpay a committee. The simulator excuses them under N-pace-3.
 
 The test keeps its seeds and its other assertions. That one tally moved to `test_an_ask_that_failed_finishes_…`, which takes the asker, or both gateways, away in mid-answer until after the deadline. All six of its asks must fail, and then finish on the same token, under the same checker. Before, one lucky ask was enough.
 
