@@ -70,6 +70,9 @@ KEPT_AFTER_END_S = 120.0
 _OBJECTIONS_WITHIN_S = 9.0
 # Once we can serve again, for those who have been waiting to retry to go round their committees.
 _RETRIES_FIRST_S = 4.0
+# Once we can serve after a restart, for the retries to reach us, from another gateway too.
+_RETURNING_S = 10.0
+_FEW_ATTEMPTS = 4  # Up to so many, newcomers need not wait for them.
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 
 
@@ -96,11 +99,14 @@ class Totals:
 
 
 class Core:
-    def __init__(self, directory: Directory, random: Random, signer: Signer) -> None:
+    def __init__(
+        self, directory: Directory, random: Random, signer: Signer, started_at_unix_s: int
+    ) -> None:
         self._directory = directory
         self._rules = directory.config.rules
         self._random = random
         self._signer = signer
+        self._started_at_unix_s = started_at_unix_s
         self.health = Health()
         self._waiting = Waiting()
         self._rests = Rests(directory)
@@ -121,6 +127,7 @@ class Core:
         self._deferred: list[Effect] = []
         self._next_boundary_s = 0  # in Unix time
         self._hears_no_pair = True
+        self._returning_until_s = math.inf
         self.is_draining = False  # Set it, and it accepts no more questions.
         self._retries_first_until_s = self._ledger_full_until_s = 0.0
         self.status = GatewayStatus()
@@ -155,8 +162,7 @@ class Core:
         if poll.objection:
             self._object(holder, poll.objection, now_s)
         self.bookings.hear(holder, now_s, is_ask=isinstance(step, Ask))
-        cannot_serve = self._hears_no_pair or self.writer.lacks_ledger
-        if step and cannot_serve and self._goes_first(holder, step):
+        if step and self._cannot_serve and self._goes_first(holder, step):
             self._retries_first_until_s = now_s + _RETRIES_FIRST_S
         if isinstance(step, Submit) and (new := self._saved_attempt(holder, _manifest_of(step))):
             # Its start is the news, whatever else the client was reading.
@@ -172,6 +178,10 @@ class Core:
         if fetch and attempt and not self._should_move(attempt, fetch.index, now_s):
             return Reply(stream)
         return Reply(stream, self._ask(holder, step, attempt, now_s))
+
+    @property
+    def _cannot_serve(self) -> bool:
+        return self._hears_no_pair or self.writer.lacks_ledger
 
     def _saved_attempt(self, holder: bytes, manifest: bytes) -> Attempt | None:
         attempt = self.attempts.get(manifest)
@@ -345,7 +355,22 @@ class Core:
         if self.queue.is_jammed:  # A newcomer needs no place, so it would pass those that wait.
             return self._refusal(Reason.BUSY)
         must_wait = now_s < self._retries_first_until_s or self.writer.is_overdue
+        must_wait = must_wait or self._keeps_room_for_lost_attempts(now_s)
         return self._refusal(Reason.STALE) if must_wait or self.is_draining else None
+
+    def _keeps_room_for_lost_attempts(self, now_s: float) -> bool:
+        """After a restart the volunteers look idle, whatever was accepted before it.
+
+        No poll need tell us so: a dead gateway's clients only probe us, until we can serve.
+        """
+        return (
+            now_s < self._returning_until_s
+            and len(self.in_flight) + self.bookings.seated >= _FEW_ATTEMPTS
+            and any(
+                it.listing.starts_at_s < self._started_at_unix_s and it.machine(self._signer.public)
+                for it in self._directory.rosters.values()
+            )
+        )
 
     def _committee_for(self, ask: Ask, now_s: float, goes_first: bool) -> list[Volunteer] | Refusal:
         roster, committee = self._directory.rosters[ask.epoch], ask.committee
@@ -444,6 +469,8 @@ class Core:
         is_busy = 2 * len(self.in_flight) >= seats
         epoch = max(self._directory.rosters, default=0)
         heard = health.count_heard(pairs, now_s)
+        if self._cannot_serve and now_s < self._returning_until_s:
+            self._returning_until_s = now_s + _RETURNING_S
         self._hears_no_pair, lacks_pairs = not heard, not epoch or 2 * heard < len(listed)
         lacks_pairs |= self.is_draining  # so that all who can move do, whether they ask or not
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):

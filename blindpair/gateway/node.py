@@ -112,8 +112,9 @@ class Gateway:
         self._member = member
         self._store = store
         self._tasks = tasks
-        self.core = Core(member.follower.directory, random.SystemRandom(), member.signer)
-        self._fragments = Fragments(partial(objection_to_token, member.follower.directory))
+        directory = member.follower.directory
+        self.core = Core(directory, random.SystemRandom(), member.signer, int(time.time()))
+        self._fragments = Fragments(partial(objection_to_token, directory))
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}

@@ -442,7 +442,6 @@ def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answ
     assert later.is_answered
 
 
-@known_bug("N-pace-9", "newcomers took their time")
 def test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries() -> None:
     world = OwnProcessors(volunteers=4, seats=32)
     accepted = [world.ask() for _ in range(8)]
@@ -459,3 +458,41 @@ def test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries() -> Non
         person.is_cut_off = False
     world.run_until(lambda: all(person.request.is_over for person in accepted))
     assert all(person.is_answered for person in accepted), "newcomers took their time"
+
+
+@pytest.mark.parametrize("without_ledger_s", [0, 12])
+def test_nor_while_the_retries_come_from_a_gateway_that_is_still_dead(
+    without_ledger_s: int,
+) -> None:
+    """Until they move, it gets only their idle probes."""
+    world = Rehearsal(volunteers=4, seats=32, gateways=2)
+    accepted = crowd(world, count=8, tokens=300, pace_s=0.1)
+    world.down.update(world.cores.values())
+    dead = world.core_of(accepted[0])
+    [key] = (key for key, core in world.cores.items() if core is not dead)
+    world.run(5)
+    standby = world.cores[key] = world.new_core(key)
+    world.without_ledger.add(standby)
+    for person in accepted:
+        person.is_cut_off = True
+    world.run(without_ledger_s)
+    world.without_ledger.clear()
+    newcomers = [world.ask(100) for _ in range(30)]
+    world.run(6)
+    assert sum(person.is_accepted for person in newcomers) == 4
+    for person in accepted:
+        person.is_cut_off = False
+    world.finish()
+    assert all(person.is_answered for person in world.people)
+
+
+@pytest.mark.parametrize(("is_restart", "count"), [(True, 4), (False, 30)])
+def test_a_few_need_not_wait_for_retries_nor_anybody_at_a_new_gateway(
+    is_restart: bool, count: int
+) -> None:
+    world = Rehearsal(volunteers=4, seats=32)
+    if is_restart:
+        restart(world)
+    people = [world.ask(100) for _ in range(count)]
+    world.run(3)
+    assert all(person.is_accepted for person in people)

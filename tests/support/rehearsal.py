@@ -167,7 +167,8 @@ class Rehearsal:
         return core
 
     def new_core(self, key: bytes, directory: Directory | None = None) -> Core:
-        return Core(directory or self.directory, self.random, self.federation.signers[key])
+        signer, unix_s = self.federation.signers[key], self.listing.starts_at_s + int(self.now_s)
+        return Core(directory or self.directory, self.random, signer, unix_s)
 
     def ask(
         self,
