@@ -135,10 +135,16 @@ class Timetable:
         return not (self._are_few() and all(drawn.is_seated(each.key) for each in waiting))
 
     def _is_futile(self) -> bool:
-        """Whether a listing would have no committee, and concern no service and no newcomer."""
+        """Whether a listing would have no committee, and concern no service and no newcomer.
+
+        Removals never make a roster thin. So only a listing can stop the few that are left.
+        """
         drawn = self._of_draw[0]
         are_seated = (it.role is Role.VOLUNTEER and drawn.is_seated(it.key) for it in self._waiting)
-        return all(are_seated) and self._are_few() and not self._has_lost_judges()
+        if not (all(are_seated) and self._are_few()) or self._has_lost_judges():
+            return False
+        left = {each.enrolment.machine.key for each in self._fit}.difference(self._newest.removals)
+        return not has_committee(_Supposed(self._newest, left, self._newest.separated))
 
     def _are_few(self) -> bool:
         """Whether no draw among the volunteers that we would list could have a committee."""

@@ -325,3 +325,23 @@ def test_no_listing_is_begun_while_too_few_volunteers_are_back(early: int) -> No
     assert town.run(8) == [0]
     assert has_committee(town.roster)
     assert town.roster.pairs == drawn.pairs
+
+
+def test_an_epoch_ends_at_once_if_too_few_are_left_and_could_still_serve() -> None:
+    """Whoever had kept the others from the registries would get every question."""
+    town = Town(Federation([""] * 4, min_operators=12).populate(16))
+    left = {key for pair in town.roster.pairs[:3] for key in pair}
+    town.remove({each.key for each in town.roster.listed(Role.VOLUNTEER)} - left, for_good=True)
+    assert has_committee(town.roster)
+    assert town.run(290) == [2]
+    assert not has_committee(town.roster)
+
+
+def test_but_not_for_those_that_are_gone_and_have_yet_to_be_removed() -> None:
+    town = Town(four(16))
+    for each in (volunteers := town.roster.listed(Role.VOLUNTEER)):
+        town.attendance.presences[each.key].draining = True
+    left = {key for pair in town.roster.pairs[:4] for key in pair}
+    town.remove({each.key for each in volunteers} - left, for_good=True)
+    assert has_committee(town.roster)
+    assert town.run(8) == []
