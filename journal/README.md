@@ -191,6 +191,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. Fixed.
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial. Fixed.
+- [U-books-1](bug-u-books-1-a-few-volunteers-got-every-question.md): a few volunteers that were left got every question. Fixed.
 
 ### Lost data and credit
 
@@ -383,7 +384,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md): a ledger that takes over a minute to load was stopped a second time. Fixed.
 - [N-pace-7](bug-n-pace-7-waiting-taken-for-load.md): hosts refused what they had time for. Fixed.
 - [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md): newcomers took the time that an outage had left to accepted answers. Fixed, but for a gap. *Not reached.*
-- [N-pace-9](bug-n-pace-9-newcomers-fill-a-restarted-gateway.md): newcomers can fill a restarted gateway before the accepted asks reach it. **Open.** *Not reached.*
+- [N-pace-9](bug-n-pace-9-newcomers-fill-a-restarted-gateway.md): newcomers filled a restarted gateway before the accepted asks reached it. Fixed.
 - [N-relay-2](bug-n-relay-2-a-traceback-at-a-polite-stop.md): a relay that was stopped under load logged a traceback. Fixed.
 - [N-restores-1](bug-n-restores-1-two-ledgers-from-one-backup.md): merging two ledgers that were restored from one backup dropped one's draws and pay. Fixed.
 - [N-steady-1](bug-n-steady-1-a-pause-after-a-sleep.md): after a sleep that outlasts its session, the page says 10 s for a pause of minutes. Fixed.

@@ -419,8 +419,9 @@ class OwnProcessors(Rehearsal):
     each_s = 0.01
 
     def _step(self) -> None:
+        work = [it for core in self._live() for it in self.work[core].values()]
         for host in self.volunteers.values():
-            hosted = sum(host in it.committee[:2] for it in self.work[self.core].values())
+            hosted = sum(host in it.committee[:2] for it in work)
             host.pace_s, host.promise = self.each_s * max(1, hosted), Promise(0, self.each_s)
         super()._step()
 
@@ -496,3 +497,21 @@ def test_a_few_need_not_wait_for_retries_nor_anybody_at_a_new_gateway(
     people = [world.ask(100) for _ in range(count)]
     world.run(3)
     assert all(person.is_accepted for person in people)
+
+
+@known_bug("N-pace-8", "newcomers took their time")
+def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
+    world = OwnProcessors(volunteers=4, seats=32, gateways=2)
+    accepted = [world.ask() for _ in range(8)]
+    world.run(4)
+    for person in accepted:
+        person.is_cut_off = True
+    world.down.add(world.core_of(accepted[0]))
+    world.run(45)
+    for _ in range(30):
+        world.ask(200)
+    world.run(3)
+    for person in accepted:
+        person.is_cut_off = False
+    world.run_until(lambda: all(person.request.is_over for person in accepted))
+    assert all(person.is_answered for person in accepted), "newcomers took their time"

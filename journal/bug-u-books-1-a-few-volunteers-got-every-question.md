@@ -1,0 +1,13 @@
+# U-books-1: a few volunteers that were left got every question
+
+**Found by** an independent test that read [N-registry-6's fix](bug-n-registry-6-a-listing-of-nobody.md). No release had it.
+
+**How it showed.** With `min_operators` at 12, all but six of 16 volunteers were removed. Those six went on serving until the draw ran out, for up to 300 s.
+
+**Cause.** Only a listing can be thin, and removals never make it so. The early listing was what stopped the questions, and that fix withheld it, since it could have no committee.
+
+**Fix.** It is withheld only if those that are still present have no committee under the newest roster either. To go by the roster alone would bring N-registry-6 back whenever the removals come in two steps.
+
+**Tests.** `test_an_epoch_ends_at_once_if_too_few_are_left_and_could_still_serve` and the one after it, in `tests/registry/test_timetable.py`.
+
+**Cost.** If enough are left for a committee, but fewer than the rules ask, those that return may again wait for two agreements.
