@@ -147,7 +147,7 @@ class Town:
             )
         self._rules, world.now_s = world.rules, _OPENS_AT_S - 2 * world.rules.batch_s
         self._cores: dict[bytes, Core] = {
-            key: _Lenient(world.directory, world.random, world.federation.signers[key])
+            key: _Lenient(world.directory, world.random, world.federation.signers[key], 0)
             for key in world.cores
         }
         for core in self._cores.values():
