@@ -152,8 +152,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 104 | 5 | 4 | 19 |
-| Of 0.5.0 | 231 | 165 | 4 | 1 | 61 |
+| New | 132 | 105 | 5 | 4 | 18 |
+| Of 0.5.0 | 232 | 166 | 4 | 1 | 61 |
 
 ### Wrong answers, and who can read
 

@@ -1,8 +1,8 @@
 # U-books-1: a few volunteers that were left got every question
 
-**Found by** an independent test that read [N-registry-6's fix](bug-n-registry-6-a-listing-of-nobody.md). No release had it.
+**Found by** [an independent test](finds/books/README.md) that read [N-registry-6's fix](bug-n-registry-6-a-listing-of-nobody.md). No release had it.
 
-**How it showed.** With `min_operators` at 12, all but six of 16 volunteers were removed. Those six went on serving until the draw ran out, for up to 300 s.
+**How it showed.** With `min_groups` at 7, all volunteers but four lost power. Those four went on getting every question until the draw ran out, for up to 300 s.
 
 **Cause.** Only a listing can be thin, and removals never make it so. The early listing was what stopped the questions, and that fix withheld it, since it could have no committee.
 
