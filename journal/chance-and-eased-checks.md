@@ -89,6 +89,10 @@ Each failed only on cores that were overloaded. No assertion changed, and nobody
 | `test_a_batch_that_an_outage_left_…` | It cut the store's patience to 1 s, so the batch might never be sent | It has the usual 5 s |
 | `commits` in `test_membership.py` | One call had 1 s to dial and be answered | It asks until there is a commit or a refusal |
 
+## A tap that the page drops
+
+The page ignores a tap for 0.7 s after its buttons change. Four tests tapped Stop while an answer was under way, so the buttons could change between the browser driver's look and its tap. They now tap again if the page had marked the button as settling. Found by reading: a staged change at that moment failed the old way and passes the new. No failure has been traced to it.
+
 ## The staller's test
 
 `test_a_stallers_pair_gets_no_more_work_…[8]` failed in three ways at a load of about 140. One was [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md). After that fix, one of five runs refused an ask because no committee was free. And once the cheater's pair rested with no lie noted, as in T-trial-1. That was probably [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md).

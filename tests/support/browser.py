@@ -45,6 +45,10 @@ _RECORD_STATUSES = """
     }).observe(document, { subtree: true, childList: true, characterData: true });
 """
 
+_NOTE_DROPPED_TAPS = """
+    addEventListener("click", (it) => (window.wasDropped = it.target.ariaDisabled === "true"), true)
+"""
+
 _STORED_HERE = """async () =>
     [...Object.keys(localStorage), ...Object.keys(sessionStorage), ...await indexedDB.databases()]
 """
@@ -104,6 +108,14 @@ async def look_at(page: Page, state: str) -> None:
         assert await page.evaluate("document.documentElement.scrollWidth <= innerWidth")
         if folder := os.environ.get("SCREENSHOTS"):
             await page.screenshot(path=Path(folder, f"{state}-{language}.png"))
+
+
+async def tap(page: Page, button: str) -> None:
+    """For a page at work: it drops a tap that comes just as its buttons change, by design."""
+    await page.evaluate(_NOTE_DROPPED_TAPS)
+    await page.click(button)
+    while await page.evaluate("wasDropped"):
+        await page.click(button)
 
 
 class Visit:

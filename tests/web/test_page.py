@@ -29,6 +29,7 @@ from tests.support.browser import (
     Visit,
     expected,
     fixed_lots,
+    tap,
     visiting,
 )
 from tests.support.network import LocalNetwork
@@ -219,7 +220,7 @@ async def test_a_stopped_answer_is_fetched_to_its_end_and_never_shown(visit: Vis
         "#status [data-text=accepted], #status [data-text=answering]"
     )
     await eventually(lambda: ends[1:])  # Until its ticket is saved, Stop takes the question back.
-    await visit.page.click("#clear")
+    await tap(visit.page, "#clear")
     await visit.page.evaluate("shown.length = 0")
     await eventually(lambda: max(ends) == 300, visit.network.config().rules.deadline_s)
     await visit.poll_on(2)

@@ -12,7 +12,7 @@ from blindpair.protocol.ohttp import RELAY_PREFIX
 from blindpair.protocol.polls import Ask, GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair_lab.local import control
-from tests.support.browser import PROMPT, Meddler, expected, visiting
+from tests.support.browser import PROMPT, Meddler, expected, tap, visiting
 from tests.support.known_bugs import known_bug
 from tests.support.network import LocalNetwork
 from tests.support.waiting import eventually
@@ -125,7 +125,7 @@ async def test_a_cleared_question_cannot_be_brought_back(stage: Stage, tab: Page
     await tab.wait_for_selector("#question:focus")
     await tab.keyboard.insert_text("He hits me")  # as a phone's keyboard, or pasting, does
     await tab.click("#ask")
-    await tab.click("#clear")
+    await tap(tab, "#clear")
     assert await tab.input_value("#question") == ""
     await tab.keyboard.press("Control+z")
     await tab.keyboard.press("Control+y")
@@ -195,7 +195,7 @@ async def test_the_words_of_a_cleared_question_do_not_bring_its_answer_back(
     """Whoever has the device next could test a guess at them."""
     await fail_once(stage, tab)
     await tab.click("#retry")
-    await tab.click("#clear")
+    await tap(tab, "#clear")
     await tab.fill("#question", "why")
     await charges_once_answered(stage, tab)
     first, *_, last = stage.honest.draws
@@ -226,7 +226,7 @@ async def test_a_visit_that_gives_up_wastes_one_credit_at_most(stage: Stage, tab
         await box.check()
     await tab.click("#ask")
     await tab.wait_for_selector("[data-mood=waiting]")
-    await tab.click("#clear")
+    await tap(tab, "#clear")
     wasted = len(stage.draws) - stage.honest.charges
     assert wasted <= 1, f"{wasted} credits were drawn for nothing"
 
