@@ -93,6 +93,10 @@ Each failed only on cores that were overloaded. No assertion changed, and nobody
 
 The page ignores a tap for 0.7 s after its buttons change. Four tests tapped Stop while an answer was under way, so the buttons could change between the browser driver's look and its tap. They now tap again if the page had marked the button as settling. Found by reading: a staged change at that moment failed the old way and passes the new. No failure has been traced to it.
 
+## A thief with five tickets
+
+`test_fifty_askers_at_once_…` wanted a thief to get exactly six answers from a used token. Once, on saturated cores, the owner's first word took 14 s, so it took a second ticket and left five. On 5 cores that word took 4.8 and 6.7 s. The test now counts the owner's tickets: with one, it wants exactly six as before. It no longer fails if the owner takes a second, which it never forbade the other 50. Nobody else has checked this.
+
 ## The staller's test
 
 `test_a_stallers_pair_gets_no_more_work_…[8]` failed in three ways at a load of about 140. One was [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md). After that fix, one of five runs refused an ask because no committee was free. And once the cheater's pair rested with no lie noted, as in T-trial-1. That was probably [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md).

@@ -30,8 +30,10 @@ def test_fifty_askers_at_once_are_answered_whatever_others_do(tmp_path: Path) ->
     assert outcomes == expected
     assert of_racer in ("finished", "failed")
     assert all(record["replays"] for record in trial.history[6:8] + trial.history[-1:])
-    assert trial.history[7]["replay_tokens"] == 6 * 16  # the other tickets that open in 90 s
-    assert trial.report["replay_answers_max"] == 6
+    # Seven tickets open in 90 s. The owner takes one, and more only if its answer stalls.
+    left = 7 - len({attempt["number"] for attempt in trial.history[7]["attempts"]})
+    assert trial.history[7]["replay_tokens"] in range(left * 16, 6 * 16 + 1, 16)
+    assert left <= trial.report["replay_answers_max"] <= 6
     assert trial.report["stopped_by_device"] == 0
     assert trial.report["core_s_per_answer"] > 0
     assert trial.report["mb_per_answer"] > 1
