@@ -102,6 +102,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Amendments](amendments.md): a chain of roots that the groups sign, in force only with a roster.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
+- [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).
 - [Rotating token keys](rotating-token-keys.md): an election among the issuers, which nobody can hasten.
 - **Overturned** by [the meter](the-meter.md): [admission and settlement](admission-and-settlement.md), [who pays](who-pays.md), and the holds of [the accounts](ledger-accounts.md).
@@ -153,7 +154,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 105 | 5 | 4 | 18 |
-| Of 0.5.0 | 232 | 166 | 4 | 1 | 61 |
+| Of 0.5.0 | 233 | 166 | 4 | 2 | 61 |
 
 ### Wrong answers, and who can read
 
@@ -447,7 +448,7 @@ The decisions, reviews and runs that go with them:
 - [K-7](bug-k-7-three-bad-disks-of-five.md): with five seats, three bad disks can lose a confirmed write without warning, if one was rewound only a little. **Open.** *Not reached.*
 - [K-8](bug-k-8-a-restore-dropped-what-survived.md): a restore lost the grants, draws and pay since the backup, though they lay on old replicas' disks. Fixed.
 - [K-9](bug-k-9-the-newest-key-was-lost.md): a restore lost the newest key's tokens if most registries lost their disks too. Fixed.
-- [K-10](bug-k-10-a-committee-without-a-ticket.md): a lying gateway can run a committee and write no ticket, so that it goes unpaid. **Open.** *Not reached.*
+- [K-10](bug-k-10-a-committee-without-a-ticket.md): a lying gateway can run a committee and write no ticket, so that it goes unpaid. **Open.** *Tried and failed.*
 - [K-11](bug-k-11-an-upgrade-cuts-an-answer.md): a paid answer that the upgrade from 0.4.0 cuts short is lost. **Open.** *Unfixable:* without a cure for K-39.
 - [K-12](bug-k-12-a-relay-with-a-gateway.md): a relay that colludes with a gateway knows who holds which token. **Open.** *Not reached.*
 - [K-13](bug-k-13-two-read-a-question.md): two colluders in one committee read its question, at the odds in SECURITY. **Open.** *Not reached.*
@@ -661,6 +662,7 @@ The decisions, reviews and runs that go with them:
 - [U-turns-2](bug-u-turns-2-a-queue-that-only-pauses.md): callers with short timeouts could pause for ever. Fixed.
 - [U-turns-3](bug-u-turns-3-old-answers-fill-the-keyring.md): old unread answers left the keyring no room for a new token. Fixed.
 - [U-upgrade-3](bug-u-upgrade-3-a-second-try-at-a-restore.md): a second try at a restore salvaged the abandoned ledger. Fixed.
+- [U-upgrade-1](bug-u-upgrade-1-a-restore-ends-a-rest.md): a cheater's rest ends when three registries lose their disks. **Open.** *Not reached.*
 - [U-seals-4](bug-u-seals-4-a-salvage-refuses-sound-disks.md): a salvage refused every sound disk once more tokens were spent than drawn. Fixed.
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed.

@@ -13,7 +13,7 @@ from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.dated import SLACK_S, dated
 from blindpair.ledger.store import ABSENT, Change, Entry, Store, _transaction
-from blindpair.protocol.directory import Directory
+from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.notices import Ground
 from blindpair.protocol.roster import Publication
 from blindpair.registry.agenda import Agenda, Call, Opening, Signed
@@ -149,6 +149,18 @@ def test_a_liars_vote_does_not_let_one_host_rest_a_dealer_at_each_registry(
 @known_bug("K-34", "two honest dealers rest")
 def test_nor_while_another_registry_is_away() -> None:
     assert not unlisted_after_rival_complaints((2, 4)) >= {2, 4}, "two honest dealers rest"
+
+
+@known_bug("U-upgrade-1", "the rest is over")
+def test_a_rest_that_only_one_registry_still_holds_lasts_its_hour() -> None:
+    """The other three have come back from old copies, after the quarrel's roster was forgotten."""
+    town = Town().accuse((0, 1))
+    for turn in range(1, MAX_EPOCHS + 1):
+        town.turn(after_s=30 * turn)
+    assert town.keys[1] in town.directory.standing.resting
+    wiped = town.reader()
+    wiped.add_words(town.directory.log.in_order(), town.federation.registries[0].public)
+    assert town.keys[1] in wiped.standing.resting, "the rest is over"
 
 
 def unlisted_after_rival_complaints(accused: tuple[int, ...]) -> set[int]:
