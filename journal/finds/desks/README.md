@@ -16,3 +16,15 @@ By SECURITY, a question that is asked while another is under way leaves 40 to 10
 `Departure._has_turn` gives the pause only to one that has queued. The harm is small, since the retry's time does not depend on the first question's end.
 
 In 2 of 2 runs, the second answer was whole 35 and 30 s after the first.
+Its control never finished, since the network refused or was ended, so this find is not yet proven.
+
+## What held
+
+- `two_tabs.py`, once, in Chromium: two tabs asked at once, one in the background, and both finished. The ledger then stopped answering, before the script could report on the texts or the credits.
+
+## Leads
+
+- `page_sleeps.py answering:660` could not tell, in WebKit or in Firefox. After the sleep, the answer paused, and had not finished after six tries in WebKit, or in its second try in Firefox. The ledger gave no answer at those times, which would explain it, but the page's old committees were not ruled out.
+- By reading, a thread's question that hides gets no pause after one with `now`, which never joins the queue. That is a gap in the fix of U-turns-1. No run got as far as that step.
+
+Not shown either way on real processes: the fixes of U-people-1, U-people-2, U-turns-1 and U-turns-3.
