@@ -153,8 +153,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 105 | 5 | 4 | 18 |
-| Of 0.5.0 | 233 | 166 | 4 | 2 | 61 |
+| New | 132 | 104 | 5 | 5 | 18 |
+| Of 0.5.0 | 234 | 167 | 4 | 2 | 61 |
 
 ### Wrong answers, and who can read
 
@@ -193,6 +193,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial. Fixed.
 - [U-books-1](bug-u-books-1-a-few-volunteers-got-every-question.md): a few volunteers that were left got every question. Fixed.
+- [U-books-2](bug-u-books-2-a-few-volunteers-could-hide.md): the few that were left could pass for absent, and keep every question. Fixed.
 
 ### Lost data and credit
 
@@ -380,7 +381,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.
 - [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Partly fixed.** *Not reached.*
 - [N-registry-5](bug-n-registry-5-more-grounds-than-fit.md): one registry can keep the others from signing the same removals. **Partly fixed.** *Not reached.*
-- [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md): volunteers that came back waited for a listing of nobody. Fixed.
+- [N-registry-6](bug-n-registry-6-a-listing-of-nobody.md): volunteers that came back waited for a listing of nobody. **Partly fixed.** *Tried and failed.*
 - [N-registry-7](bug-n-registry-7-a-roster-that-one-registry-had.md): complaints about a roster that only one registry had found no majority. **Open.** *Not reached.*
 - [N-ledger-13](bug-n-ledger-13-a-slow-start-again.md): a ledger that takes over a minute to load was stopped a second time. Fixed.
 - [N-pace-7](bug-n-pace-7-waiting-taken-for-load.md): hosts refused what they had time for. Fixed.

@@ -30,8 +30,9 @@ The rule was the same in 0.5.0. The records of the two good runs are gone, so we
 |---|---|---|---|---|---|
 | 17015747 | 782 | 556 | 86 | 0 | 0 |
 | With the fix | 799 | 642 | 24 | 0 | 0 |
+| 8d72e412, which has it | 878 | 549 | 20 | 0 | 0 |
 
-Of those 24, 21 were accepted 50 s before the power cut, after which nothing was served until 5 s before their deadlines. That is N-check-11.
+Of those 44, 38 were accepted about 50 s before the power cut, after which nothing was served until 5 s before their deadlines. That is N-check-11.
 
 **Tests.** `test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries` and the two after it, in `tests/gateway/test_surge.py`.
 

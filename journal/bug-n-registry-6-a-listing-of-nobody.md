@@ -10,6 +10,6 @@
 
 **Cost.** While too few volunteers are left, a new key that waits for a departed machine's place in a full invitation may wait until the draw runs out.
 
-**Not fixed.** One agreement is still needed. In three runs at a load of about 145 on 32 cores, no listing after the pause was empty, but one run had one ask refused, because no committee was free while the waiting asks were worked off.
+**Not fixed.** Since [U-books-2](bug-u-books-2-a-few-volunteers-could-hide.md), that holds only once the roster has no committee. So `test_but_not_for_those_that_are_gone_and_have_yet_to_be_removed` is expected to fail. One agreement is still needed. In three runs at a load of about 145 on 32 cores, no listing after the pause was empty, but one run had one ask refused, because no committee was free while the waiting asks were worked off.
 
 **Test.** `test_no_listing_is_begun_while_too_few_volunteers_are_back`, in `tests/registry/test_timetable.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only a listing can be thin, and removals never make it so. The early listing was what stopped the questions, and that fix withheld it, since it could have no committee.
 
-**Fix.** It is withheld only if those that are still present have no committee under the newest roster either. To go by the roster alone would bring N-registry-6 back whenever the removals come in two steps.
+**Fix.** It is withheld only if the newest roster has no committee either. We first went by the volunteers that were present, which [they could abuse](bug-u-books-2-a-few-volunteers-could-hide.md).
 
-**Tests.** `test_an_epoch_ends_at_once_if_too_few_are_left_and_could_still_serve` and the one after it, in `tests/registry/test_timetable.py`.
+**Test.** `test_an_epoch_ends_at_once_if_too_few_are_left_and_could_still_serve`, in `tests/registry/test_timetable.py`.
 
 **Cost.** If enough are left for a committee, but fewer than the rules ask, those that return may again wait for two agreements.

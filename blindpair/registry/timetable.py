@@ -143,8 +143,7 @@ class Timetable:
         are_seated = (it.role is Role.VOLUNTEER and drawn.is_seated(it.key) for it in self._waiting)
         if not (all(are_seated) and self._are_few()) or self._has_lost_judges():
             return False
-        left = {each.enrolment.machine.key for each in self._fit}.difference(self._newest.removals)
-        return not has_committee(_Supposed(self._newest, left, self._newest.separated))
+        return not has_committee(self._newest)
 
     def _are_few(self) -> bool:
         """Whether no draw among the volunteers that we would list could have a committee."""

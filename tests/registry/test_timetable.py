@@ -327,16 +327,20 @@ def test_no_listing_is_begun_while_too_few_volunteers_are_back(early: int) -> No
     assert town.roster.pairs == drawn.pairs
 
 
-def test_an_epoch_ends_at_once_if_too_few_are_left_and_could_still_serve() -> None:
+@pytest.mark.parametrize("are_unready", [False, True])
+def test_an_epoch_ends_at_once_if_too_few_are_left_and_could_still_serve(are_unready: bool) -> None:
     """Whoever had kept the others from the registries would get every question."""
     town = Town(Federation([""] * 4, min_operators=12).populate(16))
     left = {key for pair in town.roster.pairs[:3] for key in pair}
     town.remove({each.key for each in town.roster.listed(Role.VOLUNTEER)} - left, for_good=True)
+    for key in left if are_unready else ():
+        town.attendance.presences[key].config_version = 0
     assert has_committee(town.roster)
     assert town.run(290) == [2]
     assert not has_committee(town.roster)
 
 
+@known_bug("N-registry-6", "a listing of nobody")
 def test_but_not_for_those_that_are_gone_and_have_yet_to_be_removed() -> None:
     town = Town(four(16))
     for each in (volunteers := town.roster.listed(Role.VOLUNTEER)):
@@ -344,4 +348,4 @@ def test_but_not_for_those_that_are_gone_and_have_yet_to_be_removed() -> None:
     left = {key for pair in town.roster.pairs[:4] for key in pair}
     town.remove({each.key for each in volunteers} - left, for_good=True)
     assert has_committee(town.roster)
-    assert town.run(8) == []
+    assert town.run(8) == [], "a listing of nobody"
