@@ -22,6 +22,8 @@ One federation of ten volunteers and eight judges, with a new token key every 15
 The load proves little. The ledger took about 1.3 of the two cores, and all volunteers together a fifth of one, so those failures are K-31.
 One question paid twice: its key had been retired and its record folded. That comes `token_key_s` after the key's last charge, which was 150 s here and is usually 30 days.
 
+A lighter load, of four people with 15 faults, had 21 asks: 17 were answered, 3 left by choice, and one was under way when the run was cut short. None was wrong, failed or paid twice. Its accounts were not added up.
+
 ## Leads not followed
 
 - One server's log held a traceback or a `Bug` after the load had been checked, during `verdict.py`, `crashes.py` or the shutdown. It was deleted unread.
