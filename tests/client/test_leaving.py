@@ -257,3 +257,15 @@ def test_the_wait_after_a_draw_is_no_longer_on_a_device_that_has_slept():
             await ask_at(client, 1)
 
     assert 60 <= Line().play(scene).asked_at_s[0] <= 62
+
+
+@known_bug("U-desks-2", "it skipped the pause")
+def test_a_question_that_is_asked_again_in_its_pause_waits_for_the_rest_of_it():
+    async def scene(client):
+        async with background(ask_at(client, 55, "why not")):
+            await ask_at(client, 50)
+            await asyncio.sleep(10)
+        await ask_at(client, now_s() + 1, "why not")
+
+    first, second = Line(pace=20).play(scene).seen_at_s.values()
+    assert second[0] - first[-1] >= 40, "it skipped the pause"
