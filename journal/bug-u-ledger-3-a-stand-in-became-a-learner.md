@@ -13,3 +13,5 @@ The other ways to start were read for the same mistake. They take the members fr
 **Test.** `test_nobody_stands_in_for_a_voter_that_the_furthest_only_lists_…` gives that replica the founders' list. Without the fix it ended as the learner, as in CI. The test that found it is unchanged.
 
 **Cost.** None.
+
+**Runs since.** Both tests passed nine times of nine. The storm played 100 rounds, on seeds 271096 to 271105, and kept every confirmed charge. Those after them were stopped for want of time.

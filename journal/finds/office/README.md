@@ -22,7 +22,7 @@ At 881492d3, 5 and 6 no longer showed. 7 still did, about 12 s after the freeze,
 
 ## Leads not followed
 
-- Seed 271096 timed out waiting for progress in its first round, before any fault, while three other networks shared its cores. It was not traced, or run again.
+- Seed 271096 timed out waiting for progress in its first round, before any fault, while three other networks shared its cores. It was not traced. Run again later, it passed its ten rounds.
 - T-ledger-3's script with `--rotten` could not tell: on a busy machine the log did not reach its mark in 400 s, as rule 8 may also intend.
 - Not tried: three seats, wrong clocks at most replicas, evictions across a restore, `vouch`, a full ledger, and founding anew.
 - An `ask` of f1d53f81 failed 17 times beside a running agent of 5daa205b, and said that the agent had stopped.
