@@ -2,7 +2,7 @@
 
 **The problem.** A lying gateway can run a committee and write no ticket, so that it goes unpaid ([K-10](bug-k-10-a-committee-without-a-ticket.md)). No volunteer hears from the ledger.
 
-**The outcome.** A cure was built and run, and **was not kept.** It ends the plain lie. But it leaves a second way to free work, and lets one gateway spoil the answers of all the others.
+**The outcome.** A cure was built and run in two forms, and **neither was kept.** Both end the plain lie. The first leaves a second way to free work, and the second lets one gateway fail the answers of the others.
 
 ## What was built
 
@@ -27,6 +27,19 @@
 
 So an honest asker's committee is paid. But a gateway that has one spent token of its own still gets whole answers for nothing. By reading, each committee works until the witness's next batch, and the gateway then starts another.
 And a lying witness more than doubles the time of an answer that it has no part in.
+
+## Waiting for the witness
+
+[A second patch](a-witness-for-tickets/waiting.patch), on top of the first, has no member start until the witness says that the ticket is saved. Each row is one ask, by `measure.py --once`. The run was stopped for time before its last case.
+
+| The lie | Answered | Seconds | Tokens given | Tokens paid |
+|---|---|---|---|---|
+| None | yes | 14 | 300 | 300 |
+| The gateway writes no ticket | yes | 12 | 300 | 300 |
+| The witness calls every ticket refused | **no** | 93 | 0 | 300 |
+| The gateway writes no ticket, and the token was spent before | no | 96 | 0 | 0 |
+
+No work was then unpaid. But a lying witness failed an ask that had been charged, which is worse than the bug.
 
 ## Why no such design will do
 

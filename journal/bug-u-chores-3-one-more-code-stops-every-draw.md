@@ -10,4 +10,4 @@
 
 **Test.** `test_after_a_change_no_call_has_etcd_load_all_of_very_many_codes`.
 
-**Cost.** One more call for each 4,000 codes, after a change. Draws still wait for all of them.
+**Cost.** One more call for each 4,000 codes, after a change. Draws still wait for all of them. In one rerun with 120,000 codes on starved cores, the 3 draws of the first 20 s failed, and none of the next 15 did.
