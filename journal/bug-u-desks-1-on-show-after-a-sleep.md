@@ -6,7 +6,9 @@
 
 **Cause.** One timer counted the two minutes, and a timer stands still in a sleep.
 
-**Open.** `journal/finds/desks/u-desks-1.patch` also compares the date with that of the last use, four times a second, and before any new sign of life counts. It reads `new Date()`, because the browser tests move `Date.now` to skip a question's waits.
-It passes the test below, but was not kept. On a starved machine, the fifth and sixth of `tests/web/test_page.py` failed with it, and the run was ended before it said why. Run again, both passed, with it and without it. Most browser tests have not been run with it, nor has the original script. Apply it, run `make page`, and run `tests/web` on an idle machine.
+**Fix.** The page also compares the date with that of the last use, four times a second, and before any new sign of life counts. It reads `new Date()`, because the browser tests move `Date.now` to skip a question's waits.
+On a starved machine, two tests of `tests/web/test_page.py` once failed with it, and the run was ended before it said why.
 
-**Test.** The last in `tests/bugs/test_open_page.py` is expected to fail.
+**Test.** `web/test/hiding.test.ts`.
+
+**Cost.** A clock that is set two minutes forward blanks the screen too.

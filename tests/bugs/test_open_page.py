@@ -58,26 +58,6 @@ await new Promise(setImmediate);
 process.stdout.write(String(bought), () => process.exit());
 """
 
-# The device sleeps: its date moves on, and its timers stand still. Then the mouse moves.
-_SLEEP = """
-const handlers = {};
-class Part { hidden = false; addEventListener() {} focus() {} }
-for (const kind of ["", "Anchor", "Details", "Input", "Progress", "Select", "TextArea"])
-  globalThis[`HTML${kind}Element`] = Part;
-globalThis.addEventListener = (name, handler) => (handlers[name] = handler);
-globalThis.document = { getElementById: () => new Part(), addEventListener() {} };
-globalThis.setTimeout = globalThis.setInterval = () => 0;
-globalThis.scrollY = 0;
-let dateMs = 0;
-globalThis.Date = class extends Date { constructor() { super(dateMs); } };
-Date.now = () => dateMs;
-const { page } = await import("./src/page/elements.ts");
-(await import("./src/page/hiding.ts")).armHiding();
-dateMs += 150_000;
-handlers.pointermove({});
-console.log(page.whole.hidden ? "blank" : "on show");
-"""
-
 
 def run(script, **environment):
     return node("--input-type=module", "--eval", script, **environment).strip()
@@ -111,8 +91,3 @@ def test_a_stalled_page_leaves_no_gap_in_its_polls(stall_s):
 def test_a_visit_that_asks_nothing_costs_nothing():
     bought = int(run(_TYPE))
     assert not bought, f"it took {bought} credit, which the page cannot keep"
-
-
-@known_bug("U-desks-1", "the question is on show")
-def test_the_screen_is_blank_after_a_sleep_of_over_two_minutes():
-    assert (screen := run(_SLEEP)) == "blank", f"the question is {screen}"
