@@ -36,4 +36,4 @@ Of those 44, 38 were accepted about 50 s before the power cut, after which nothi
 
 **Tests.** `test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries` and the two after it, in `tests/gateway/test_surge.py`.
 
-**Cost.** At a busy gateway that has restarted, newcomers wait up to 10 s, and more are refused. A gateway whose clock is minutes slow may take its restart for a first start, and then has only the old rule. A standby that never stopped has no such wait: see [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md).
+**Cost.** At a busy gateway that has restarted, newcomers wait up to 10 s, and more are refused. They wait longer if it keeps losing its ledger: see [U-gates-1](bug-u-gates-1-a-wait-that-begins-again.md). A gateway whose clock is minutes slow may take its restart for a first start, and then has only the old rule. A standby that never stopped has no such wait: see [N-pace-8](bug-n-pace-8-newcomers-took-a-late-answers-time.md).

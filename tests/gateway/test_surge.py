@@ -515,3 +515,17 @@ def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
         person.is_cut_off = False
     world.run_until(lambda: all(person.request.is_over for person in accepted))
     assert all(person.is_answered for person in accepted), "newcomers took their time"
+
+
+@known_bug("U-gates-1", "it still waits")
+def test_a_restarted_gateway_stops_waiting_though_its_ledger_comes_and_goes() -> None:
+    world = Rehearsal(volunteers=4, seats=32)
+    restart(world)
+    for _ in range(5):
+        world.run(5)
+        world.without_ledger.add(world.core)
+        world.run(5)
+        world.without_ledger.clear()
+    people = [world.ask(100) for _ in range(8)]
+    world.run(6)
+    assert all(person.is_accepted for person in people), "it still waits"
