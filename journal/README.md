@@ -154,7 +154,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 104 | 5 | 5 | 18 |
-| Of 0.5.0 | 237 | 168 | 4 | 2 | 63 |
+| Of 0.5.0 | 237 | 167 | 4 | 2 | 64 |
 
 ### Wrong answers, and who can read
 
@@ -667,7 +667,7 @@ The decisions, reviews and runs that go with them:
 - [U-upgrade-1](bug-u-upgrade-1-a-restore-ends-a-rest.md): a cheater's rest ends when three registries lose their disks. **Open.** *Not reached.*
 - [U-seals-4](bug-u-seals-4-a-salvage-refuses-sound-disks.md): a salvage refused every sound disk once more tokens were spent than drawn. Fixed.
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
-- [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed.
+- [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed, but for a gap. *Not reached.*
 - [U-desks-1](bug-u-desks-1-on-show-after-a-sleep.md): a question was on show after a sleep. Fixed.
 - [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. **Open.** *Not reached.*
 - [U-turns-4](bug-u-turns-4-a-credit-lapses-in-the-queue.md): an inherited question lost its credit in a long queue. Fixed.
