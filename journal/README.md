@@ -430,6 +430,7 @@ The decisions, reviews and runs that go with them:
 - [The offer is the acceptance](the-offer-is-the-acceptance.md)
 - [The outside check of 0.5.0](the-outside-check-of-0-5-0.md)
 - [The records of 0.6.0](the-records-of-0-6-0.md)
+- [The scripts run again](the-scripts-run-again.md)
 - [A checker for receipts](a-checker-for-receipts.md)
 - [The last changed tests of 0.6.0](the-last-changed-tests-of-0-6-0.md)
 - [The record of bd25d944](the-record-of-bd25d944.md)

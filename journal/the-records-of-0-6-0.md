@@ -40,3 +40,24 @@ Each was played once, on 14 cores. The other 18 were busy. From `unfetched` on, 
 | 17 epochs in 250 s, where there had been 11 | By reading, each service that returns now has prompt renewals of its own |
 | In the last run, both checkers found one ask served without a majority | It was a second try, which read the rest of an attempt that was saved earlier |
 | The last run's askers began 65 s late | Not traced |
+
+## The five runs of the release
+
+All are of 16450111, after the last change to the system. Two ran at once, each on 14 cores, and the finds' scripts and the checkers had the other four.
+
+| Run | Stolen | Answered | Refused | Accepted and failed | Undecided | Charged and unanswered |
+|---|---|---|---|---|---|---|
+| whole | 6.0% | 1,960 | 933 | 0 | 0 | 0 |
+| unfetched | 6.1%, and about half for a minute or more | 743 | 373 | 36 | 0 | 1 |
+| browser | 3.9% | 1,201 | 148 | 0 | 0 | 0 |
+| chaos | 2.4% | 828 | 73 | 0 | 0 | 0 |
+| colluders | 0.3% | 268 | 0 | 4 | 0 | 4 |
+| All | | 5,000 | 1,527 | 40 | 0 | 5 |
+| All, under 0.5.0 | | 5,155 | 1,297 | 37 | 70 | 7 |
+
+So more are refused than under 0.5.0, and about as many accepted asks fail. None is undecided now. The stricter checker fails all five runs, and the outside check passes only `chaos`.
+
+- The 0 of `whole` is one run. Its first act alone failed 24 and 20 after the same fix.
+- **Not traced:** the one of `unfetched` was a second opinion, one half of which had ended before both gateways died. At the second try only the other half was accepted, and after 45 s it was told that no gateway took it. It kept its credits.
+- **Not traced:** in `whole`, an answer in parts ended 143 s after its first acceptance. The lying judge told no lie, so that run did not test it.
+- In `browser`, the outside check found six charges and seven tickets missing from the ledger. The stricter checker puts six unpaid tokens down to the restore, which uses a backup alone. They were not matched one by one.
