@@ -32,7 +32,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/routers .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -125,6 +125,15 @@ CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aar
 	dpkg -s $(CHECKERS) >/dev/null 2>&1 \
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(CHECKERS) >/dev/null ) \
 		|| { echo "Install these, then touch $@ (Debian: apt install $(CHECKERS))."; exit 1; }
+	touch $@
+
+# Homes behind real NAT are made of these, in network namespaces.
+ROUTERS := iproute2 nftables
+.tools/routers:
+	mkdir -p .tools
+	( PATH=$$PATH:/usr/sbin; for each in ip tc nft; do command -v $$each >/dev/null || exit 1; done ) \
+		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(ROUTERS) >/dev/null ) \
+		|| { echo "Install ip, tc and nft (Debian: apt install $(ROUTERS))."; exit 1; }
 	touch $@
 
 .tools/nginx:

@@ -114,6 +114,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## Measurements
 
 - [The local network](local-network.md): delay and partitions without root.
+- [An internet of namespaces](an-internet-of-namespaces.md): real routers and lost packets, on one machine.
 - [The simulation](simulation.md), and [the privacy audit](auditing.md).
 - [The first working version](first-working.md), against which later ones are measured.
 - [The first runs on many machines](first-runs-on-many-machines.md), and [the federation at full size](the-federation-at-full-size.md).

@@ -139,7 +139,7 @@ async def _metrics(node: Node) -> list[bytes]:
         return []
     if node.role == "ledger":
         return [await _etcd_metrics(node)]
-    return [await metrics_page(node.site.options["metrics_listen"]) or b""]
+    return [await metrics_page(node.site.options["metrics_listen"], node.namespace) or b""]
 
 
 async def _etcd_metrics(node: Node) -> bytes:

@@ -4,7 +4,7 @@ import contextlib
 import dataclasses
 import sys
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -18,6 +18,12 @@ Volunteers = Annotated[int | None, typer.Option(help="By default, to suit this m
 # for the default of none. Set it whenever times matter. See journal/local-network.md.
 _ROUND_TRIP_HELP = "Delay on the links between volunteers."
 RoundTrip = Annotated[float, typer.Option(help=_ROUND_TRIP_HELP)]
+_UPLINK_HELP = "Each volunteer's; 0 for no limit."
+_LOSS_HELP = "The share of volunteers' packets that is dropped, such as 0.005. Needs root."
+_NAT_HELP = "The share of volunteers behind routers, of which 30% cannot be punched. Needs root."
+Uplink = Annotated[float, typer.Option(help=_UPLINK_HELP)]
+Loss = Annotated[float, typer.Option(help=_LOSS_HELP)]
+BehindNat = Annotated[float, typer.Option(help=_NAT_HELP)]
 CoverFloor = Annotated[
     float | None,
     typer.Option(help="Questions a batch at each gateway. By default, to suit this machine."),
@@ -69,6 +75,9 @@ def up(
     folder: Folder,
     volunteers: Volunteers = None,
     round_trip_ms: Annotated[float | None, typer.Option(help=_ROUND_TRIP_HELP)] = None,
+    uplink_mbit_s: Annotated[float | None, typer.Option(help=_UPLINK_HELP)] = None,
+    loss: Annotated[float | None, typer.Option(help=_LOSS_HELP)] = None,
+    behind_nat: Annotated[float | None, typer.Option(help=_NAT_HELP)] = None,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     workers: Workers = None,
@@ -82,7 +91,8 @@ def up(
 ) -> None:
     """Start a federation on this machine, with every node as its own process.
 
-    A folder that already has one keeps its keys and accounts, and is upgraded if need be.
+    A folder that already has one keeps its keys and accounts, and is upgraded if need be. It keeps
+    its lines and routers too, unless you give those options again.
     """
     from blindpair.net.member import read_config
     from blindpair.ops.sites import CONFIG_FILE
@@ -90,13 +100,19 @@ def up(
 
     if Layout(folder).is_founded:
         plan = _plan_again(folder, volunteers, cover_floor, full_cover, workers, model)
-        if round_trip_ms is not None:
-            plan = dataclasses.replace(plan, round_trip_ms=round_trip_ms)
         if read_config(Layout(folder).office / CONFIG_FILE).awaits_upgrade:
             typer.echo("Release 0.4.0 made this network. Upgrading it, for good.", err=True)
     else:
         plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers)
         plan = dataclasses.replace(plan, model=locate_model(model or "tiny"), signed_in=True)
+    links = {
+        "round_trip_ms": round_trip_ms,
+        "uplink_mbit_s": uplink_mbit_s,
+        "loss": loss,
+        "behind_nat": behind_nat,
+    }
+    given: dict[str, Any] = {name: value for name, value in links.items() if value is not None}
+    plan = dataclasses.replace(plan, **given)
     if detach:
         _up_in_background(folder, plan)
     else:
@@ -143,7 +159,8 @@ def _up_in_background(folder: Path, plan: "Plan") -> None:
 
     size = [f"--volunteers={plan.volunteers}", f"--round-trip-ms={plan.round_trip_ms}"]
     size += [f"--cover-floor={plan.cover_floor}", f"--workers={plan.workers}"]
-    size += [f"--model={plan.model}"]
+    size += [f"--model={plan.model}", f"--uplink-mbit-s={plan.uplink_mbit_s}"]
+    size += [f"--loss={plan.loss}", f"--behind-nat={plan.behind_nat}"]
     control.detach(layout.Layout(folder), ["up", f"--dir={folder}", *size])
     _say_ready(folder, plan)
 
@@ -252,7 +269,10 @@ def _print_table(found: "NetworkStatus") -> None:
     from rich.table import Table
 
     table = Table("node", "operator", "pid", "state", "hosting", box=None)
+    if any(node.router for node in found.nodes):
+        table.add_column("router")
     for node in found.nodes:
         hosting = "" if node.hosting is None else str(node.hosting)
-        table.add_row(node.name, node.operator, str(node.pid), node.state, hosting)
+        home = [node.router.value] if node.router else []
+        table.add_row(node.name, node.operator, str(node.pid), node.state, hosting, *home)
     Console().print(table)

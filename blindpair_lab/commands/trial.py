@@ -9,9 +9,12 @@ import typer
 from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.ops.commands.arguments import ModelName
 from blindpair_lab.commands.network import (
+    BehindNat,
     CoverFloor,
     FullCover,
+    Loss,
     RoundTrip,
+    Uplink,
     Volunteers,
     Workers,
     locate_model,
@@ -63,10 +66,9 @@ def trial(
     volunteers: Volunteers = None,
     round_trip_ms: RoundTrip = 0.0,
     seats: Annotated[int | None, typer.Option(min=1, help="Each volunteer's capacity.")] = None,
-    # It shows what queues on a home's line do: at 20 Mbit/s, 0 of 10 answers finished until
-    # preprocessing was paced. No reason is recorded for the default of no limit. Set it to test
-    # slow lines. See journal/ordinary-homes.md.
-    uplink_mbit_s: Annotated[float, typer.Option(min=0, help="Each volunteer's; 0 for any.")] = 0.0,
+    uplink_mbit_s: Uplink = 0.0,
+    loss: Loss = 0.0,
+    behind_nat: BehindNat = 0.0,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     workers: Workers = None,
@@ -94,6 +96,7 @@ def trial(
     plan = dataclasses.replace(
         plan, model=model, seats=seats, uplink_mbit_s=uplink_mbit_s, audited=audit, curious=audit
     )
+    plan = dataclasses.replace(plan, loss=loss, behind_nat=behind_nat)
     report = asyncio.run(run_trial(events, out, plan, lambda news: typer.echo(news, err=True)))
     conclude(report, out)
 

@@ -12,6 +12,7 @@ from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.program import Program
+from blindpair_lab.local.wiring import Wiring
 from blindpair_lab.trial.faults import Faults
 from blindpair_lab.workloads.workload import LONGEST_S, Fault
 
@@ -22,7 +23,7 @@ class Machine(Network):
     def __init__(
         self, layout: Layout, script: Script, address: str, start_unix_s: float, fork_server: Helper
     ) -> None:
-        super().__init__(layout, Plan(4), [fork_server], Ports())
+        super().__init__(layout, Plan(4), fork_server, Wiring([], Ports(), Plan(4)))
         self.script, self.address, self.start_unix_s = script, address, start_unix_s
         parts = [part for part in script.parts if part.machine == address]
         self._volunteers = [part for part in parts if part.role == "volunteer"]

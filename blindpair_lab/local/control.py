@@ -20,6 +20,7 @@ from blindpair.ledger.replica.settings import majority
 from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE
+from blindpair_lab.internet.conditions import Router
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.office import LocalOffice
@@ -39,6 +40,7 @@ class NodeStatus(msgspec.Struct, omit_defaults=True):
     dir: str
     state: str  # "stopped", "paused", or else its place on the roster
     hosting: int | None = None
+    router: Router | None = None  # of a volunteer that lives in a home
 
 
 class NetworkStatus(msgspec.Struct):
@@ -111,6 +113,7 @@ def _node_status(layout: Layout, node: NodeEntry) -> NodeStatus:
     entry = NodeStatus(node.name, node.role, node.operator, node.process.pid, str(folder), state)
     if node.role == "volunteer":
         entry.hosting = Notes(layout, node.name).hosting if node.process.alive else 0
+        entry.router = Notes(layout, node.name).router
     return entry
 
 

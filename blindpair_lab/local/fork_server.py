@@ -18,6 +18,7 @@ from typing import NoReturn
 from blindpair.model import catalogue
 from blindpair.mpc.replay import warm_up, warm_up_for_long_jobs
 from blindpair.volunteer.pace import time_a_token
+from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.local import helper
 from blindpair_lab.local.processes import Process, adopt_orphans, die_with
 
@@ -29,6 +30,7 @@ class Birth:
     program: Callable[[], None]
     output: Path
     model: str | None = None  # that the node will run
+    namespace: Namespace | None = None  # that it will live in
 
 
 def main() -> None:
@@ -62,6 +64,8 @@ def _live(birth: Birth, parent_pid: int) -> NoReturn:
     try:
         die_with(parent_pid)
         _leave_home(birth.output)
+        if birth.namespace:
+            birth.namespace.move_in()
         birth.program()
         code = 0
     except BaseException:

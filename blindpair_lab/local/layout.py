@@ -25,6 +25,9 @@ class Census(msgspec.Struct):
     is_ready: bool
     was_ready: bool = False  # in an earlier run
     round_trip_ms: float = 0.0
+    uplink_mbit_s: float = 0.0
+    loss: float = 0.0
+    behind_nat: float = 0.0
 
 
 @dataclass(frozen=True)

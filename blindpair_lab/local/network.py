@@ -39,10 +39,14 @@ from blindpair.ops.rules import choose_model
 from blindpair.ops.sites import PORTS, Site, place_of
 from blindpair.protocol.config import Rules, group_of
 from blindpair.protocol.privacy_pass import BATCH_MAX
+from blindpair_lab.internet.namespace import Namespace
+from blindpair_lab.internet.world import internet
 from blindpair_lab.local import disks
 from blindpair_lab.local.fork_server import Birth
 from blindpair_lab.local.helper import Helper
+from blindpair_lab.local.homes import HomeWiring
 from blindpair_lab.local.layout import Census, Layout, NodeEntry
+from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.office import LocalOffice, found
 from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
 from blindpair_lab.local.ports import Ports
@@ -67,6 +71,7 @@ class Node:
     name: str
     site: Site
     process: Process = NOT_STARTED
+    namespace: Namespace | None = None  # unless it is in ours
 
     @property
     def role(self) -> str:
@@ -98,12 +103,10 @@ class Network:
 
     office: LocalOffice
 
-    def __init__(self, layout: Layout, plan: Plan, helpers: list[Helper], ports: Ports) -> None:
+    def __init__(self, layout: Layout, plan: Plan, fork_server: Helper, wiring: Wiring) -> None:
         self.layout, self.plan = layout, plan
         self.nodes: list[Node] = []
-        self._helpers = helpers
-        self._fork_server, *wires = helpers
-        self.wiring = Wiring(wires, ports)
+        self._fork_server, self.wiring = fork_server, wiring
         self.operator_numbers = itertools.count(plan.volunteers)  # for those who join later
         self._numbers = {role: itertools.count() for role in PORTS}
         self._is_ready = self._was_ready = False
@@ -120,8 +123,6 @@ class Network:
         self.write_census()
         if self.plan.audited:
             await self.wiring.capture(self.layout)
-        if self.plan.uplink_mbit_s:
-            await self.wiring.cap_uplinks(self.layout, self.plan.uplink_mbit_s)
         for role, operator in self.plan.machines():
             await self.place(role, operator)
         # One person runs all of its groups, so it protects nobody, however many of them lend.
@@ -178,7 +179,7 @@ class Network:
 
     async def start(self, node: Node) -> None:
         model = self.plan.model if node.role == "volunteer" else None
-        birth = Birth(self.program_of(node), self.layout.log(node.name), model)
+        birth = Birth(self.program_of(node), self.layout.log(node.name), model, node.namespace)
         node.process = await self._fork_server.call(birth)
         self.write_census()
 
@@ -198,7 +199,7 @@ class Network:
         return None if index is None else self.of_role("ledger")[index]
 
     async def gauge(self, node: Node, metric: str) -> float | None:
-        return await scrape(node.site.options["metrics_listen"], metric)
+        return await scrape(node.site.options["metrics_listen"], metric, node.namespace)
 
     async def become_ready(self) -> None:
         """Ready means that an ask would be accepted, at either gateway and by any committee."""
@@ -272,17 +273,16 @@ class Network:
     async def _wire(
         self, name: str, role: str, operator: str, kept: Mapping[str, str], **options: object
     ) -> Node:
-        # Only partners, dealers and the registries' probes dial a volunteer.
-        round_trip_ms = self.plan.round_trip_ms if role == "volunteer" else 0
         ports = {
-            port: await self.wiring.port(name, port, round_trip_ms, kept.get(port, ""))
+            port: await self.wiring.port(name, role, port, kept.get(port, ""))
             for port in PORTS[role]
         }
         if role != "ledger" and (self.plan.audited or role in ("gateway", "cover")):
-            options["metrics_listen"] = self.wiring.unwired_port()
+            options["metrics_listen"] = self.wiring.unwired_port(name)
         site = Site(role, operator, self.layout.nodes / name, ports, options)
         (self.layout.notes / name).mkdir(parents=True, exist_ok=True)
-        self.nodes.append(Node(name, site))
+        Notes(self.layout, name).router = self.wiring.router_of(name)
+        self.nodes.append(Node(name, site, namespace=self.wiring.namespace_of(name)))
         return self.nodes[-1]
 
     def _options(self, role: str) -> dict[str, object]:
@@ -300,7 +300,7 @@ class Network:
             for node in self.nodes
             if node.process != NOT_STARTED or self._was_ready
         ]
-        helpers = [helper.process for helper in self._helpers]
+        helpers = [helper.process for helper in (self._fork_server, *self.wiring.wires)]
         census = Census(
             Process.this(),
             helpers,
@@ -308,6 +308,9 @@ class Network:
             self._is_ready,
             self._was_ready,
             self.plan.round_trip_ms,
+            self.plan.uplink_mbit_s,
+            self.plan.loss,
+            self.plan.behind_nat,
         )
         write_atomically(self.layout.census_file, msgspec.json.encode(census), durable=False)
 
@@ -333,23 +336,29 @@ async def empty_network(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(_claim(layout))
         stack.callback(stop_in, layout.wallet)
-        ports = stack.enter_context(contextlib.closing(Ports()))
-        yield Network(layout, plan, await _start_helpers(stack, plan), ports)
+        wiring = await _start_wiring(stack, plan)
+        # It is stopped first, so no node sees the wires go.
+        fork_server = await _start_helper(stack, "blindpair_lab.local.fork_server")
+        await wiring.prepare(layout)
+        yield Network(layout, plan, fork_server, wiring)
 
 
 def _addresses(nodes: Iterable[Mapping[str, str]]) -> set[str]:
     return {address for by_port in nodes for address in by_port.values()}
 
 
-async def _start_helpers(stack: contextlib.AsyncExitStack, plan: Plan) -> list[Helper]:
-    """The fork server, then the wires. It is stopped first, so no node sees the wires go."""
-    wires = 1 if plan.uplink_mbit_s else math.ceil(cores() / _CORES_PER_WIRE)
-    modules = ["blindpair_lab.local.wire"] * wires
-    helpers: list[Helper] = []
-    for module in [*modules, "blindpair_lab.local.fork_server"]:
-        helpers.insert(0, await Helper.start(module))
-        stack.push_async_callback(helpers[0].stop)
-    return helpers
+async def _start_wiring(stack: contextlib.AsyncExitStack, plan: Plan) -> Wiring:
+    world = stack.enter_context(internet()) if plan.has_homes else None
+    ports = stack.enter_context(contextlib.closing(Ports(world.backbone if world else None)))
+    count = 1 if plan.uplink_mbit_s and not world else math.ceil(cores() / _CORES_PER_WIRE)
+    wires = [await _start_helper(stack, "blindpair_lab.local.wire") for _ in range(count)]
+    return HomeWiring(wires, ports, plan, world) if world else Wiring(wires, ports, plan)
+
+
+async def _start_helper(stack: contextlib.AsyncExitStack, module: str) -> Helper:
+    helper = await Helper.start(module)
+    stack.push_async_callback(helper.stop)
+    return helper
 
 
 @contextlib.contextmanager

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from blindpair.net.folder import write_atomically
 from blindpair_lab import clock
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, Orders, Trick
+from blindpair_lab.internet.conditions import Router
 from blindpair_lab.local.layout import Layout
 
 
@@ -34,6 +35,26 @@ class Notes:
     @hosting.setter
     def hosting(self, count: int) -> None:
         self._set_number("hosting", count)
+
+    @property
+    def router(self) -> Router | None:
+        """Of its home, if it has one."""
+        return next(map(Router, self.lines("router")), None)
+
+    @router.setter
+    def router(self, kind: Router | None) -> None:
+        write_atomically(
+            self._folder / "router", kind.value.encode() if kind else b"", durable=False
+        )
+
+    @property
+    def forwarded_bytes(self) -> int:
+        """For other volunteers, over all its restarts."""
+        return self._number("forwarded-bytes")
+
+    @forwarded_bytes.setter
+    def forwarded_bytes(self, count: int) -> None:
+        self._set_number("forwarded-bytes", count)
 
     @property
     def cheats_one_in(self) -> int:

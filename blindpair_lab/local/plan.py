@@ -11,6 +11,7 @@ from blindpair.cover.pacing import useful_floor
 from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.protocol.config import IDENTITY_SIDE, Role, Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
+from blindpair_lab.internet.conditions import Line, routers
 from blindpair_lab.workloads.workload import GROUPS
 
 GROUP_NAMES = [f"group-{number:02}" for number in range(GROUPS)]
@@ -27,7 +28,6 @@ COMMITTEE_SIZE = 4
 # Enough to lose a quarter of them and still have a choice of committees.
 USUAL_VOLUNTEERS_MIN = 8
 VOLUNTEERS_MAX = 1000
-ROUND_TRIP_MAX_MS = 10_000
 USUAL_COVER_FLOOR = Rules("", bytes(32)).cover_floor
 FULL_COVER_FLOOR = 12.0  # enough to hide a lone asker from whoever only watches the links
 COVER_FLOOR_MAX = 30
@@ -88,6 +88,8 @@ class Plan:
     round_trip_ms: float = 0.0
     seats: int | None = None  # for each volunteer; usually scaled to the machine
     uplink_mbit_s: float = 0.0  # of each volunteer, who then takes the seats that suit it
+    loss: float = 0.0  # the share of each volunteer's packets that its line drops
+    behind_nat: float = 0.0  # the share of volunteers whose routers forward no port
     workers: int = 0  # for each gateway
     # These five are off because each serves one kind of run, which turns it on: the demo
     # (`tapped`), the audit (`audited`, `curious`) and its own test (`leaky`), and `up`
@@ -106,8 +108,7 @@ class Plan:
     def __post_init__(self) -> None:
         if not COMMITTEE_SIZE <= self.volunteers <= VOLUNTEERS_MAX:
             raise BadInput(f"a local network has {COMMITTEE_SIZE} to {VOLUNTEERS_MAX} volunteers")
-        if not 0 <= self.round_trip_ms <= ROUND_TRIP_MAX_MS:
-            raise BadInput(f"the round trip must be 0 to {ROUND_TRIP_MAX_MS} ms")
+        _ = self.line, routers(self.behind_nat)  # Each refuses what is out of range.
         if not 0 <= self.cover_floor <= COVER_FLOOR_MAX:
             raise BadInput(f"the cover floor must be 0 to {COVER_FLOOR_MAX}")
 
@@ -117,6 +118,15 @@ class Plan:
             f"floor of {self.cover_floor:g} questions a batch (a real federation's is "
             f"{USUAL_COVER_FLOOR:g})"
         )
+
+    @property
+    def line(self) -> Line:
+        return Line(self.round_trip_ms, self.loss, self.uplink_mbit_s)
+
+    @property
+    def has_homes(self) -> bool:
+        """A forwarder can imitate delay and a slow uplink. These need real packets, and root."""
+        return bool(self.loss or self.behind_nat)
 
     def cover_nodes(self) -> int:
         return math.ceil(

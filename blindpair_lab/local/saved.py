@@ -18,6 +18,7 @@ from blindpair.ops.sites import (
 )
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.plan import Plan
+from blindpair_lab.local.ports import LOOPBACK
 
 
 def saved_plan(layout: Layout) -> Plan:
@@ -28,6 +29,9 @@ def saved_plan(layout: Layout) -> Plan:
     return Plan(
         volunteers=sum(node.role == "volunteer" for node in census.nodes),
         round_trip_ms=census.round_trip_ms,
+        uplink_mbit_s=census.uplink_mbit_s,
+        loss=census.loss,
+        behind_nat=census.behind_nat,
         seats=_settings("volunteer", folders["volunteer"]).seats,
         workers=_settings("gateway", folders["gateway"]).workers,
         model=shipped.get(rules.model_digest.hex(), str(fetched)),
@@ -42,6 +46,8 @@ def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
     if node.role == "ledger":
         seat = settings.advertised
         return dict(zip(PORTS["ledger"], (seat.client, seat.supervisor, *seat.peers), strict=True))
+    if node.role == "volunteer" and not settings.address.startswith(LOOPBACK):
+        return {}  # It lived in a home, which is made anew.
     if node.role == "registry":
         registries = read_config(folder / CONFIG_FILE).registries
         return {

@@ -18,6 +18,7 @@ from typing import Any
 
 import uvloop
 
+from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.local import helper
 from blindpair_lab.local.capture import Capture, Ends
 from blindpair_lab.local.layout import Layout
@@ -66,6 +67,17 @@ class CapUplinks:
 
     layout: Layout
     mbit_s: float
+
+
+@dataclass(frozen=True)
+class Straddle:
+    """The nodes are `inside`. Forward to them there, from the same ports in both namespaces."""
+
+    inside: Namespace
+    outside: Namespace
+
+
+Request = Forward | Partition | Watch | CapUplinks | CountBytes | Straddle
 
 
 class _End(asyncio.Protocol):
@@ -219,8 +231,9 @@ class Wire:
         self._unjudged: set[_Connection] = set()
         self._turn = asyncio.Lock()
         self._servers: list[asyncio.Server] = []
+        self._outside: Namespace | None = None
 
-    async def obey(self, request: Forward | Partition | Watch | CapUplinks | CountBytes) -> int:
+    async def obey(self, request: Request) -> int:
         if isinstance(request, Forward):
             await self._forward(request)
         elif isinstance(request, Partition):
@@ -232,6 +245,9 @@ class Wire:
             self.capture = Capture(request.layout) if request.layout else None
         elif isinstance(request, CapUplinks):
             self.cap = request
+        elif isinstance(request, Straddle):
+            request.inside.move_in()
+            self._outside = request.outside
         return self.carried_bytes
 
     def uplink(self, cap: CapUplinks, node: str) -> Uplink | None:
@@ -239,11 +255,15 @@ class Wire:
         return self._uplinks.setdefault(node, Uplink(cap.mbit_s)) if is_home else None
 
     async def _forward(self, forward: Forward) -> None:
+        await self._listen(socket.socket(), forward)
+        if self._outside:
+            await self._listen(self._outside.socket(), forward)
+
+    async def _listen(self, listener: socket.socket, forward: Forward) -> None:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        listener.bind((LOOPBACK, forward.public_port))
         server = await asyncio.get_running_loop().create_server(
-            lambda: _Connection(self, forward).caller,
-            LOOPBACK,
-            forward.public_port,
-            backlog=_BACKLOG,
+            lambda: _Connection(self, forward).caller, sock=listener, backlog=_BACKLOG
         )
         if self.cap:  # otherwise a paced sender would still send 64 kB at a time
             server.sockets[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, SEGMENT_BYTES)

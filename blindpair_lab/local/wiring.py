@@ -8,31 +8,49 @@ from collections.abc import Mapping
 from blindpair.base.errors import Unavailable
 from blindpair.net.links import split_address
 from blindpair.ops.sites import Port
+from blindpair_lab.internet.conditions import Router
+from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import Process
-from blindpair_lab.local.wire import CapUplinks, CountBytes, Forward, Partition, Watch
+from blindpair_lab.local.wire import CapUplinks, CountBytes, Forward, Partition, Request, Watch
 
 _LINGER_S = 65.0  # Linux holds the port of any program's closed connection for a minute.
 _LOOK_EVERY_S = 0.2
 
 
 class Wiring:
-    def __init__(self, wires: list[Helper], ports: Ports) -> None:
-        self._wires, self._ports = wires, ports
+    def __init__(self, wires: list[Helper], ports: Ports, plan: Plan) -> None:
+        self.wires, self._ports, self._plan = wires, ports, plan
         self._in_turn = itertools.cycle(wires)
 
-    def unwired_port(self) -> str:
+    async def prepare(self, layout: Layout) -> None:
+        """Before any port is made."""
+        if self._plan.uplink_mbit_s:
+            (wire,) = self.wires
+            await wire.call(CapUplinks(layout, self._plan.uplink_mbit_s))
+
+    def unwired_port(self, node: str) -> str:
         """For the lab's own traffic, which is neither counted nor cut."""
         return f"{LOOPBACK}:{self._ports.reserve()}"
 
-    async def port(self, node: str, name: str, round_trip_ms: float, kept: str = "") -> Port:
+    async def port(self, node: str, role: str, name: str, kept: str = "") -> Port:
         """Its public side is new, or else one that has been `kept`."""
-        port = Port(listen=self.unwired_port(), address=kept or self.unwired_port())
+        port = Port(listen=self.unwired_port(node), address=kept or self.unwired_port(node))
         public, private = (split_address(each)[1] for each in (port.address, port.listen))
-        await next(self._in_turn).call(Forward(node, public, private, round_trip_ms / 2000, name))
+        # Only partners, dealers and the registries' probes dial a volunteer.
+        one_way_s = self._plan.round_trip_ms / 2000 if role == "volunteer" else 0
+        await next(self._in_turn).call(Forward(node, public, private, one_way_s, name))
         return port
+
+    def namespace_of(self, node: str) -> Namespace | None:
+        """None for this machine's own."""
+        return None
+
+    def router_of(self, node: str) -> Router | None:
+        return None
 
     async def keep(self, addresses: set[str], needed: set[str]) -> set[str]:
         """Takes back those that are still free, and returns them. It waits for those `needed`.
@@ -50,15 +68,14 @@ class Wiring:
 
     async def cut_off(self, nodes: Mapping[str, Process]) -> None:
         """Exactly these: any others are healed."""
-        await asyncio.gather(*(wire.call(Partition(dict(nodes))) for wire in self._wires))
+        await self._tell_all(Partition(dict(nodes)))
 
     async def capture(self, layout: Layout | None) -> None:
         """Start a capture in that network's folder, or with None, end it."""
-        await asyncio.gather(*(wire.call(Watch(layout)) for wire in self._wires))
-
-    async def cap_uplinks(self, layout: Layout, mbit_s: float) -> None:
-        (wire,) = self._wires
-        await wire.call(CapUplinks(layout, mbit_s))
+        await self._tell_all(Watch(layout))
 
     async def carried_bytes(self) -> int:
-        return sum(await asyncio.gather(*(wire.call(CountBytes()) for wire in self._wires)))
+        return sum(await self._tell_all(CountBytes()))
+
+    async def _tell_all(self, request: Request) -> list[int]:
+        return list(await asyncio.gather(*(wire.call(request) for wire in self.wires)))

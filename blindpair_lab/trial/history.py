@@ -10,6 +10,7 @@ from typing import Literal
 
 import msgspec
 
+from blindpair_lab.internet.conditions import Router
 from blindpair_lab.workloads.workload import Ask, Fault
 
 # "dropped" is for an ask that never ended, or ended in a bug. It is always a broken promise.
@@ -190,6 +191,8 @@ class Conduct:
     forgeries: list[Corruption] = field(default_factory=list)
     colludes: bool = False  # even if it forged nothing itself, and only gave a seed away
     dealings: list[tuple[float, str]] = field(default_factory=list)  # when, and for which manifest
+    router: Router | None = None  # of its home, if it has one
+    forwarded_bytes: int = 0
 
     @property
     def group(self) -> str:

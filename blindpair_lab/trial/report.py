@@ -5,11 +5,12 @@ from dataclasses import dataclass
 
 import msgspec
 
+from blindpair_lab.internet.conditions import Router
 from blindpair_lab.linking.attacker import Linking
 from blindpair_lab.local.plan import Plan, cores
 from blindpair_lab.trial import service
 from blindpair_lab.trial.exclusion import exclusion_s
-from blindpair_lab.trial.history import Blow, Conduct, History, Record
+from blindpair_lab.trial.history import Attempt, Blow, Conduct, History, Record
 from blindpair_lab.trial.service import Condition, Losses, percentile
 from blindpair_lab.trial.setbacks import added_s_by_fault
 from blindpair_lab.trial.violations import Kind, Violation, worded
@@ -40,6 +41,14 @@ class Career(msgspec.Struct):
     corruptions: int
     worked_s: float
     was_suspended: bool
+
+
+class OfRouter(msgspec.Struct):
+    """The volunteers behind one kind, and their seats in the committees that finished answers."""
+
+    volunteers: int
+    hosted: int
+    dealt: int
 
 
 class Privacy(msgspec.Struct):
@@ -83,6 +92,9 @@ class Report(msgspec.Struct, kw_only=True):
     core_s_per_answer: float | None
     mb_per_answer: float | None
     client_mb_per_answer: float | None  # from a client's arrival until its ask has ended
+    forwarded_mb: float  # in all, by volunteers for others. `mb_per_answer` has both hops.
+    answers_hosted_behind_routers: int  # finished by a pair with a host that cannot be dialled
+    routers: dict[str, OfRouter]  # by kind, if the volunteers live in homes
     corruptions: int
     forgeries: int
     tamperings: int
@@ -108,6 +120,9 @@ class Report(msgspec.Struct, kw_only=True):
     cover_floor: float
     cover_charged: int
     round_trip_ms: float | None  # None where the lab does not set it
+    uplink_mbit_s: float  # likewise 0, as are the next two
+    loss: float
+    behind_nat: float
     faults: list[Blow]
     known_bugs: list[str] = []  # further violations, which docs/KNOWN-ISSUES.md explains
     link_rate: float | None = None
@@ -145,6 +160,8 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
     )
     ledger_waits_s = [wait.ledger_s for wait in history.waits]
     wrong, honest_evicted = subjects[Kind.WRONG_TOKEN], subjects[Kind.HONEST_EVICTED]
+    finishers = [r.attempts[-1] for r in records if r.outcome == "finished" and r.attempts]
+    hidden = {key for it in volunteers if it.router not in (None, Router.OPEN) for key in it.keys}
     return Report(
         asks=len(history.asks),
         accepted=service.losses(records).accepted,
@@ -174,6 +191,9 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
         core_s_per_answer=_ratio(cost.core_s, answers),
         mb_per_answer=_ratio(cost.sent_bytes / 1e6, answers),
         client_mb_per_answer=_ratio(sum(each.client_bytes for each in records) / 1e6, answers),
+        forwarded_mb=round(sum(each.forwarded_bytes for each in volunteers) / 1e6, 3),
+        answers_hosted_behind_routers=sum(not hidden.isdisjoint(it.hosts) for it in finishers),
+        routers=_routers(volunteers, finishers),
         corruptions=sum(len(each.corruptions) for each in volunteers),
         forgeries=len({lie.manifest for each in volunteers for lie in each.forgeries}),
         tamperings=history.tamperings,
@@ -211,6 +231,9 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
         cover_floor=plan.cover_floor,
         cover_charged=len(history.cover_tokens.intersection(charged)),
         round_trip_ms=plan.round_trip_ms,
+        uplink_mbit_s=plan.uplink_mbit_s,
+        loss=plan.loss,
+        behind_nat=plan.behind_nat,
         faults=history.blows,
     )
 
@@ -225,6 +248,17 @@ def add_linking(report: Report, linking: Linking) -> None:
     )
     report.link_pair_rate = round(linking.pair.rate, 4)
     report.link_pair_chance = round(linking.pair_chance, 4)
+
+
+def _routers(volunteers: list[Conduct], finishers: list[Attempt]) -> dict[str, OfRouter]:
+    kinds = {key: each.router for each in volunteers for key in each.keys}
+    hosted = Counter(kinds.get(key) for attempt in finishers for key in attempt.hosts)
+    seated = Counter(kinds.get(key) for attempt in finishers for key in attempt.committee)
+    return {
+        kind.value: OfRouter(count, hosted[kind], seated[kind] - hosted[kind])
+        for kind, count in Counter(each.router for each in volunteers).items()
+        if kind
+    }
 
 
 def _career(history: History, cheater: Conduct) -> Career:

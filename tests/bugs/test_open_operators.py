@@ -12,6 +12,7 @@ from blindpair.ledger.codes import REVOKED
 from blindpair.net.links import Links
 from blindpair.ops.group import GroupFolder
 from blindpair.volunteer.channels import Channel, Peer
+from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.wiring import Wiring
 from tests.ops import test_old_files
@@ -51,7 +52,7 @@ async def test_a_stopped_network_starts_though_a_registrys_port_was_taken(monkey
     monkeypatch.setattr("blindpair_lab.local.wiring._LINGER_S", 0)
     with socket.create_server((LOOPBACK, 0)) as other, contextlib.closing(Ports()) as ports:
         taken = {f"{LOOPBACK}:{other.getsockname()[1]}"}
-        assert not await Wiring([], ports).keep(taken, needed=taken)
+        assert not await Wiring([], ports, Plan(4)).keep(taken, needed=taken)
 
 
 class _Lending(LiveCommittee):
