@@ -149,4 +149,5 @@ class Shortlist:
     def _is_whole(self, choice: Choice) -> bool:
         members = choice.committee.members
         is_allowed = choice.roster.allows(members) and self.roster.allows(members)
-        return is_allowed and choice.place not in self._replaced
+        is_fed = choice.roster.topology.can_feed(members, self.roster)
+        return is_allowed and is_fed and choice.place not in self._replaced

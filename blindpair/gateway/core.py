@@ -33,7 +33,7 @@ from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import check_job
 from blindpair.protocol import polls, tickets
-from blindpair.protocol.assignment import check_committee, has_committee
+from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
     AdvertisedCapacity,
@@ -256,6 +256,7 @@ class Core:
         offer = self.bookings.make(holder, ask, members, signature, now_s)
         if not submissions.is_retired(self._directory, ask.token):
             self.bookings.hold_seats(holder, members, now_s)
+            self._book_streams(ask, members, offer.booking)
         return offer
 
     def _goes_first(self, holder: bytes, step: Ask | Submit) -> bool:
@@ -317,6 +318,7 @@ class Core:
     def _seat(self, attempt: Attempt) -> None:
         self.in_flight[attempt] = None
         attempt.sit()
+        self._book_streams(attempt, attempt.members, attempt.manifest)
 
     @property
     def _whole(self) -> int:
@@ -396,9 +398,24 @@ class Core:
     def _objection(
         self, ask: Ask, members: list[Volunteer], now_s: float, goes_first: bool
     ) -> admission.Objection | None:
+        forwarders = Counter(self._forwarders(ask.committee, ask.epoch).values())
+        if not all(each.can_forward(streams) for each, streams in forwarders.items()):
+            return admission.NO_ROOM
         if goes_first:
             return admission.objection_to_retry(members, ask, self._rules)
         return admission.objection_to_newcomer(members, ask, self._rules, now_s)
+
+    def _forwarders(self, committee: Committee, epoch: int) -> dict[int, Volunteer]:
+        """By side, of the streams that need one. If we do not hear it, it may still carry that."""
+        streams = committee.couples[1:]
+        keys = (self._directory.forwarder_between(host, dealer, epoch) for host, dealer in streams)
+        heard = self.health.volunteers
+        return {side: heard[key] for side, key in enumerate(keys) if key and key in heard}
+
+    def _book_streams(self, work: Ask | Attempt, members: list[Volunteer], name: bytes) -> None:
+        if work.epoch in self._directory.rosters:
+            for side, forwarder in self._forwarders(work.committee, work.epoch).items():
+                forwarder.streams.append((members[side], name))
 
     def _refusal(
         self, reason: Reason, fits: int = 0, part: int | None = None, prompt_fits: int = 0

@@ -68,6 +68,14 @@ class Volunteer:
     due: dict[bytes, Due] = field(default_factory=dict)  # the attempts among `hosting`
     # Retries that found no room here, by holder.
     awaited: dict[bytes, Need] = field(default_factory=dict)
+    # The hosts that it forwards to, each with the name of its seat. A stream ends with that seat.
+    streams: list[tuple["Volunteer", bytes]] = field(default_factory=list)
+
+    def can_forward(self, further: int) -> bool:
+        self.streams = [(host, name) for host, name in self.streams if name in host.hosting]
+        most = self.heartbeat.forwarding
+        # A committee whose hosts share it would otherwise never fit a forwarder of one stream.
+        return most is None or not self.streams or len(set(self.streams)) + further <= most
 
     def seated(self, seat: Seat) -> dict[bytes, Need]:
         return self.hosting if seat.is_host else self.dealing

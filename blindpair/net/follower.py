@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, PeerFault, Unavailable
 from blindpair.base.hashing import digest
+from blindpair.net import clock
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.logs import Event, Key, log
@@ -29,8 +30,10 @@ from blindpair.protocol.config import Config, Registry, Role
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
+from blindpair.protocol.log import witnesses
 from blindpair.protocol.notices import (
     Complaint,
+    DealersConflict,
     Lasting,
     Letter,
     Logged,
@@ -60,6 +63,13 @@ LOG_READERS = (Role.GATEWAY, Role.JUDGE)
 class EnrolmentRefused(Event):
     registry: Key
     objection: str
+
+
+OnPrompt = Callable[[Link, heartbeat.Prompt], None]
+
+
+def _ignore(_session: Link, _prompt: heartbeat.Prompt) -> None:
+    pass
 
 
 class Session:
@@ -109,7 +119,7 @@ class Session:
     def read_log(self, directory: Directory, update: heartbeat.Update) -> None:
         self._void += directory.add_words(update.log or (), self.link.peer)
 
-    async def next_update(self) -> heartbeat.Update:
+    async def next_update(self, on_prompt: OnPrompt = _ignore) -> heartbeat.Update:
         void, self._void = self._void, 0
         await self._rate_limit.pay(void * heartbeat.FRAMES_PER_CHECK)
         while True:
@@ -120,9 +130,13 @@ class Session:
                 # Each may cost us signatures to check, and a frame holds hundreds.
                 await self._rate_limit.pay(len(reply.notices) + len(reply.log or ()))
                 return reply
-            if self._replies.full():
+            if isinstance(reply, heartbeat.Prompt):
+                on_prompt(self.link, reply)
+                await self._rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
+            elif self._replies.full():
                 raise PeerFault("the registry replied to nothing")
-            self._replies.put_nowait(reply)
+            else:
+                self._replies.put_nowait(reply)
 
 
 async def _accepts(session: Session, request: heartbeat.Request) -> bool:
@@ -138,6 +152,10 @@ class Follower:
         """Only a service has a `keeper`."""
         self.directory, self.keeper = Directory(config), keeper
         self.fullness: Callable[[], int] = lambda: 0  # a volunteer's, for its heartbeats
+        self.listening: heartbeat.Listening | None = None  # likewise; each new one is sent
+        self.on_prompt: OnPrompt = _ignore
+        self.on_dealers_conflict: Callable[[DealersConflict], None] = lambda _: None  # unchecked
+        self.errands: list[Callable[[Session], Coroutine[Any, Any, None]]] = []  # for each link
         self.draining = False  # set it, and the registries remove this machine
         self.away_until_s = 0.0  # the same, until this time by the steady clock
         self.ready_version = config.version  # the latest that this machine is prepared for
@@ -235,8 +253,20 @@ class Follower:
         enough = len(directory.config.registries) - directory.config.majority + 1
         await self._tell(write_letter(signer, shared[-1], body), enough)
 
+    async def summon(self, dealer: bytes) -> None:
+        """Have that dealer told to link to us. It returns once so many registries have told it
+        that it must obey, even if one of them lies. Or else `Unavailable`."""
+        config = self.directory.config
+        enough = min(len(config.registries), witnesses(config) + 1)
+        await self._ask_all(lambda session: _accepts(session, heartbeat.Summon(dealer)), enough)
+
     async def _tell(self, notice: Notice, enough: int) -> None:
-        asks = [asyncio.create_task(self._offer(each, notice)) for each in self._sessions.values()]
+        await self._ask_all(lambda session: self._offer(session, notice), enough)
+
+    async def _ask_all(
+        self, request: Callable[[Session], Coroutine[Any, Any, bool]], enough: int
+    ) -> None:
+        asks = [asyncio.create_task(request(each)) for each in self._sessions.values()]
         for ask in asks:
             self._asks.add(ask)
             ask.add_done_callback(self._asks.discard)
@@ -343,6 +373,7 @@ class Follower:
         for verdict in list(self._verdicts.values()):
             self.keep_reporting(verdict)
         jobs = [job(session) for job in (self._heartbeat, self._listen, self._download)]
+        jobs += (errand(session) for errand in self.errands)
         if self.keeper:
             jobs += self._hand_back(session), self.keeper.keep_offering(self._links, registry)
         try:
@@ -370,7 +401,14 @@ class Follower:
         await self.until(lambda: not self.directory.latest.awaits_upgrade)
         newest = self.directory.newest.signed.certificate if self.directory.rosters else None
         told: tuple[bytes, ...] = ()
+        listening, beat_at_s = None, clock.now_s()
         while True:
+            # Our timers stand still in sleep, so we would go on waiting on a link long dead.
+            if clock.now_s() - beat_at_s > heartbeat.LINK_SILENCE_S:
+                raise Unavailable("this machine has slept")
+            beat_at_s = clock.now_s()
+            if self.listening != listening:
+                session.link.post(encode(listening := self.listening))
             is_leaving = self.draining or time.monotonic() < self.away_until_s
             beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness(), newest)
             if told != self.sealing_keys:
@@ -383,7 +421,7 @@ class Follower:
             await asyncio.sleep(min(config.rules.heartbeat_s for config in configs))
 
     async def _listen(self, session: Session) -> None:
-        while update := await session.next_update():
+        while update := await session.next_update(self.on_prompt):
             if update.chain:
                 self.directory.add_chain(update.chain)
                 self._announce()
@@ -409,6 +447,8 @@ class Follower:
         if isinstance(notice, Complaint):  # Our partner says that a check has failed.
             if self.directory.add_mail(notice, time.time()):
                 self._announce()
+        elif isinstance(notice, DealersConflict):  # We are one of the two.
+            self.on_dealers_conflict(notice)
         elif not isinstance(notice, Logged) and self.take_notice(notice, registry):
             if isinstance(notice, Verdict):
                 self._untold[notice.conviction.key] = notice
@@ -452,13 +492,15 @@ class Follower:
                 self._take_roster(reply.roster)
         self._take_certificate(certificate)
 
-    def _turn_s(self, session: Session) -> float:
+    def rank(self, session: Session) -> int:
         """Each machine orders the registries its own way, which spreads the downloads evenly."""
-        key, rosters = self.enrolment.machine.key, self.directory.rosters
+        key = self.enrolment.machine.key
         order = sorted(self._sessions, key=lambda each: digest("download order", key, each.key))
-        rank = [self._sessions[registry] for registry in order].index(session)
-        listed = len(self.directory.newest.listing.machines) if rosters else 0
-        return rank * (TURN_S + listed * TURN_S_PER_MACHINE)
+        return [self._sessions[registry] for registry in order].index(session)
+
+    def _turn_s(self, session: Session) -> float:
+        listed = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
+        return self.rank(session) * (TURN_S + listed * TURN_S_PER_MACHINE)
 
     def _has(self, epoch: int) -> bool:
         return epoch in self.directory.rosters

@@ -17,6 +17,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from functools import cached_property
 from typing import Self, TypeVar
 
 from blindpair.base.codec import Decoder, encode
@@ -25,6 +26,7 @@ from blindpair.base.hashing import Buffer
 from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
 from blindpair.net.slots import SlotScheduler, watcher, when_allowed
+from blindpair.net.sockets import Place, at_instant, connect
 
 T = TypeVar("T")
 
@@ -81,6 +83,8 @@ class Link:
     """
 
     source = 0  # of a link that we accepted: the same for all of one caller's addresses
+    near_end: Place = ("", 0)
+    far_end: Place = ("", 0)  # behind a router, the router's
 
     reading_s = 0.0
     """The time that has gone on decrypting and copying what it brought. Its reader may reset it."""
@@ -214,6 +218,22 @@ class Link:
             # To close a socket with bytes unread would reset it, and lose those still on their way.
             self._when_readable(self._discard)
             when_allowed(self._slots, self._write)
+
+    async def unwrap(self) -> socket.socket:
+        """End TLS without a word, and give up the bare connection. No frame may be on its way."""
+
+        def detach() -> socket.socket:
+            if not self._is_closing:
+                self._write()
+            if self._unsent or self._held or not self._can_write:
+                raise self._fail(Unavailable("the link is closed, or still in use"))
+            self._end()
+            self._watcher.remove_reader(self._descriptor)
+            plain = socket.socket(fileno=self._connection.detach())
+            plain.setblocking(False)
+            return plain
+
+        return await at_instant(self._slots, detach)
 
     def leave_slots(self) -> None:
         """For a caller who may time us. Call it between frames, and before sending any."""
@@ -463,6 +483,10 @@ class Links:
         self.signer = signer
         self._dialling = tls.make_context(signer, server=False)
 
+    @cached_property
+    def _answering(self) -> ssl.SSLContext:
+        return tls.make_context(self.signer, server=True)
+
     async def dial(
         self,
         address: str,
@@ -471,14 +495,18 @@ class Links:
         slots: SlotScheduler | None = None,
     ) -> Link:
         """Connect to the holder of `key`. Anyone else at that address is sent no frame."""
-        try:
-            async with asyncio.timeout(timeout_s):
-                link = await _secure(await _connect(address), self._dialling, slots)
-        except (OSError, ValueError, BadInput, PeerFault):
-            raise Unavailable("the peer cannot be reached") from None
-        if link.peer != key:
-            raise link._fail(Unavailable("another machine answers at the peer's address"))
-        return link
+        return await _link_to(key, _connect(address, slots), self._dialling, slots, timeout_s)
+
+    async def call_over(self, connecting: Awaitable[socket.socket], key: bytes) -> Link:
+        """As `dial`, over a connection of the caller's making."""
+        return await _link_to(key, connecting, self._dialling, None)
+
+    async def meet(
+        self, connecting: Awaitable[socket.socket], key: bytes, slots: SlotScheduler | None = None
+    ) -> Link:
+        """For a connection that both ends have dialled. The lower key is TLS's client."""
+        context = self._dialling if self.signer.public < key else self._answering
+        return await _link_to(key, connecting, context, slots)
 
     @contextlib.asynccontextmanager
     async def serve(
@@ -490,7 +518,7 @@ class Links:
         """
         with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
             listener.setblocking(False)
-            door = _Door(tls.make_context(self.signer, server=True), handle, slots)
+            door = _Door(self._answering, handle, slots)
             watcher(slots).add_reader(listener.fileno(), lambda: door.answer(listener))
             try:
                 yield listener.getsockname()[1]
@@ -551,16 +579,30 @@ class _Door:
             logs.log_bug(error)
 
 
-async def _connect(address: str) -> socket.socket:
+async def _link_to(
+    key: bytes,
+    connecting: Awaitable[socket.socket],
+    context: ssl.SSLContext,
+    slots: SlotScheduler | None,
+    timeout_s: float = HANDSHAKE_TIMEOUT_S,
+) -> Link:
+    try:
+        async with asyncio.timeout(timeout_s):
+            link = await _secure(await connecting, context, slots)
+    except (OSError, ValueError, BadInput, PeerFault):
+        raise Unavailable("the peer cannot be reached") from None
+    if link.peer != key:
+        raise link._fail(Unavailable("another machine answers at the peer's address"))
+    return link
+
+
+async def _connect(address: str, slots: SlotScheduler | None) -> socket.socket:
+    """IPv4 comes first. Registries list the address that they find, for all to use."""
     loop = asyncio.get_running_loop()
     places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
-    for family, *_, place in places:
-        with contextlib.suppress(OSError), contextlib.ExitStack() as on_failure:
-            connection = on_failure.enter_context(socket.socket(family))
-            connection.setblocking(False)
-            await loop.sock_connect(connection, place)
-            on_failure.pop_all()
-            return connection
+    for family, *_, place in sorted(places, key=lambda each: each[0] != socket.AF_INET):
+        with contextlib.suppress(OSError):
+            return await connect(socket.socket(family), place, slots)
     raise ConnectionError
 
 
@@ -572,13 +614,20 @@ async def _secure(
     with plain:  # TLS has taken its descriptor over, unless wrapping failed
         plain.setblocking(False)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        ends = _place(*plain.getsockname()), _place(*plain.getpeername())
         connection = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
     try:
         await tls.shake_hands(connection, slots)
-        return Link(connection, tls.peer_key(connection), slots)
+        link = Link(connection, tls.peer_key(connection), slots)
     except BaseException:
         when_allowed(slots, connection.close)
         raise
+    link.near_end, link.far_end = ends
+    return link
+
+
+def _place(host: str, port: int, *_: int) -> Place:
+    return host.removeprefix("::ffff:"), port  # as a listener on IPv6 writes an IPv4 address
 
 
 def source_of(host: str) -> int:

@@ -7,9 +7,11 @@ A gateway can refuse, stall or lie until the client has gone through its whole l
 more than that. So with a gateway's help, a coalition has the best committee on the list.
 """
 
+import contextlib
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import combinations
 from random import Random
 from typing import NamedTuple
 
@@ -24,6 +26,7 @@ from blindpair.client.shortlist import Shortlist
 from blindpair.protocol.assignment import (
     HEARERS,
     MAX_COMMITTEES,
+    MEMBERS,
     Committee,
     View,
     has_committee,
@@ -31,6 +34,7 @@ from blindpair.protocol.assignment import (
 )
 from blindpair.protocol.config import Config, Registry, Role, Rules
 from blindpair.protocol.draw import NO_PAST, Past, draw, group_cap
+from blindpair.protocol.forwarders import name_forwarders
 from blindpair.protocol.roster import (
     Certificate,
     Listing,
@@ -42,6 +46,7 @@ from blindpair.protocol.roster import (
     listing_digest,
     sign_version,
 )
+from blindpair.protocol.routes import Reach, Route
 
 QUESTIONS_PER_EPOCH = 250
 RINGS_PER_EPOCH = 2000  # the draw does not know who colludes, so one draw serves for many rings
@@ -51,9 +56,15 @@ _USUAL_CAPACITY, _SMALL_CAPACITY = 24, 6
 _USUAL_RULES = Rules("", bytes(32))
 _MACHINES_PER_GROUP, _FEWEST_MACHINES = 12, 200  # that founding assumes, before any has joined
 _FOUNDING_EPOCHS = 4
+_CLOSE = 0.8  # of the best claim's share, in a count that is good to about a tenth
 _QUESTIONS_PER_STATUS = 1000
 
 Flags = NDArray[np.bool_]
+
+Claim = tuple[Reach, ...]
+"""Colluders can all be dialled, so they can pass for any classes. These get equal parts of them."""
+
+CLAIMS: tuple[Claim, ...] = tuple(each for size in (1, 2, 3) for each in combinations(Reach, size))
 
 
 @dataclass(frozen=True)
@@ -64,10 +75,9 @@ class Size:
     operators: int
     lenders: Sequence[str]
     judges: Sequence[str]
-    # The share of honest machines that can be dialled. No other can host, and colluders see to it
-    # that all of theirs can, so they get more than their share of the hosts' seats.
-    reachable: float = 1.0
+    reachable: float = 1.0  # the share of honest machines that can be dialled
     rules: Rules = _USUAL_RULES
+    punchable: float = 0.7  # of the rest
 
 
 @dataclass(frozen=True)
@@ -82,6 +92,7 @@ class Coalition:
     leaves: bool = False  # a member that cannot read quits the roster, which buys another committee
     small_share: float = 0.0  # of the machines, which have a quarter of the usual capacity
     groups: int = 0  # whole ones, with their judges, and a further 23% each under made-up names
+    claim: Claim = CLAIMS[0]
 
     @property
     def scattered(self) -> int:
@@ -95,7 +106,7 @@ class Odds(msgspec.Struct):
     coalition: str
     reads: float
     alters: float  # past the MACs. The asker's device, or a second opinion, still has to agree.
-    reads_forcing_retries: float  # where one of its members quits, to have the next committee
+    reads_forcing_retries: float  # where its member or forwarder quits, to have the next committee
     reads_with_gateway: float
     reads_for_a_machine: float  # further ones, each at the price of a host that is evicted for it
 
@@ -109,6 +120,7 @@ class Seats(NamedTuple):
     dealer_b: Flags
     judge_a: Flags  # of host A's view
     judge_b: Flags
+    forwarder: Flags  # of either dealer's stream
 
     @property
     def members(self) -> NDArray[np.uint8]:
@@ -131,8 +143,9 @@ class Seats(NamedTuple):
     def shares(self, *, floods: bool) -> list[float]:
         """In the order of the fields of `Odds`."""
         reads, members = self.reads(floods=floods), self.members
-        # Only a gateway can turn down a committee in which the coalition has no member.
-        turned_down = np.cumsum(members == 0, axis=0, dtype=np.uint8) - (members == 0)
+        # Only a gateway can turn down a committee in which the coalition has no part.
+        is_clean = (members == 0) & ~self.forwarder
+        turned_down = np.cumsum(is_clean, axis=0, dtype=np.uint8) - is_clean
         with_gateway = (reads & (turned_down < MAX_COMMITTEES)).any(axis=0)
         for_a_machine = self.has_partners_judge().any(axis=0) & ~with_gateway
         forcing = (reads & (turned_down == 0)).any(axis=0)
@@ -156,6 +169,28 @@ def measure(coalition: Coalition, epochs: int, random: Random) -> Odds:
     return Odds(coalition.name, *map(float, np.mean(rows, axis=0)))
 
 
+def under_best_claim(coalition: Coalition, epochs: int) -> Odds:
+    """A short count finds the claims that read about the most. Each figure is their highest.
+
+    Where every honest machine is open, colluders who hide only spread over more pairs. That pays
+    only if they are so many that one of a committee's dealers is theirs more often than not.
+    """
+    rivals = [coalition]
+    if coalition.size.reachable < 1 or len(coalition.size.lenders) <= MEMBERS + 1:
+        rivals = [replace(coalition, claim=claim) for claim in CLAIMS]
+        reads = [_roughly_reads(each, 1 + epochs // 20) for each in rivals]
+        close = [it for it, read in zip(rivals, reads, strict=True) if read > _CLOSE * max(reads)]
+        rivals = close or [coalition]
+    rows = [msgspec.structs.astuple(measure(each, epochs, Random(0)))[1:] for each in rivals]
+    return Odds(coalition.name, *map(float, np.max(rows, axis=0)))
+
+
+def _roughly_reads(coalition: Coalition, epochs: int) -> float:
+    with contextlib.suppress(BadInput):  # With no committee, they would read nothing.
+        return measure(coalition, epochs, Random(1)).reads_with_gateway
+    return 0.0
+
+
 def of_groups(lenders: Sequence[str], judges: Sequence[str], rules: Rules) -> list[Odds]:
     """Before any volunteer has joined, so it takes the honest groups to lend alike."""
     # A group can do most if it runs a judge too, and the first lenders are the ones to collude.
@@ -172,21 +207,22 @@ def of_groups(lenders: Sequence[str], judges: Sequence[str], rules: Rules) -> li
         Coalition(f"{few}, if all can be dialled", size, USUAL_SHARE),
         Coalition(f"{few}, if a fifth of the rest can", homes, USUAL_SHARE),
     ]
-    return [measure(each, _FOUNDING_EPOCHS, Random(0)) for each in coalitions]
+    return [under_best_claim(each, _FOUNDING_EPOCHS) for each in coalitions]
 
 
 def of_roster(roster: Roster) -> tuple[Odds, Odds]:
     """Of 3% of its volunteers, but at least two, and of the two groups with the most seats.
 
-    The roster must have a committee.
+    Those volunteers are of whichever classes read most. The roster must have a committee.
     """
     random, machines = Random(roster.listing.randomness), roster.listing.machines
     lists = [full_list(roster, random.randbytes(32)) for _ in range(_QUESTIONS_PER_STATUS)]
     volunteers = roster.serving(Role.VOLUNTEER)
-    dialled = {machine.key for machine in volunteers if machine.address}
-    pool = [at for at, machine in enumerate(machines) if machine.key in dialled]
-    count = min(len(pool), max(2, round(USUAL_SHARE * len(volunteers))))
-    scattered = _scatter(len(machines), [(pool, count)], random)
+    serving = {machine.key for machine in volunteers}
+    positions = [at for at, machine in enumerate(machines) if machine.key in serving]
+    count = max(2, round(USUAL_SHARE * len(volunteers)))
+    claimed = (_pools(roster, positions, claim, count) for claim in CLAIMS)
+    possible = [each for each in claimed if all(len(pool) >= wanted for pool, wanted in each)]
     # A host's seat counts twice, since it takes a host to read.
     seats = (key for first, *_ in lists for key in (*first.members, *first.hosts))
     seated = Counter(roster[key].group for key in seats)
@@ -196,7 +232,8 @@ def of_roster(roster: Roster) -> tuple[Odds, Odds]:
     def odds(name: str, rings: Flags) -> Odds:
         return Odds(name, *seats_of(rings, roster, lists, False).shares(floods=False))
 
-    return odds(f"{count} machines", scattered), odds(" and ".join(sorted(largest)), whole)
+    scattered = (odds(f"{count} machines", _scatter(len(machines), it, random)) for it in possible)
+    return max(scattered, key=lambda each: each.reads), odds(" and ".join(sorted(largest)), whole)
 
 
 def as_percent(share: float) -> float:
@@ -223,11 +260,19 @@ def seats_of(rings: Flags, roster: Roster, lists: list[list[Committee]], floods:
 
     def positions(committee: Committee) -> list[int]:
         judges = [*hearers_of(committee, View.HOST_A), *hearers_of(committee, View.HOST_B)]
-        return [position[key] for key in (*committee.members, *judges)]
+        # A dealer that needs no forwarder carries its stream itself.
+        carriers = [
+            roster.topology.forwarders[host][0]
+            if roster.topology.route(dealer, host) is Route.FORWARD
+            else dealer
+            for host, dealer in committee.couples[1:]
+        ]
+        return [position[key] for key in (*committee.members, *carriers, *judges)]
 
     places = np.array([[positions(committee) for committee in each] for each in lists])
-    a, b, c, d, *judges = (rings[seat] for seat in places.T)
-    return Seats(a, b, c, d, np.any(judges[:hearers], axis=0), np.any(judges[hearers:], axis=0))
+    a, b, c, d, e, f, *judges = (rings[seat] for seat in places.T)
+    judge_a, judge_b = np.any(judges[:hearers], axis=0), np.any(judges[hearers:], axis=0)
+    return Seats(a, b, c, d, judge_a, judge_b, e | f)
 
 
 def draw_rings(coalition: Coalition, roster: Roster, random: Random) -> Flags:
@@ -237,14 +282,29 @@ def draw_rings(coalition: Coalition, roster: Roster, random: Random) -> Flags:
     suitable = [
         at
         for at, machine in enumerate(machines)
-        if at >= giants and machine.address and machine.capacity == _USUAL_CAPACITY
+        if at >= giants and machine.capacity == _USUAL_CAPACITY
     ]
     judges = [at for at, machine in enumerate(machines) if machine.role is Role.JUDGE]
-    pools = (suitable, coalition.scattered), (judges, coalition.judges)
-    rings = _scatter(len(machines), pools, random)
+    pools = _pools(roster, suitable, coalition.claim, coalition.scattered)
+    rings = _scatter(len(machines), [*pools, (judges, coalition.judges)], random)
     rings[:giants] = True
     rings[[at for at in judges if machines[at].group in groups]] = True
     return rings
+
+
+def _pools(
+    roster: Roster, positions: list[int], claim: Claim, count: int
+) -> list[tuple[list[int], int]]:
+    """Those of each class that is claimed, and how many of them collude."""
+    machines = roster.listing.machines
+    return [
+        ([at for at in positions if roster.topology.reach(machines[at].key) is reach], colluders)
+        for reach, colluders in Counter(_claimed(claim, count)).items()
+    ]
+
+
+def _claimed(claim: Claim, count: int) -> list[Reach]:
+    return [claim[number * len(claim) // count] for number in range(count)]
 
 
 def _scatter(machines: int, pools: Sequence[tuple[list[int], int]], random: Random) -> Flags:
@@ -259,30 +319,41 @@ def _scatter(machines: int, pools: Sequence[tuple[list[int], int]], random: Rand
 
 
 def draw_roster(coalition: Coalition, random: Random) -> Roster:
-    def machine(operator: str, role: Role, capacity: int = 0, is_hidden: bool = False) -> Machine:
+    outside: dict[bytes, str] = {}
+
+    def machine(operator: str, role: Role, capacity: int = 0, reach: Reach = Reach.OPEN) -> Machine:
         key, sealing_key = random.randbytes(32), random.randbytes(32)
-        address = "" if is_hidden else "somewhere:1"
+        if reach is Reach.PUNCHABLE:
+            outside[key] = f"router-{len(outside)}:1"
+        address = "somewhere:1" if reach is Reach.OPEN else ""
         return Machine(key, sealing_key, operator, role, address, capacity=capacity)
 
     giants, size = _giants(coalition), coalition.size
     honest = size.lenders[coalition.groups :]
     count = size.machines - len(giants) - coalition.rested
     small = set(random.sample(range(count), int(coalition.small_share * count)))
-    # Enough of the usual size stay reachable for the ring, which is drawn from among those.
-    usual = [number for number in range(count) if number not in small]
-    hidden_share = 1 - size.reachable
-    hidden = {
-        *random.sample(usual, round(hidden_share * (len(usual) - coalition.scattered))),
-        *random.sample(sorted(small), round(hidden_share * len(small))),
-    }
-    machines = [machine(operator, Role.VOLUNTEER, _USUAL_CAPACITY) for operator in giants]
+    # The ring is drawn later, from the machines of the usual size in the classes that it claims.
+    usual = _honest_classes(size, count - len(small) - coalition.scattered)
+    usual += _claimed(coalition.claim, coalition.scattered)
+    classes = {_USUAL_CAPACITY: usual, _SMALL_CAPACITY: _honest_classes(size, len(small))}
+    for mixed in (each for each in classes.values() if len(set(each)) > 1):
+        random.shuffle(mixed)
+    claims = zip(giants, _claimed(coalition.claim, len(giants)), strict=True)
+    machines = [machine(name, Role.VOLUNTEER, _USUAL_CAPACITY, reach) for name, reach in claims]
     for number in range(count):
         capacity = _SMALL_CAPACITY if number in small else _USUAL_CAPACITY
         person = number % size.operators
         operator = f"{honest[person % len(honest)]}/operator-{person}"
-        machines.append(machine(operator, Role.VOLUNTEER, capacity, number in hidden))
+        machines.append(machine(operator, Role.VOLUNTEER, capacity, classes[capacity].pop()))
     machines += [machine(group, Role.JUDGE) for group in size.judges]
-    return signed_roster(tuple(machines), random.randbytes(32), rules=size.rules)
+    return signed_roster(tuple(machines), random.randbytes(32), rules=size.rules, outside=outside)
+
+
+def _honest_classes(size: Size, count: int) -> list[Reach]:
+    hidden = round((1 - size.reachable) * count)
+    punchable = round(size.punchable * hidden)
+    counts = count - hidden, punchable, hidden - punchable
+    return [reach for reach, each in zip(Reach, counts, strict=True) for _ in range(each)]
 
 
 def _giants(coalition: Coalition) -> list[str]:
@@ -306,12 +377,16 @@ def signed_roster(
     past: Past = NO_PAST,
     rules: Rules = _USUAL_RULES,
     working: int = 0,
+    outside: Mapping[bytes, str] = {},
 ) -> Roster:
     """By default, that of a quiet day, on which the fewest pairs work."""
     registry = Signer.generate()
     config = Config("odds", (Registry(registry.public, "", "registry"),), (), rules)
-    places, cap = draw(rules, machines, randomness, (), past), group_cap(rules, machines, past)
-    listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, *places, working, cap))
+    places = draw(rules, machines, randomness, (), past, outside)
+    seats = *places, working, group_cap(rules, machines, past)
+    listed = tuple((at, outside[it.key]) for at, it in enumerate(machines) if it.key in outside)
+    routes = listed, name_forwarders(machines, randomness, places, outside)
+    listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, *seats, *routes))
     version = RosterVersion(1, 0, listing_digest(listing))
     signatures = ((0, sign_version(config, registry, version)),)
     return Roster(config, SignedRoster(listing, Certificate(version, signatures)))

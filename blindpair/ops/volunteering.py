@@ -24,7 +24,7 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.mpc.job import ENGINE_VERSION
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.links import split_address, traffic
-from blindpair.net.member import Member, State, background, read_config
+from blindpair.net.member import State, background, read_config
 from blindpair.ops import roles, sites
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
 from blindpair.protocol.amendments import lineage
@@ -38,6 +38,7 @@ from blindpair.protocol.config import (
 )
 from blindpair.protocol.enrolment import Credential, decode_credential
 from blindpair.protocol.roster import Roster
+from blindpair.protocol.routes import Reach
 from blindpair.volunteer.node import Node, Settings
 
 QUOTA_FILE = "quota.toml"
@@ -60,6 +61,13 @@ _TROUBLES = {
     "with the rest of your group after several. It does not mean that you are thought to cheat.",
     State.GONE: "The federation lost touch with this machine, and will take it back shortly. "
     "If it happens often, check the connection or lend less.",
+}
+_DUTIES = {
+    None: "The federation is checking how others can reach this machine.",
+    Reach.OPEN: "Others can call it, so this machine will host and deal.",
+    Reach.PUNCHABLE: "Others can reach it through your router, so this machine will host and deal.",
+    Reach.CLOSED: "Your router lets no call in, so this machine will make all the calls itself. "
+    "It will deal, and host beside machines that take calls. --open-router may let it do more.",
 }
 
 Hours = Annotated[str, msgspec.Meta(pattern=r"\A([01]?[0-9]|2[0-3])-([01]?[0-9]|2[0-4])\Z")]
@@ -204,7 +212,7 @@ def monthly_gb(roster: Roster) -> float:
 
 
 def _own_address(folder: Path) -> str:
-    """The one from which we would call a registry. Behind NAT it is private, and probes fail."""
+    """The one from which we would call a registry. Behind NAT, registries find the public one."""
     for registry in decode_config(read_file(folder / CONFIG_FILE)).registries:
         with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
             probe.connect(split_address(registry.address))  # which sends nothing
@@ -323,7 +331,7 @@ def _headline(node: Node, running_s: float) -> tuple[str, bool]:
         return f"This machine cannot take work: {reason}.", False
     if follower.objection and not is_linked:
         return f"The federation refused this machine: {follower.objection}.", False
-    if running_s < _PATIENCE_S and not (is_linked and node.was_reached):
+    if running_s < _PATIENCE_S and not (is_linked and node.whereabouts.reach):
         return "Checking whether others can reach this machine...", False
     if not is_linked:
         return "Cannot reach the federation's registries. Still trying.", False
@@ -334,18 +342,4 @@ def _headline(node: Node, running_s: float) -> tuple[str, bool]:
 
 
 def _duty(node: Node) -> str:
-    address = node.member.enrolment.machine.address
-    if node.was_reached or _is_listed_at_its_address(node.member):
-        return f"Others can reach {address}, so this machine will host and deal."
-    return (
-        f"Others cannot reach {address or 'it'}, as is usual at home, so this machine will "
-        "only deal. That helps too. To host as well, forward the port and give --address."
-    )
-
-
-def _is_listed_at_its_address(member: Member) -> bool:
-    """Registries that reached it before a restart take many minutes to call it again."""
-    machine = member.enrolment.machine
-    if member.state is not State.SERVING or not machine.address:
-        return False
-    return member.follower.directory.newest[machine.key].address == machine.address
+    return _DUTIES[node.whereabouts.reach]

@@ -105,14 +105,14 @@ def has_committee(roster: Roster) -> bool:
 def check_committee(roster: Roster, committee: Committee) -> None:
     """Raise `PeerFault` unless some draw from the listing of `roster` could give `committee`.
 
-    Gateways and members check this. Who has been removed since is for `Directory.may_work` to say.
+    Gateways and members check this. Removals, and so forwarders, are for `Directory.may_work`.
     """
     is_listed = committee.hosts in roster.pairs and all(
         dealer in roster.dealers for dealer in committee.dealers
     )
     if roster.is_thin or not is_listed:
         raise PeerFault("the committee's members do not have those seats in this epoch")
-    if not _are_strangers(roster, [roster[key].group for key in committee.members]):
+    if not _are_strangers(roster, committee.members):
         raise PeerFault("the committee's members are related, or leave too few unrelated judges")
     impartial = {judge.key for judge in impartial_judges(roster, committee.members)}
     if len(impartial.intersection(committee.judges)) != VIEWS:
@@ -126,25 +126,28 @@ def impartial_judges(roster: Roster, members: Sequence[bytes]) -> list[Machine]:
 
 
 def _may_serve(roster: Roster, members: Sequence[bytes], excluded: Collection[str]) -> bool:
-    """Whether they may serve together, and other groups have dealers for the seats that are left.
+    """Whether they may serve together, and there are dealers for the seats that are left.
 
-    Looking ahead by group spares a search that must fail from trying every couple of dealers.
+    One dealer stands in for all of its group and class. That spares a search that must fail from
+    trying every couple of dealers.
     """
-    if not roster.allows(members):
-        return False
-    groups = [roster[key].group for key in members]
-    for group, dealers in roster.dealers_by_group.items():
-        if len(groups) == MEMBERS:
-            break
-        free = (key for key in dealers if roster[key].operator not in excluded)
-        if group not in groups and any(roster.allows([*members, key]) for key in free):
-            groups.append(group)
-    return _are_strangers(roster, groups)
+
+    def is_free(key: bytes) -> bool:
+        return roster[key].operator not in excluded and roster.allows([*members, key])
+
+    def can_fill(seats: Sequence[bytes]) -> bool:
+        if not (_are_strangers(roster, seats) and roster.topology.can_feed(seats, roster)):
+            return False
+        stand_ins = (next(filter(is_free, kind), None) for kind in roster.dealers_by_kind)
+        return len(seats) == MEMBERS or any(can_fill([*seats, key]) for key in stand_ins if key)
+
+    return roster.allows(members) and can_fill(members)
 
 
-def _are_strangers(roster: Roster, groups: Sequence[str]) -> bool:
+def _are_strangers(roster: Roster, members: Sequence[bytes]) -> bool:
+    groups = {roster[key].group for key in members}
     judges = roster.judges_by_group.keys() - groups
-    return len(set(groups)) == MEMBERS and len(judges) >= FEWEST_JUDGES
+    return len(groups) == len(members) and len(judges) >= FEWEST_JUDGES
 
 
 def _draw_judges(roster: Roster, members: Sequence[bytes], number: int) -> tuple[bytes, ...]:

@@ -13,6 +13,8 @@ class Hello(Message):
     """The caller is the host A of our pair, or else one of our dealers."""
 
     is_partner: bool
+    is_calling_back: bool = False  # it cannot be dialled, and is our host B or a host that we feed
+    beyond: Bytes32 | None = None  # to a forwarder: the machine that the call is really for
 
 
 class Ping(Message, tag="ping"):

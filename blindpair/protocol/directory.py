@@ -27,6 +27,7 @@ from blindpair.protocol.notices import (
     check_seats,
 )
 from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
+from blindpair.protocol.routes import Route
 from blindpair.protocol.standing import Entry, Standing
 
 MAX_EPOCHS = 32
@@ -270,9 +271,24 @@ class Directory:
             self.is_honoured(epoch)
             and self.newest.allows(members)
             and all(map(self.is_serving, members))
+            and self.rosters[epoch].topology.can_feed(members, self.newest)
             and all(map(self.newest.is_seated, committee.hosts))  # or they could not complain
             and self.standing.parted.isdisjoint(map(frozenset, combinations(members, 2)))
         )
+
+    def forwarder_between(self, host: bytes, dealer: bytes, epoch: int) -> bytes | None:
+        """If their stream needs one. A committee that may work then has one."""
+        topology = self.rosters[epoch].topology
+        is_needed = topology.route(dealer, host) is Route.FORWARD
+        return topology.forwarder(host, self.newest) if is_needed else None
+
+    def direct_route(self, caller: bytes, called: bytes) -> tuple[Route, Roster | None]:
+        """Both ends go by the newest roster that gives them one."""
+        newest_first = (self.rosters[epoch] for epoch in sorted(self.rosters, reverse=True))
+        for roster in (it for it in newest_first if it.machine(caller) and it.machine(called)):
+            if (route := roster.topology.route(caller, called)) is not Route.FORWARD:
+                return route, roster
+        return Route.FORWARD, None
 
     def is_confirmed(self, heard: HeardConflict) -> bool:
         """Whether a majority of registries passed it on, and so told the other members too."""

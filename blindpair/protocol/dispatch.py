@@ -65,6 +65,8 @@ class AdvertisedCapacity(Message, tag="seats"):
     """Of its upload, and of its download, to other gateways' requests."""
     means: Annotated[tuple[Means, ...], msgspec.Meta(max_length=MAX_MEANS)] | None = None
     """Those for the model in force come first. They are left out while they stay the same."""
+    forwarding: Count | None = None
+    """If given, how many dealers' streams it can carry for others. None is spare for retries."""
 
 
 class Draft(NamedTuple):

@@ -3,17 +3,19 @@
 import math
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from functools import cache
 from typing import NamedTuple
 
 from blindpair.base.hashing import digest
 from blindpair.protocol.assignment import MEMBERS, may_lend
 from blindpair.protocol.config import Role, Rules, group_of
+from blindpair.protocol.pairing import Pair, Suit, pair_up
 from blindpair.protocol.roster import Machine, fewest_pairs
+from blindpair.protocol.routes import CLOSED, OPEN, Route, Spot, punchable_spots, route
 
-Pair = tuple[Machine, Machine]
 Couples = Collection[frozenset[bytes]]
-Suit = Callable[[Machine, Machine], bool]
+Spots = Mapping[bytes, Spot]
 Places = tuple[tuple[tuple[int, int], ...], tuple[int, ...]]  # pairs and dealers, by position
 
 # A host has the work of two dealers, so hosts are spared dealing when the others can carry it.
@@ -39,19 +41,27 @@ def draw(
     randomness: bytes,
     former: Couples = (),
     past: Past = NO_PAST,
+    outside: Mapping[bytes, str] = {},
 ) -> Places:
     """Pairs and dealers. `former` couples part, if they can. No resting machine is in `machines`.
 
-    Every reachable machine is paired, however few pairs work. Otherwise a group could spend its
-    spare dealers on quarrels with the few hosts, and be left with more than its share of them.
+    Every machine that can be is paired, however few pairs work. Otherwise a group could spend
+    its spare dealers on quarrels with the few hosts, and be left with more than its share of them.
     """
     volunteers = _volunteers(machines)
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
     seated = _seated(rules, volunteers, past)
     caps = _Caps(rules, past.resting, len(seated))
-    reachable = [machine for machine in seated if machine.address]
-    regions = _by_region(rules, reachable, caps.within(reachable), randomness)
-    pairs = _draw_pairs(regions, former) or _draw_pairs(regions, ())
+    spots, willing = spots_of(seated, outside), caps.within(_eligible(seated))
+    while True:
+        regions = _by_region(rules, seated, willing, randomness)
+        pairs = _draw_pairs(regions, seated, spots, former) or _draw_pairs(regions, seated, spots)
+        # Where not all can host, a group could pass its cap by being open or punchable.
+        is_scarce = 2 * len(pairs) < len(willing) - len(regions)
+        surplus = caps.surplus([host for pair in pairs for host in pair]) if is_scarce else set()
+        if not surplus:
+            break
+        willing = [machine for machine in willing if machine.key not in surplus]
     # Shuffled, or the reserve would be one region's. The caps hold for those at work as well.
     pairs.sort(key=lambda pair: digest("reserve", randomness, pair[0].key))
     most, pairs = rules.max_pairs, _surplus_last(caps, pairs, rules.max_pairs)
@@ -72,6 +82,7 @@ def renew(
     randomness: bytes,
     seats: tuple[Sequence[tuple[bytes, bytes]], Sequence[bytes]],
     bound: Collection[bytes],
+    outside: Mapping[bytes, str] = {},
 ) -> Places:
     """An earlier draw's pairs and dealers, as far as they are among the `machines`.
 
@@ -80,17 +91,24 @@ def renew(
     had a second partner, or was drawn only to deal. So nobody gets another try by hiding.
     """
     present = {machine.key: machine for machine in _volunteers(machines)}
-    single = {key: machine for key, machine in present.items() if machine.address}
-    reachable, pairs = list(single.values()), list[Pair]()
+    seated = list(present.values())
+    single, spots, pairs = dict(present), spots_of(seated, outside), list[Pair]()
     for a, b in seats[0]:
-        if a in single and b in single and single[a].group != single[b].group:
+        if a in single and b in single:
             pairs.append((single.pop(a), single.pop(b)))
+    # Two that can no longer link are not free, or a host would change its class to be rid of one.
+    pairs = [pair for pair in pairs if _can_pair(*pair, spots)]
     are_many_broken = len(pairs) <= (1 - BROKEN_SHARE) * len(seats[0])
     free = [machine for key, machine in single.items() if are_many_broken and key not in bound]
     hosts = _Caps(rules).within([*(host for pair in pairs for host in pair), *free])
     unpaired = [host for host in hosts if host.key in single]
-    pairs += _draw_pairs(_by_region(rules, reachable, unpaired, randomness), ())
+    pairs += _draw_pairs(_by_region(rules, seated, unpaired, randomness), seated, spots)
     return _places(machines, pairs, [present[key] for key in seats[1] if key in present])
+
+
+def spots_of(machines: Sequence[Machine], outside: Mapping[bytes, str]) -> dict[bytes, Spot]:
+    punchable = punchable_spots(outside)
+    return {it.key: OPEN if it.address else punchable.get(it.key, CLOSED) for it in machines}
 
 
 class _Caps(NamedTuple):
@@ -108,6 +126,17 @@ class _Caps(NamedTuple):
             operators[operator] += weight
             groups[group_of(operator)] += weight
         return _fill(shuffled, _cap(self.rules, operators, room), _cap(self.rules, groups, room))
+
+    def surplus(self, shuffled: list[Machine], room: int = sys.maxsize) -> set[bytes]:
+        return {each.key for each in shuffled} - {each.key for each in self.within(shuffled, room)}
+
+
+def _eligible(seated: list[Machine]) -> list[Machine]:
+    """To host. Of only four groups, every committee has all, so two read whenever either hosts.
+    Two hidden machines are seldom paired, so by hiding they would have a host in every pair."""
+    opened = [machine for machine in seated if machine.address]
+    are_few = len({machine.group for machine in seated}) <= MEMBERS
+    return opened if are_few and len({machine.group for machine in opened}) > 1 else seated
 
 
 def _volunteers(machines: Sequence[Machine]) -> list[Machine]:
@@ -161,10 +190,10 @@ def _cap(rules: Rules, sizes: Mapping[str, float], room: int = sys.maxsize) -> i
 
 
 def _by_region(
-    rules: Rules, reachable: list[Machine], hosts: list[Machine], randomness: bytes
+    rules: Rules, seated: list[Machine], hosts: list[Machine], randomness: bytes
 ) -> list[list[Machine]]:
     """Each in the order in which they are to be paired."""
-    regions = _regions(rules, reachable)
+    regions = _regions(rules, seated)
     by_region: dict[str, list[Machine]] = defaultdict(list)
     # Large groups fill their caps early, and so lie side by side until they are shuffled again.
     for host in sorted(hosts, key=lambda host: digest("pairing", randomness, host.key)):
@@ -172,26 +201,53 @@ def _by_region(
     return list(by_region.values())
 
 
-def _draw_pairs(regions: list[list[Machine]], former: Couples) -> list[Pair]:
-    def suit(one: Machine, other: Machine) -> bool:
-        return one.group != other.group and frozenset((one.key, other.key)) not in former
+def _draw_pairs(
+    regions: list[list[Machine]], seated: list[Machine], spots: Spots, former: Couples = ()
+) -> list[Pair]:
+    suit = _suit(seated, spots, former)
+    return [pair for hosts in regions for pair in pair_up(hosts, spots, suit)]
 
-    return [pair for hosts in regions for pair in _pair_up(hosts, suit)]
+
+def _suit(seated: list[Machine], spots: Spots, former: Couples) -> Suit:
+    """A hidden host needs a dealer that can reach it, since there may be no group to forward."""
+
+    @cache
+    def groups_that_reach(spot: Spot) -> set[str]:
+        groups: set[str] = set()
+        for each in (it for it in seated if route(spots[it.key], spot) is not Route.FORWARD):
+            groups.add(each.group)
+            if len(groups) == MEMBERS:
+                break
+        return groups
+
+    def suit(one: Machine, other: Machine) -> bool:
+        hidden = (spots[each.key] for each in (one, other) if not each.address)
+        return (
+            _can_pair(one, other, spots)
+            and frozenset((one.key, other.key)) not in former
+            and all(groups_that_reach(spot) - {one.group, other.group} for spot in hidden)
+        )
+
+    return suit
+
+
+def _can_pair(one: Machine, other: Machine, spots: Spots) -> bool:
+    return one.group != other.group and route(spots[one.key], spots[other.key]) is not Route.FORWARD
 
 
 def _draw_dealers(caps: _Caps, seated: list[Machine], hosts: Collection[bytes]) -> list[Machine]:
-    """Hosts are spared only if the others are of enough groups to deal for any pair."""
+    """Hosts are spared only if the others can deal for any pair, with no forwarder."""
     others = caps.within([machine for machine in seated if machine.key not in hosts])
     is_enough = len(others) >= DEALERS_PER_HOST * len(hosts)
-    return others if is_enough and len({each.group for each in others}) >= MEMBERS else seated
+    groups = {machine.group for machine in others if machine.address}
+    return others if is_enough and len(groups) >= MEMBERS else seated
 
 
 def _surplus_last(caps: _Caps, pairs: list[Pair], working: int) -> list[Pair]:
     if len(pairs) <= working:
         return pairs
-    hosts = [host for pair in pairs for host in pair]
-    within_caps = {host.key for host in caps.within(hosts, room=2 * working)}
-    return sorted(pairs, key=lambda pair: any(host.key not in within_caps for host in pair))
+    surplus = caps.surplus([host for pair in pairs for host in pair], room=2 * working)
+    return sorted(pairs, key=lambda pair: any(host.key in surplus for host in pair))
 
 
 def _regions(rules: Rules, machines: list[Machine]) -> dict[str, str]:
@@ -204,25 +260,3 @@ def _regions(rules: Rules, machines: list[Machine]) -> dict[str, str]:
         return operators[region] >= rules.region_floor and groups[region] >= rules.min_host_groups
 
     return {region: region if is_large(region) else largest for region in groups}
-
-
-def _pair_up(shuffled: list[Machine], suit: Suit) -> list[Pair]:
-    pairs: list[Pair] = []
-    single: list[Machine] = []
-    for machine in shuffled:
-        if partner := next((other for other in single if suit(other, machine)), None):
-            single.remove(partner)
-            pairs.append((partner, machine))
-        else:
-            single.append(machine)
-    for first, second in zip(single[::2], single[1::2], strict=False):
-        _swap_in(pairs, first, second, suit)
-    return pairs
-
-
-def _swap_in(pairs: list[Pair], first: Machine, second: Machine, suit: Suit) -> None:
-    """Two who may not meet split a pair between them, so that a small network wastes nobody."""
-    for at, (a, b) in enumerate(pairs):
-        if suit(a, first) and suit(second, b):
-            pairs[at : at + 1] = [(a, first), (second, b)]
-            return

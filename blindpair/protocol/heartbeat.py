@@ -19,15 +19,21 @@ from blindpair.protocol.log import Word
 from blindpair.protocol.notices import Attestation, Conviction, Notice
 from blindpair.protocol.progress import Extent
 from blindpair.protocol.roster import Certificate, SignedRoster
+from blindpair.protocol.routes import HOLES, Reach
+from blindpair.protocol.veils import Unveiled
 
 MAX_REQUEST_BYTES = 2**17
 MAX_FILE_BYTES = 2**26
 MAX_NOTICES_PER_REPLY = 64
 MAX_SEALING_KEYS = 8  # that a machine holds at once. It has two at most, unless epochs are short.
 MAX_WORDS_PER_REPLY = 128  # so many of the largest proofs fit in a frame
+MAX_LOCATED = 1024
+SUMMONS_S = 8.0  # a host waits about so long for the link of a dealer that it has summoned
 FRAMES_PER_CHECK = 30  # what checking a notice against a large roster takes from a link's rate
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
+
+_Port = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 
 
 class Join(Message, tag="join"):
@@ -97,6 +103,61 @@ class Second(Message, tag="second"):
     judge: Attestation
 
 
+class Listening(Message, tag="listening"):
+    """A volunteer's, before its first heartbeat, and again whenever it should be probed anew."""
+
+    port: _Port  # to try at the address that its link comes from, or 0
+    changes: Count = 0
+
+
+class CallFrom(Message, tag="call from"):
+    """The registry cannot dial the volunteer, and asks for a `Punch` from one of its holes."""
+
+    hole: Annotated[int, msgspec.Meta(ge=0, lt=HOLES)]
+
+
+class Punch(Message, tag="punch"):
+    """The only message on a link of its own, which shows the registry that hole's outside port."""
+
+
+class PunchAt(Message, tag="punch at"):
+    """The reply: the registry is dialling that hole from this port, and is to be dialled there."""
+
+    port: _Port
+
+
+class Found(Message, tag="found"):
+    """What the registry will vote for, and the IPv4 address that it sees, if any."""
+
+    reach: Reach
+    host: Annotated[str, msgspec.Meta(pattern=r"\A[0-9.]{0,15}\Z")]
+
+
+class Locate(Message, tag="locate"):
+    """A volunteer asks for the addresses that an epoch's listing has veiled at these positions."""
+
+    epoch: Count
+    positions: Annotated[tuple[Count, ...], msgspec.Meta(max_length=MAX_LOCATED)]
+
+
+class Located(Message, tag="located"):
+    """The reply: those that the registry knows."""
+
+    places: Annotated[tuple[Unveiled, ...], msgspec.Meta(max_length=MAX_LOCATED)]
+
+
+class Summon(Message, tag="summon"):
+    """From a host whose dealer's link has not come up. Answered by a `Ruling`."""
+
+    dealer: Bytes32
+
+
+class Summoned(Message, tag="summoned"):
+    """To that dealer: link to this host, even if you have no envelope for it."""
+
+    host: Bytes32
+
+
 class Fetched(Message, tag="fetched"):
     roster: SignedRoster | None
 
@@ -130,8 +191,14 @@ Request = (
     | Fetch
     | Report
     | Second
+    | Listening
+    | Punch
+    | Locate
+    | Summon
 )
-Reply = Ruling | Fetched | Update
+Prompt = CallFrom | Found | Summoned  # These come unasked, to a volunteer that is `Listening`.
+Reply = Ruling | Fetched | Located | Update | Prompt
 
 decode_request: Decoder[Request] = Decoder(Request)
 decode_reply: Decoder[Reply] = Decoder(Reply)
+decode_punch_at: Decoder[PunchAt] = Decoder(PunchAt)

@@ -4,7 +4,6 @@ An epoch's `Listing` is large and never changes. Its `RosterVersion`s are small,
 """
 
 from bisect import bisect_right
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate, chain, combinations
 from statistics import median_low
@@ -30,6 +29,8 @@ from blindpair.protocol.config import (
     group_of,
     require_protocol,
 )
+from blindpair.protocol.routes import CLOSED
+from blindpair.protocol.topology import Topology
 
 MAX_ROSTER_BYTES = 4 * 2**20
 UNLIMITED = 2**32 - 1
@@ -46,7 +47,7 @@ class Machine(Message):
     sealing_key: Bytes32  # X25519
     operator: Name
     role: Role
-    address: Address = ""  # where it accepts links; empty if it only dials out
+    address: Address = ""  # where it accepts links, if it does. A listed volunteer's is veiled.
     region: Name = "main"
     capacity: Count = 0  # requests at once, by its own word
     url: Address = ""  # where it serves HTTP
@@ -82,6 +83,8 @@ class Listing(Message):
     dealers: tuple[Count, ...]
     working: Count = UNLIMITED  # how many pairs take questions, until they are crowded
     group_cap: Count = UNLIMITED  # the seats that any one group could have, if nobody rested
+    outside: tuple[tuple[Count, Address], ...] = ()  # each punchable volunteer's, veiled
+    forwarders: tuple[tuple[Count, tuple[Count, ...]], ...] = ()  # a host's, and then its spares
 
 
 class RosterVersion(Message):
@@ -182,7 +185,9 @@ class Roster:
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
         self.seated = {*self._partners, *self.dealers}
-        hosts = [self[key] for key in self._partners]
+        self.topology = Topology(self)
+        # A closed host does not count as one, since it has a seat only beside an open one.
+        hosts = [self[key] for key in self._partners if self.topology.spot(key) != CLOSED]
         self.is_thin = is_thin(config.rules, hosts, [self[key] for key in self.seated])
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
@@ -274,14 +279,7 @@ class Roster:
         self.working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
         self.seats = self.seats_at(self.pairs[: self.working])
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
-        self.dealers_by_group = self._group_dealers()
-
-    def _group_dealers(self) -> dict[str, list[bytes]]:
-        """Those in service. Judges' groups come last, since a seat for one rules out its judge."""
-        dealers: dict[str, list[bytes]] = defaultdict(list)
-        for key in filter(self.is_serving, self.dealers):
-            dealers[self[key].group].append(key)
-        return dict(sorted(dealers.items(), key=lambda each: each[0] in self.judges_by_group))
+        self.dealers_by_kind = self.topology.by_kind(filter(self.is_serving, self.dealers))
 
 
 def fewest_pairs(drawn: int) -> int:
@@ -338,8 +336,9 @@ def check_listing(config: Config, listing: Listing) -> None:
     _check_volunteers(machines, list(listing.dealers))
     if any(machines[a].group == machines[b].group for a, b in listing.pairs):
         raise PeerFault("the roster pairs two machines of one group")
-    if not all(machines[position].address for position in hosts):
-        raise PeerFault("the roster has a host that cannot be reached")
+    _check_volunteers(machines, [position for position, _ in listing.outside])
+    _check_volunteers(machines, [host for host, _ in listing.forwarders])
+    _check_volunteers(machines, list({at for _, its in listing.forwarders for at in its}))
 
 
 def is_thin(rules: Rules, hosts: Sequence[Machine], workers: Sequence[Machine]) -> bool:

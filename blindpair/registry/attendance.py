@@ -3,7 +3,9 @@
 import contextlib
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND
@@ -24,6 +26,7 @@ from blindpair.protocol.roster import (
     RosterVersion,
     check_certificate,
 )
+from blindpair.protocol.veils import stands_for
 from blindpair.registry.votes import Vote
 
 # Clients and volunteers find out for themselves that a service is down, and one that was removed
@@ -52,9 +55,33 @@ class Presence:
     fullness: int = 0  # of its seats for hosting, in percent
     ousted: tuple[bytes, ...] = ()  # the last few keys whose place it has taken
     sealing_keys: tuple[bytes, ...] = ()  # all that it holds, once it has told us
+    mapped: str = ""  # where we have dialled it, if not at the address that it enrolled
+    outside: str = ""  # its address at its router, if that can be punched through
+    source: str = ""  # the IP address that its link comes from
+    home: str = ""  # the same, when we last dialled it
+    summoned_at_s: dict[bytes, float] = field(default_factory=dict)  # lately, by each host
 
     def can_open_as(self, listed: Machine) -> bool:
         return not self.sealing_keys or listed.sealing_key in self.sealing_keys
+
+    def address_for(self, listed: str) -> str:
+        """The one of its addresses that a roster's entry stands for, if any does.
+
+        Our failure to dial the one that it enrolled counts only once it has left that place.
+        """
+        has_left = self.mapped or (not self.reachable and self.home not in ("", self.source))
+        known = self.mapped, self.outside, "" if has_left else self.enrolment.machine.address
+        invitation = self.enrolment.invitation
+        return next((each for each in known if stands_for(listed, invitation, each)), "")
+
+    def is_as(self, listed: Machine | None) -> bool:
+        """But for its keys. Other registries may reach a volunteer that we cannot."""
+        machine = self.enrolment.machine
+        if listed and machine.role is Role.VOLUNTEER:
+            if self.reachable and not self.address_for(listed.address):
+                return False
+            machine = replace(machine, address=listed.address)
+        return is_same_but_for_keys(machine, listed)
 
 
 class Attendance:
@@ -117,6 +144,15 @@ class Attendance:
         machine = self.machine(key)
         return machine is not None and not self.absence(machine)
 
+    def has_moved(self, roster: Roster, key: bytes) -> bool:
+        """Whether we have found that a volunteer is no longer where that roster sends others."""
+        presence, listed = self.presences.get(key), roster[key]
+        if presence is None or presence.reachable is None or listed.role is not Role.VOLUNTEER:
+            return False
+        # If it can now be dialled, the holes that it is listed with are still there.
+        place = listed.address if presence.reachable else roster.topology.place(key)
+        return bool(place) and not presence.address_for(place)
+
     def is_punctual(self, key: bytes) -> bool:
         """Whether that machine is linked, and has missed no heartbeat."""
         presence, limit_s = self.presences.get(key), 1.5 * self.config.rules.heartbeat_s
@@ -136,7 +172,7 @@ class Attendance:
                     check_certificate(config, certificate)
                     self.last_signed = version
 
-    def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
+    def join(self, peer: bytes, enrolment: Enrolment, source: str = "") -> Presence:
         machine = enrolment.machine
         if machine.key != peer:
             raise PeerFault("the enrolment is another machine's")
@@ -150,12 +186,17 @@ class Attendance:
         ousted = self._take_place(machine)
         self._make_room(enrolment)
         earlier = self.presences.get(peer)
-        if earlier and earlier.enrolment == enrolment:
+        home = earlier.home if earlier else ""
+        # Behind a router, a machine may be somewhere else on each new link.
+        is_still = earlier and earlier.source == source and not (earlier.mapped or earlier.outside)
+        if earlier and is_still and earlier.enrolment == enrolment:
             reachable = earlier.reachable
         else:
             reachable = None if machine.role is Role.VOLUNTEER and machine.address else False
         self._last_arrival_s = self.clock_s
-        return self._add(Presence(enrolment, self.clock_s, reachable, ousted=ousted))
+        return self._add(
+            Presence(enrolment, self.clock_s, reachable, ousted=ousted, source=source, home=home)
+        )
 
     def machine(self, key: bytes) -> Machine | None:
         presence = self.presences.get(key)

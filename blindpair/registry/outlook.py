@@ -65,6 +65,8 @@ class Outlook:
             renewal=(renewal,) if renewal else (),
             # In a renewal the order of the pairs is known, so their number is not chosen again.
             working=(newest.working if newest and renewal else self._demand.pairs,),
+            mapped=tuple((it.enrolment.machine.key, it.mapped) for it in fit if it.mapped),
+            outside=tuple((it.enrolment.machine.key, it.outside) for it in fit if it.outside),
         )
 
     def changes(self, listing: Listing) -> Changes:
@@ -72,9 +74,13 @@ class Outlook:
         newest = self._newest()
         if not newest or newest.listing.randomness != listing.randomness:  # Stalls lapse with it.
             return Changes(removals, set())
-        couples = self._separated(listing, newest)
-        slow = {at: Removal.GONE for at, each in enumerate(listing.machines) if each.key in benched}
-        return Changes(slow | removals, couples, self._demand.crowded_epoch == listing.epoch)
+        couples, is_newest = self._separated(listing, newest), listing.epoch == newest.epoch
+        lost = {
+            at: Removal.GONE
+            for at, each in enumerate(listing.machines)
+            if each.key in benched or (is_newest and self.attendance.has_moved(newest, each.key))
+        }
+        return Changes(lost | removals, couples, self._demand.crowded_epoch == listing.epoch)
 
     def removals(self, machines: Sequence[Machine]) -> Removals:
         removals = enumerate(map(self._removal, machines))

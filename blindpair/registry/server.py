@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import random
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from functools import lru_cache, partial
@@ -28,6 +27,7 @@ from blindpair.protocol.notices import (
     Accusation,
     Complaint,
     ConflictNotice,
+    DealersConflict,
     Ground,
     Lasting,
     Letter,
@@ -39,19 +39,18 @@ from blindpair.protocol.progress import Extent
 from blindpair.protocol.roster import Machine, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
+from blindpair.registry.locating import locate, note_summons
 from blindpair.registry.news import News
+from blindpair.registry.probing import Prober, Turnstile
 from blindpair.registry.upholding import Seconds, saved_words
 
-PROBE_TIMEOUT_S = 5.0
-FIRST_REPROBE_S = 1.0
-LAST_REPROBE_S = 1200.0
-MAX_PROBES = 256
 MAX_DOWNLOADS = 16
 MAX_DOWNLOADS_PER_GROUP = 4
 MAX_QUEUED_PER_CALLER = 16
 MAX_QUEUED_S = 30.0  # at the door's pace, under half of the links can then be queued
 STRANGER_GAP_S = 0.5
 _CONFIGS_ENDORSED = 5
+_LOCATED_PER_FRAME = 16  # in what a link's rate is charged
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
 UPDATES_PER_S = 500
 
@@ -205,7 +204,8 @@ class Server:
             Turns(MAX_DOWNLOADS_PER_GROUP),
         )
         self._offers = Turns(1, MAX_QUEUED_PER_CALLER)
-        self._probes = asyncio.Semaphore(MAX_PROBES)
+        self._probes = Turnstile()
+        self._probers: dict[Link, Prober] = {}  # by session
         self._sessions: dict[bytes, Link] = {}
         self._seconds = Seconds()
 
@@ -214,27 +214,35 @@ class Server:
             match await _receive(link, RateLimit()):
                 case heartbeat.Join(enrolment):
                     self._archive.require_unsuspended(link.peer)
-                    await self._attend(link, self._attendance.join(link.peer, enrolment))
-                case heartbeat.Report(Revocation() as notice):  # a group need run no machine
-                    await self._archive.take(notice, link.peer)
-                    link.post(encode(heartbeat.Ruling()))
-                case heartbeat.Download(digest):
-                    await self._send(link, partial(self._files.get, digest))
-                case heartbeat.Newest() if newest := self._newest():
-                    await self._send(link, partial(encode, newest.signed))
-                case heartbeat.Ready():  # A stranger's call must not cost the ledger one.
-                    with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(LEDGER_PATIENCE_S):
-                            await self._news.has_read_ledger.wait()
-                        link.post(encode(heartbeat.Ruling()))
-                case heartbeat.Upholding() if self._is_registry(link.peer):
-                    await self._send(link, lambda: encode(saved_words(self._folder)))
-                case heartbeat.Offer(extent) if self._is_service(link.peer):
-                    await self._take_offer(link, extent)
+                    presence = self._attendance.join(link.peer, enrolment, link.far_end[0])
+                    await self._attend(link, presence)
+                case heartbeat.Punch() if prober := self._prober_of(link.peer):
+                    await prober.take_call(link)
                 case heartbeat.Follow() if self._is_registry(link.peer):
                     await self._lead(link)
+                case request:
+                    await self._serve_once(link, request)
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
+
+    async def _serve_once(self, link: Link, request: heartbeat.Request) -> None:
+        match request:
+            case heartbeat.Report(Revocation() as notice):  # a group need run no machine
+                await self._archive.take(notice, link.peer)
+                link.post(encode(heartbeat.Ruling()))
+            case heartbeat.Download(digest):
+                await self._send(link, partial(self._files.get, digest))
+            case heartbeat.Newest() if newest := self._newest():
+                await self._send(link, partial(encode, newest.signed))
+            case heartbeat.Ready():  # A stranger's call must not cost the ledger one.
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(LEDGER_PATIENCE_S):
+                        await self._news.has_read_ledger.wait()
+                    link.post(encode(heartbeat.Ruling()))
+            case heartbeat.Upholding() if self._is_registry(link.peer):
+                await self._send(link, lambda: encode(saved_words(self._folder)))
+            case heartbeat.Offer(extent) if self._is_service(link.peer):
+                await self._take_offer(link, extent)
 
     def _newest(self) -> Roster | None:
         """None while the ledger is about to show a later one."""
@@ -276,6 +284,9 @@ class Server:
         roster = self._directory.rosters.get(epoch)
         return _encoded_reply(roster, roster.version if roster else 0)
 
+    def _prober_of(self, key: bytes) -> Prober | None:
+        return self._probers.get(self._sessions[key]) if key in self._sessions else None
+
     def _is_registry(self, key: bytes) -> bool:
         registries = (*self._directory.config.registries, *self._directory.latest.registries)
         return any(registry.key == key for registry in registries)
@@ -299,15 +310,17 @@ class Server:
     async def _attend(self, link: Link, presence: Presence) -> None:
         machine = presence.enrolment.machine
         feed = Feed(self._directory, machine, self._signer)
+        prober = self._probers[link] = Prober(self._links, self._probes, link, presence)
         try:
             with self._only_session(link):
                 link.post(encode(heartbeat.Ruling()))
                 self._news.senders[link.peer] = partial(self._tell_now, link, feed)
                 telling = self._tell(link, feed, is_paced=machine.role is Role.VOLUNTEER)
-                async with background(self._probe(presence), telling):
+                async with background(prober.run(), telling):
                     await self._answer(link, presence)
         finally:
             presence.linked = False
+            del self._probers[link]
 
     async def _lead(self, link: Link) -> None:
         """Another registry follows us (`peers.py`)."""
@@ -347,6 +360,8 @@ class Server:
                 case heartbeat.Second():
                     link.post(encode(await self._rule_on_second(request)))
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
+                case heartbeat.Listening() | heartbeat.Locate() | heartbeat.Summon():
+                    await self._help_to_link(link, request, rate_limit)
                 case _:
                     raise PeerFault("that request may be made only once")
 
@@ -403,6 +418,26 @@ class Server:
         is_held = conviction.key in directory.verdicts
         return heartbeat.Ruling("" if is_held else "a verdict needs judges of two operators")
 
+    async def _help_to_link(self, link: Link, request: heartbeat.Request, rate: RateLimit) -> None:
+        match request:
+            case heartbeat.Listening():
+                self._probers[link].hear(request)
+            case heartbeat.Locate():
+                link.post(encode(locate(self._attendance, link.peer, request)))
+                await rate.pay(len(request.positions) // _LOCATED_PER_FRAME)
+            case heartbeat.Summon(dealer):
+                link.post(encode(self._summon(link.peer, dealer)))
+                await rate.pay(heartbeat.FRAMES_PER_CHECK)
+
+    def _summon(self, host: bytes, dealer: bytes) -> heartbeat.Ruling:
+        try:
+            self._require_heard(dealer)
+            if note_summons(self._attendance, host, dealer):
+                self._sessions[dealer].post(encode(heartbeat.Summoned(host)))
+        except Unavailable as error:
+            return heartbeat.Ruling(str(error))
+        return heartbeat.Ruling()
+
     def _require_heard(self, recipient: bytes | None) -> None:
         """A letter counts as delivered only to a machine that we would not remove."""
         if not (recipient in self._sessions and self._attendance.is_staying(recipient)):
@@ -428,24 +463,6 @@ class Server:
             if not (update and (update.chain or update.notices or update.log)):  # or more may wait
                 await _briefly(changed, due_s - clock.time())
 
-    async def _probe(self, presence: Presence) -> None:
-        """Only a volunteer that we have reached at its address may host."""
-        machine, pause_s = presence.enrolment.machine, FIRST_REPROBE_S
-        while machine.role is Role.VOLUNTEER and machine.address:
-            if presence.reachable:
-                await asyncio.sleep(random.uniform(LAST_REPROBE_S / 2, LAST_REPROBE_S))
-            presence.reachable = await self._can_reach(machine)
-            pause_s = FIRST_REPROBE_S if presence.reachable else min(2 * pause_s, LAST_REPROBE_S)
-            await asyncio.sleep(pause_s / 2)
-
-    async def _can_reach(self, machine: Machine) -> bool:
-        try:
-            async with self._probes:
-                (await self._links.dial(machine.address, machine.key, PROBE_TIMEOUT_S)).close()
-        except Unavailable:
-            return False
-        return True
-
 
 @lru_cache(maxsize=2)
 def _encoded_reply(roster: Roster | None, _version: int) -> bytes:
@@ -454,9 +471,11 @@ def _encoded_reply(roster: Roster | None, _version: int) -> bytes:
 
 
 def _to_answer(key: bytes, quarrel: Notice) -> list[Notice]:
-    """A host may deny its partner's word that a check has failed."""
+    """A host may deny its partner's word that a check has failed, and a dealer clear itself."""
     match quarrel:
         case Complaint(Accusation(accused=accused, ground=Ground.FAILED_CHECK)) if accused == key:
+            return [quarrel]
+        case DealersConflict():
             return [quarrel]
     return []
 

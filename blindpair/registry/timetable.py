@@ -13,14 +13,12 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from blindpair.protocol.assignment import MEMBERS, has_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS
 from blindpair.protocol.draw import BROKEN_SHARE
-from blindpair.protocol.enrolment import is_same_but_for_keys
 from blindpair.protocol.roster import Removal, Roster, is_thin
+from blindpair.protocol.routes import CLOSED, OPEN, Reach, Route, Spot, route
 from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
 
@@ -50,7 +48,7 @@ class _Supposed(Roster):
         self.removals = dict.fromkeys(self._by_key.keys() - present, Removal.GONE)
         self.separated = separated
         self._whole_pairs = list(filter(self.allows, self.pairs))
-        self.dealers_by_group = self._group_dealers()
+        self.dealers_by_kind = self.topology.by_kind(filter(self.is_serving, self.dealers))
 
 
 class Timetable:
@@ -73,7 +71,8 @@ class Timetable:
         randomness, self._benched = self._newest.listing.randomness, benched
         self._of_draw = [each for each in rosters if each.listing.randomness == randomness]
         self._age_s = now_s - self._newest.listing.starts_at_s
-        self._waiting = [it.enrolment.machine for it in fit if not _is_listed(self._newest, it)]
+        self._unlisted = [it for it in fit if not _is_listed(self._newest, it)]
+        self._waiting = [it.enrolment.machine for it in self._unlisted]
         # A mirror serves without being listed.
         unhurried = Role.MIRROR, Role.VOLUNTEER
         self._services = {(it.group, it.role) for it in self._waiting if it.role not in unhurried}
@@ -149,7 +148,7 @@ class Timetable:
         """Whether no draw among the volunteers that we would list could have a committee."""
         fit = [each for each in self._fit if each.enrolment.machine.role is Role.VOLUNTEER]
         workers = [each.enrolment.machine for each in fit]
-        hosts = [each.enrolment.machine for each in fit if each.reachable]
+        hosts = [each.enrolment.machine for each in fit if each.reachable or each.outside]
         return len({it.group for it in workers}) < MEMBERS or is_thin(self._rules, hosts, workers)
 
     def _is_committee_back(self) -> bool:
@@ -157,8 +156,8 @@ class Timetable:
         drawn, newest = self._of_draw[0], self._newest
         if not any(drawn.is_seated(each.key) for each in self._waiting) or has_committee(newest):
             return False
-        reached = {each.enrolment.machine.key: each.reachable for each in self._fit}
-        present = {key for key in reached if reached[key] or not drawn.partner(key)}
+        by_key = {each.enrolment.machine.key: each for each in self._fit}
+        present = {key for key, it in by_key.items() if _can_take_its_seat(drawn, it)}
         return has_committee(_Supposed(drawn, present.difference(self._benched), newest.separated))
 
     def _has_lost_judges(self) -> bool:
@@ -177,8 +176,8 @@ class Timetable:
         }
         new = (
             it
-            for it in self._waiting
-            if it.role is Role.VOLUNTEER and not is_same_but_for_keys(it, drawn.machine(it.key))
+            for presence, it in zip(self._unlisted, self._waiting, strict=True)
+            if it.role is Role.VOLUNTEER and not presence.is_as(drawn.machine(it.key))
         )
         changed = Counter([*gone.values(), *(machine.group for machine in new)])
         idle = Counter(gone.get(a) or gone[b] for a, b in drawn.pairs if a in gone or b in gone)
@@ -229,11 +228,17 @@ def _is_widespread(changes_by_group: Counter[str], total: int) -> bool:
     return sum(min(count, math.ceil(enough / 2)) for count in changes_by_group.values()) >= enough
 
 
+def _can_take_its_seat(drawn: Roster, presence: Presence) -> bool:
+    """A host that has become harder to reach may no longer link with its partner."""
+    key = presence.enrolment.machine.key
+    if not (partner := drawn.partner(key)):
+        return True
+    spot = OPEN if presence.reachable else Spot(Reach.PUNCHABLE) if presence.outside else CLOSED
+    return route(spot, drawn.topology.spot(partner)) is not Route.FORWARD
+
+
 def _is_listed(roster: Roster, presence: Presence) -> bool:
-    machine = presence.enrolment.machine
-    if not roster.is_serving(machine.key):
+    key = presence.enrolment.machine.key
+    if not roster.is_serving(key):
         return False
-    listed = roster[machine.key]
-    if not (presence.reachable or listed.address):
-        machine = replace(machine, address="")
-    return is_same_but_for_keys(listed, machine) and presence.can_open_as(listed)
+    return presence.is_as(roster[key]) and presence.can_open_as(roster[key])

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
-from blindpair.protocol.config import Config, Name, Role, group_of
+from blindpair.protocol.config import Address, Config, Name, Role, group_of
 from blindpair.protocol.draw import Past, draw, group_cap, renew
 from blindpair.protocol.enrolment import (
     MAX_SERVICES_PER_GROUP,
@@ -24,9 +24,11 @@ from blindpair.protocol.enrolment import (
     Enrolment,
     check_enrolment,
 )
+from blindpair.protocol.forwarders import name_forwarders
 from blindpair.protocol.log import witnesses
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
 from blindpair.protocol.standing import HOST_PRICE
+from blindpair.protocol.veils import veil, veil_outside
 from blindpair.registry.agenda import Agenda, agreed_publication
 
 T = TypeVar("T")
@@ -38,6 +40,7 @@ MAX_VOTE_BYTES = (
 
 _Keys = tuple[Bytes32, ...]
 _Pairs = tuple[tuple[Bytes32, Bytes32], ...]
+_Addresses = tuple[tuple[Bytes32, Address], ...]
 _AT_MOST_ONE = Meta(max_length=1)
 
 
@@ -64,6 +67,8 @@ class Vote(Message):
     newcomers: _Keys = ()  # the volunteers that had none
     renewal: Annotated[tuple[Renewal, ...], _AT_MOST_ONE] = ()  # unless a new draw is due
     working: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # how many pairs the load needs
+    mapped: _Addresses = ()  # of those reachable, if at another than they enrolled
+    outside: _Addresses = ()  # of those that can be punched through
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -98,27 +103,59 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     needed = max(len(votes) - config.majority + 1, min(2, config.majority - 1))
     barred = _told(config, [vote.evicted_mirrors for vote in votes])
     resting = dict(_told(config, ([rest[:2] for rest in vote.resting] for vote in votes)))
+    seen = _seen(votes, needed)
     machines = tuple(
         machine
-        for machine in _machines(votes, needed)
+        for machine in _machines(votes, seen, needed)
         if not (machine.role is Role.MIRROR and machine.operator in barred)
         and not (machine.role is Role.VOLUNTEER and machine.key in resting)
     )
+    punched = _agreed([vote.outside for vote in votes], needed)
+    hidden = (each.key for each in machines if _is_hidden(each) and each.key in punched)
+    outside = veil_outside({key: (seen[key].invitation, punched[key]) for key in hidden})
     if renewals := _told(config, [vote.renewal for vote in votes]):
         kept = renewals[0]
         seated = {*kept.dealers, *(key for pair in kept.pairs for key in pair)}
         machines = tuple(m for m in machines if m.key in seated or m.role is not Role.VOLUNTEER)
-        places = renew(rules, machines, randomness, (kept.pairs, kept.dealers), set(kept.bound))
+        seats = kept.pairs, kept.dealers
+        places = renew(rules, machines, randomness, seats, set(kept.bound), outside)
         randomness, expires_at_s, cap = kept.randomness, kept.expires_at_s, kept.group_cap
     else:
         past = _past(config, votes, resting, {machine.key for machine in machines})
         former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
-        places = draw(rules, machines, randomness, former, past)
+        places = draw(rules, machines, randomness, former, past, outside)
         cap = group_cap(rules, machines, past)
         expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
     working = sorted(sum(vote.working) for vote in votes)[-needed]
     dates = opening.at_s, expires_at_s
-    return Listing(opening.epoch, *dates, randomness, publication, machines, *places, working, cap)
+    return Listing(
+        opening.epoch,
+        *dates,
+        randomness,
+        publication,
+        machines,
+        *places,
+        working,
+        cap,
+        tuple((at, outside[each.key]) for at, each in enumerate(machines) if each.key in outside),
+        # A renewal's randomness is known, so whoever left could choose the forwarders by it.
+        name_forwarders(machines, agenda.randomness(), places, outside),
+    )
+
+
+def _is_hidden(machine: Machine) -> bool:
+    return machine.role is Role.VOLUNTEER and not machine.address
+
+
+def _agreed(findings: Iterable[Iterable[tuple[bytes, str]]], needed: int) -> dict[bytes, str]:
+    """The address at which so many registries have found each machine, if there is one."""
+    counts = Counter(each for found in findings for each in dict(found).items())
+    return {key: address for (key, address), count in counts.items() if count >= needed}
+
+
+def _dialled(vote: Vote) -> Iterable[tuple[bytes, str]]:
+    addresses = {it.machine.key: it.machine.address for it in vote.enrolments} | dict(vote.mapped)
+    return ((key, addresses[key]) for key in vote.reachable if key in addresses)
 
 
 def _told(config: Config, words: Iterable[Iterable[T]]) -> list[T]:
@@ -144,19 +181,25 @@ def _past(
     )
 
 
-def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:
+def _seen(votes: Sequence[Vote], needed: int) -> dict[bytes, Enrolment]:
     sightings: dict[bytes, list[Enrolment]] = defaultdict(list)
     for vote in votes:
         for enrolment in vote.enrolments:
             sightings[enrolment.machine.key].append(enrolment)
-    seen = [_likeliest(each) for _, each in sorted(sightings.items()) if len(each) >= needed]
-    reached = Counter(key for vote in votes for key in vote.reachable)
-    return tuple(
-        replace(machine, address="")
-        if machine.role is Role.VOLUNTEER and reached[machine.key] < needed
-        else machine
-        for machine in _within_roster(_with_judges(list(_within_limits(seen)), votes, needed))
-    )
+    return {key: _likeliest(it) for key, it in sorted(sightings.items()) if len(it) >= needed}
+
+
+def _machines(
+    votes: Sequence[Vote], seen: Mapping[bytes, Enrolment], needed: int
+) -> tuple[Machine, ...]:
+    reached = _agreed(map(_dialled, votes), needed)
+    machines = [
+        replace(it, address=veil(seen[it.key].invitation, reached.get(it.key, "")))
+        if it.role is Role.VOLUNTEER
+        else it
+        for it in _within_limits(seen.values())
+    ]
+    return tuple(_within_roster(_with_judges(machines, votes, needed)))
 
 
 def _with_judges(machines: list[Machine], votes: Sequence[Vote], needed: int) -> list[Machine]:

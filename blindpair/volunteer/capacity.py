@@ -28,6 +28,7 @@ from blindpair.protocol.envelopes import NONCE_BYTES, Seat, Terms
 from blindpair.protocol.lengths import always_whole
 from blindpair.protocol.needs import MOST, Means, Need, first_need
 from blindpair.volunteer.channels import TICK_S, Channel, Context, Peer, Request, partner_in
+from blindpair.volunteer.limits import FORWARDING_SHARE
 from blindpair.volunteer.memory import Memory
 from blindpair.volunteer.pace import Promise
 
@@ -43,6 +44,7 @@ PREPARING_SHARE = 1 / 3  # of the processor while a model is prepared, and so of
 _REQUESTS_PER_CORE = 48
 _MOST_CORES_WORTH = 1.25  # hosting has one thread, so a second core takes over only the dealing
 _PREPROCESSING_MBIT_S = 1.0  # 8.2 MB in 65 s
+_FORWARDED_MBIT_S = 1.15  # the same, with its packets' headers
 _FRAMES_MBIT_S = 0.4  # 3.1 MB each way
 # These two only size the offer. What keeps the limit is the count in `memory.py`.
 _IDLE_MB = 135
@@ -56,6 +58,7 @@ class Capacity:
     tokens: int = 0  # in all the answers that it hosts at once; 0 for no limit but the seats
     each_s: float = 0.0  # that a hosted request adds to a token's time, on an undisturbed machine
     means: tuple[Means, ...] = ()  # none for no limit but the seats
+    streams: int | None = None  # that it can forward; None for no limit
 
     @property
     def usual_answers(self) -> int:
@@ -96,6 +99,11 @@ def capacity_for(
     if count < 1 and dearer == 1:
         raise BadInput("these limits on cores, memory and bandwidth leave room for no request")
     return Capacity(max(count, 1), max(count, 1))
+
+
+def streams_for(upload_mbit_s: float, dearer: float) -> int | None:
+    streams = FORWARDING_SHARE * upload_mbit_s / (_FORWARDED_MBIT_S * dearer)
+    return max(1, int(streams)) if streams < math.inf else None
 
 
 MAX_USES = 2**16
@@ -323,6 +331,8 @@ class Advertiser:
             memory_kb=min(MOST, self.memory.left_for(gateway) // KB) if self.memory else MOST,
             owed_s=self._owed_s(gateway),
             means=self._means(),
+            # We cannot see whose attempts we forward for, so each gateway gets an equal part.
+            forwarding=(streams := self.capacity.streams) and math.ceil(streams / sharers),
         )
 
     def _owed_s(self, gateway: Channel) -> tuple[int, int]:

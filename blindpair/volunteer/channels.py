@@ -37,7 +37,7 @@ class Clock:
     def __init__(self, monotonic: Callable[[], float]) -> None:
         self._monotonic = monotonic
         self._ticked_at_s = monotonic()
-        self._counted_s = 0.0
+        self._counted_s, self._woke_at_s = 0.0, -math.inf
 
     def now_s(self) -> float:
         return self._counted_s + min(self._monotonic() - self._ticked_at_s, _LONGEST_TICK_S)
@@ -46,7 +46,14 @@ class Clock:
         """For our own signs of life. Others judge us by clocks that have not stood still."""
         return self._monotonic()
 
+    @property
+    def woke_at_s(self) -> float:
+        """The last time that we had stood still for so long that our peers gave up on us."""
+        has_slept = self._monotonic() - self._ticked_at_s > SILENCE_S + _LONGEST_TICK_S
+        return self.now_s() if has_slept else self._woke_at_s
+
     def tick(self) -> None:
+        self._woke_at_s = self.woke_at_s
         self._counted_s, self._ticked_at_s = self.now_s(), self._monotonic()
 
 
@@ -54,19 +61,19 @@ class Peer(enum.IntEnum):
     """What the other end is to us. One machine may be several of these at once."""
 
     GATEWAY = enum.auto()
-    HOST_A = enum.auto()  # our partner, who dials us
-    HOST_B = enum.auto()  # our partner, whom we dial
+    HOST_A = enum.auto()  # our partner, who calls us
+    HOST_B = enum.auto()  # our partner, whom we call
     DEALER = enum.auto()  # it sends us preprocessing
     FED_HOST = enum.auto()  # we send it preprocessing
 
 
 PARTNERS = (Peer.HOST_A, Peer.HOST_B)
-DIALLED = (Peer.GATEWAY, Peer.HOST_B, Peer.FED_HOST)
 
 
 class Channel(NamedTuple):
     peer: Peer
     key: bytes
+    via: bytes = b""  # the forwarder, if a dealer and its host need one
 
 
 def partner_in(roster: Roster, key: bytes) -> Channel | None:
@@ -103,6 +110,9 @@ class Outbox(Protocol):
 
     def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
         """By way of the registries. `then` is told whether they hear that partner."""
+
+    def summon(self, dealer: bytes, then: Callable[[], None]) -> None:
+        """Have the registries tell it to link to us. `then` is called only if they hear it."""
 
     def step_out(self, for_s: float) -> None:
         """Ask to be taken off the roster, and to be listed again after so long."""
@@ -206,6 +216,7 @@ class Request:
     seat: Seat
     gateway: Channel
     started_at_s: float
+    forwarder: bytes = b""  # of our side's preprocessing, if it needs one
 
     @property
     def terms(self) -> Terms:
@@ -228,8 +239,8 @@ class Request:
         """The link that carries the preprocessing, from whichever end we are."""
         committee, side = self.terms.committee, self.seat.side
         if self.seat.is_host:
-            return Channel(Peer.DEALER, committee.dealers[side])
-        return Channel(Peer.FED_HOST, committee.hosts[side])
+            return Channel(Peer.DEALER, committee.dealers[side], self.forwarder)
+        return Channel(Peer.FED_HOST, committee.hosts[side], self.forwarder)
 
     @cached_property
     def partner(self) -> Channel:
@@ -239,6 +250,12 @@ class Request:
     @property
     def channels(self) -> list[Channel]:
         return [self.gateway, self.feed, *([self.partner] if self.seat.is_host else [])]
+
+
+def forwarder_of(directory: Directory, terms: Terms, seat: Seat) -> bytes:
+    """For that seat's preprocessing, if it needs one. A lawful committee then has one."""
+    host, dealer = terms.committee.hosts[seat.side], terms.committee.dealers[seat.side]
+    return directory.forwarder_between(host, dealer, terms.epoch) or b""
 
 
 class End(Protocol):

@@ -5,15 +5,24 @@ what no third party can bring about. A gateway can withhold an envelope or cance
 neither leads to any notice.
 """
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Collection, Container
+from dataclasses import dataclass
 
 from blindpair.base.codec import encode
 from blindpair.protocol.dispatch import Tell
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Accusation, Complaint, Ground, Logged, complain, deny
+from blindpair.protocol.routes import Route
 from blindpair.volunteer.channels import Channel, Context, Peer, Request
 
 _DRAW_S = 10  # by which a listing's date may come before the start of a machine that is new in it
+
+
+@dataclass
+class _Summons:
+    stall: Accusation
+    due_s: float
+    is_delivered: bool = False
 
 
 class Complaints:
@@ -26,6 +35,12 @@ class Complaints:
         self._denied: set[Accusation] = set()
         self._stalls: dict[Accusation, float] = {}  # when each is due
         self._unlinked: dict[Accusation, Channel] = {}  # of those that a link would undo
+        self._summoned: dict[Channel, _Summons] = {}
+
+    @property
+    def awaited(self) -> Collection[Channel]:
+        """The dealers that we will complain of unless they link, so we must let them."""
+        return self._summoned.keys()
 
     def has_caught(self, members: tuple[bytes, ...]) -> bool:
         """We refuse such a machine at once, whatever the gateways and registries do."""
@@ -43,25 +58,40 @@ class Complaints:
         self._make(Accusation(epoch, self._key, partner, ground, request.id, dealers))
 
     def of_stall(self, request: Request, suspect: Seat) -> None:
-        """This waits until the registries would have noticed a machine that has simply gone."""
-        rules = self._directory.config.rules
-        due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
-        self._stalls.setdefault(self._stall(request, suspect), due_s)
+        """A forwarder can make any dealer seem silent, so there is none on a forwarded link."""
+        is_forwarded = request.forwarder and not (request.seat.is_host and suspect.is_host)
+        if not is_forwarded and self._was_awake_for(request):
+            self._stalls.setdefault(self._stall(request, suspect), self._due_s())
 
     def of_absence(self, request: Request) -> None:
-        """The link to our partner, or to the host that we deal for, has not come up.
+        """The link to our partner has not come up. That is a stall, unless it soon does."""
+        self._await_link(request, request.partner_seat, request.partner)
 
-        That is a stall, unless it soon does. A host says nothing of an absent dealer, since a
-        gateway could bring that about by withholding an envelope.
+    def of_absent_host(self, request: Request) -> None:
+        """Likewise, if we only had to dial it: it shakes hands even without its envelope.
+
+        A hidden host must dial too, which it does only once a gateway has given it the envelope.
         """
-        suspect = request.partner_seat if request.seat.is_host else request.host_seat
-        if (stall := self._stall(request, suspect)) not in self._stalls:
-            self._unlinked[stall] = request.partner if request.seat.is_host else request.feed
-            self.of_stall(request, suspect)
+        if self._is_host_dialled(request):
+            self._await_link(request, request.host_seat, request.feed)
 
-    def note_link(self, host: Channel) -> None:
+    def of_absent_dealer(self, request: Request) -> None:
+        """A hidden host's dealer cannot report it. So the host has the registries tell the dealer
+        to link, envelope or not, and only a link that still does not come is a stall."""
+        if request.forwarder or self._is_host_dialled(request) or request.feed in self._summoned:
+            return
+        stall = self._stall(request, request.dealer_seat)
+        summons = self._summoned[request.feed] = _Summons(stall, self._due_s())
+
+        def note_delivery() -> None:
+            summons.is_delivered, summons.due_s = True, self._due_s()
+
+        self._context.outbox.summon(stall.accused, note_delivery)
+
+    def note_link(self, feed: Channel) -> None:
         """It may be closed again, as unused, before the stall is due."""
-        for stall in [each for each, link in self._unlinked.items() if link == host]:
+        self._summoned.pop(feed, None)
+        for stall in [each for each, link in self._unlinked.items() if link == feed]:
             del self._stalls[stall], self._unlinked[stall]
 
     def publish(self, notice: Logged) -> None:
@@ -89,6 +119,25 @@ class Complaints:
         ground = Ground.SILENT_PARTNER if suspect.is_host else Ground.SILENT_DEALER
         return self._accusation(request, suspect, ground)
 
+    def _due_s(self) -> float:
+        """A stall waits until the registries would have noticed a machine that has simply gone."""
+        rules = self._directory.config.rules
+        return self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
+
+    def _was_awake_for(self, request: Request) -> bool:
+        """Whoever seems to have fallen silent while we slept has only given up on us."""
+        return request.started_at_s >= self._context.clock.woke_at_s
+
+    def _is_host_dialled(self, request: Request) -> bool:
+        committee, side = request.terms.committee, request.seat.side
+        route, _ = self._directory.direct_route(committee.dealers[side], committee.hosts[side])
+        return route is Route.DIAL and not request.forwarder
+
+    def _await_link(self, request: Request, suspect: Seat, link: Channel) -> None:
+        stall = self._stall(request, suspect)
+        if stall not in self._stalls and self._was_awake_for(request):
+            self._unlinked[stall], self._stalls[stall] = link, self._due_s()
+
     def _make(self, accusation: Accusation) -> None:
         if accusation in self._made:
             return
@@ -98,6 +147,11 @@ class Complaints:
         self.publish(complain(self._context.signer, accusation))
 
     def _send_stalls(self) -> None:
+        for dealer, summons in list(self._summoned.items()):
+            if summons.due_s <= self._context.clock.now_s():
+                del self._summoned[dealer]
+                if summons.is_delivered:
+                    self._stalls[summons.stall] = summons.due_s
         for stall, due_s in list(self._stalls.items()):
             if due_s <= self._context.clock.now_s():
                 del self._stalls[stall]

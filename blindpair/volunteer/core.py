@@ -35,6 +35,7 @@ from blindpair.volunteer.channels import (
     Peer,
     Request,
     Watch,
+    forwarder_of,
     partner_in,
 )
 from blindpair.volunteer.complaints import Complaints
@@ -112,6 +113,8 @@ class Volunteer:
             self._advertiser.memory = Memory(equipment.lent, *held)
         self._standing: set[Channel] = set()
         self._linger_until_s: dict[Channel, float] = {}
+        self.take_summons = self._dealing.take_summons
+        self.take_dealers_conflict = self._disputes.take_dealers_conflict
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
@@ -127,10 +130,14 @@ class Volunteer:
 
     def channels(self) -> set[Channel]:
         """The links that the roster and the manifests call for. No other is dialled or let in."""
+        return self.sought().union(self._linger_until_s)
+
+    def sought(self) -> set[Channel]:
+        """Those of them that are worth making, and not only keeping."""
         in_use = (request.channels for request in self._requests.values())
         # A partner that has fallen silent on purpose would otherwise keep our engine's seats.
         standing = {it for it in self._standing if not self._complaints.has_caught((it.key,))}
-        return standing.union(self._linger_until_s, *in_use)
+        return standing.union(self._dealing.summoners, self._complaints.awaited, *in_use)
 
     def read_directory(self) -> None:
         self._standing = set(_standing_channels(self._directory, self._own.signer.public))
@@ -271,7 +278,8 @@ class Volunteer:
             self._outbox.send(gateway, Ended(manifest, refusal))
             return
         model, now_s = self._own.models[terms.model], self._clock.now_s()
-        request = Request(manifest, part.manifest, model, part.seat, gateway, now_s)
+        via = forwarder_of(self._directory, terms, part.seat)
+        request = Request(manifest, part.manifest, model, part.seat, gateway, now_s, via)
         self._requests[manifest], secrets = request, self._own.sealing_secrets.values()
         with self._confined_to_request(request):
             if request.seat.is_host:
@@ -375,7 +383,9 @@ def _is_lawful(directory: Directory, terms: Terms) -> bool:
         check_committee(roster, terms.committee)
     except PeerFault:
         return False
-    return not any(directory.verdict_on(roster[key]) for key in terms.committee.members)
+    members = terms.committee.members
+    is_fed = roster.topology.can_feed(members, directory.newest)
+    return is_fed and not any(directory.verdict_on(roster[key]) for key in members)
 
 
 def _standing_channels(directory: Directory, key: bytes) -> Iterator[Channel]:

@@ -1,12 +1,15 @@
 """The dealer's half of a volunteer: each request's preprocessing, as far ahead as its host asks."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from blindpair.mpc.dealer import Chunk
 from blindpair.protocol.committee_messages import Preprocessing, Ready, Stop, Want
 from blindpair.protocol.dispatch import Outcome
-from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Request
+from blindpair.protocol.heartbeat import SUMMONS_S
+from blindpair.protocol.log import witnesses
+from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
 from blindpair.volunteer.complaints import Complaints
 
 
@@ -43,6 +46,19 @@ class Dealing:
     def __init__(self, context: Context, complaints: Complaints) -> None:
         self._context, self._complaints = context, complaints
         self._deals: dict[bytes, Deal] = {}  # in the order of their turns
+        self._summoned_until_s: dict[tuple[bytes, bytes], float] = {}  # by host and registry
+
+    @property
+    def summoners(self) -> list[Channel]:
+        """One registry's word is not enough, or it could have all volunteers flood any one."""
+        words = Counter(host for host, _ in self._summoned_until_s)
+        enough = witnesses(self._context.directory.config)
+        return [Channel(Peer.FED_HOST, host) for host, count in words.items() if count >= enough]
+
+    def take_summons(self, host: bytes, registry: bytes) -> None:
+        """That host has an envelope that names us. A link shows it that we are not at fault."""
+        if any(roster.partner(host) for roster in self._context.directory.rosters.values()):
+            self._summoned_until_s[host, registry] = self._context.clock.now_s() + SUMMONS_S
 
     def start(self, request: Request, master: bytes) -> None:
         context, host = self._context, request.feed
@@ -90,9 +106,10 @@ class Dealing:
 
     def tick(self) -> None:
         now_s = self._context.clock.now_s()
+        summonses = self._summoned_until_s.items()
+        self._summoned_until_s = {word: at_s for word, at_s in summonses if now_s < at_s}
         for deal in list(self._deals.values()):
             is_overdue = now_s - deal.request.started_at_s > ARRIVAL_S
             if is_overdue and deal.host not in self._context.watch:
-                # A host shakes hands even without its envelope, so no gateway has done this.
-                self._complaints.of_absence(deal.request)
+                self._complaints.of_absent_host(deal.request)
                 self._context.end(deal.request, Outcome.SILENT, deal.request.host_seat)

@@ -34,7 +34,7 @@ from blindpair.protocol.evidence import (
     ViewedInput,
     Witness,
 )
-from blindpair.protocol.notices import ConflictNotice
+from blindpair.protocol.notices import ConflictNotice, DealersConflict
 from blindpair.volunteer.channels import Channel, Context, Request, Submission
 from blindpair.volunteer.complaints import Complaints
 
@@ -133,6 +133,11 @@ class Disputes:
             charge = DealerCharge(part.request.manifest, contradiction.signed_digests)
             charge.check()
             self._submit(part, charge, lambda _: iter([encode(Seed(part.master))]))
+
+    def take_dealers_conflict(self, conflict: DealersConflict) -> None:
+        """From a registry, since a forwarder may have kept our host's word of it from us."""
+        if it := self.request(conflict.manifest.id()):
+            self.take_contradiction(it.feed, Contradiction(it.id, conflict.signed_digests))
 
     def take_dispute(self, dispute: Dispute) -> None:
         """Raises `PeerFault` if the gateway has sent something that is no proof."""

@@ -70,6 +70,16 @@ class EvidenceSender:
 
         self._start(post)
 
+    def summon(self, dealer: bytes, then: Callable[[], None]) -> None:
+        async def post() -> None:
+            try:
+                await self._member.follower.summon(dealer)
+            except Unavailable:
+                return
+            then()
+
+        self._start(post)
+
     def close(self) -> None:
         for task in self._errands:
             task.cancel()

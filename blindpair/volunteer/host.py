@@ -230,6 +230,7 @@ class Hosting:
         return Tokens.signed_together(self._context.signer, drafts)
 
     def greet_dealer(self, dealer: Channel) -> None:
+        self._complaints.note_link(dealer)
         for hosted in self._hosted.values():
             if hosted.dealer == dealer:
                 hosted.ask_dealer()
@@ -263,9 +264,16 @@ class Hosting:
 
     def tick(self) -> None:
         for hosted in list(self._hosted.values()):
+            self._note_absent_dealer(hosted.request)
             excused_until_s = self._excused_until_s.get(hosted.partner, 0.0)
             if (suspect := hosted.late_member(excused_until_s)) is not None:
                 self._give_up(hosted, Outcome.SILENT, suspect)
+
+    def _note_absent_dealer(self, request: Request) -> None:
+        """Well before we would give up, since whoever does so first has the request cancelled."""
+        is_late = self._context.clock.now_s() - request.started_at_s > ARRIVAL_S / 2
+        if is_late and request.feed not in self._context.watch:
+            self._complaints.of_absent_dealer(request)
 
     def _conclude(self, event: Event) -> None:
         """Blame is pursued even if the request has ended here, or a liar could sign and quit."""

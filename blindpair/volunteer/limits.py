@@ -9,6 +9,9 @@ from collections.abc import Callable
 from blindpair.volunteer.channels import PARTNERS, Peer
 
 _BYTES_PER_MBIT = 125_000 * 0.93  # the rest goes on headers, acknowledgements and rosters
+FORWARDING_SHARE = 0.5
+"""Of the upload. The rest is for our own work, or two accomplices could make us stall at it."""
+
 _BURST_S = 0.25
 _UPLOAD_BURST_S = 0.01  # for so long two chunks may leave together, at twice the rate
 # Frames are small and urgent, so they wait only for a debt that preprocessing alone cannot run up.

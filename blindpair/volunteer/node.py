@@ -23,7 +23,8 @@ from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.net.sealing_keys import erase_lasting_keys
 from blindpair.protocol.config import Config, Role, model_to_run
-from blindpair.volunteer.capacity import USUAL_JOB, Capacity, capacity_for, dearness
+from blindpair.protocol.heartbeat import Prompt, Summoned
+from blindpair.volunteer.capacity import USUAL_JOB, Capacity, capacity_for, dearness, streams_for
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
 from blindpair.volunteer.limits import Throttle
@@ -33,6 +34,7 @@ from blindpair.volunteer.pace import time_a_token
 from blindpair.volunteer.preparing import Pacer
 from blindpair.volunteer.switchboard import Switchboard
 from blindpair.volunteer.threads import MOST_CORES, Threads
+from blindpair.volunteer.whereabouts import Whereabouts
 
 _OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
 _TRIM_AT_SHARE = 0.85
@@ -41,12 +43,16 @@ _WARMING_UP = threading.Lock()  # after a restart, two configurations may be pre
 
 
 class Settings(MemberSettings, kw_only=True):
-    """What the owner lends. With no `listen` and `address`, as behind NAT, it only deals."""
+    """What the owner lends. It can host even if nobody can dial it."""
 
     cores: float = 1.0
     memory_mb: int = 1500
     download_mbit_s: float = 500.0
     upload_mbit_s: float = 100.0
+    # It asks a home's router to pass calls on to `listen`, so that the machine can host beside any
+    # other, and forward. It is off because it opens a port in someone's home. Turn it on if the
+    # router's owner agrees. See journal/private-addresses.md.
+    open_router: bool = False
     # `seats` and `tokens` fix the capacity, for trials; the gain was not measured. They are off
     # because `seats` also lifts the owner's limits. Set them only in a trial. For how many, see
     # journal/a-volunteers-overhead.md.
@@ -66,7 +72,10 @@ class Settings(MemberSettings, kw_only=True):
         if self.seats > 0:
             return Capacity(self.seats, self.seats, self.tokens)
         limits = (self.usable_cores, self.memory_mb, self.download_mbit_s, self.upload_mbit_s)
-        return capacity_for(*limits, dearness(model) if model else 1)
+        dearer = dearness(model) if model else 1
+        return replace(
+            capacity_for(*limits, dearer), streams=streams_for(self.upload_mbit_s, dearer)
+        )
 
     def throttle(self) -> Throttle:
         limits = (self.cores, self.download_mbit_s, self.upload_mbit_s)
@@ -101,10 +110,18 @@ class Node:
         )
         throttle = settings.throttle()
         self._threads = Threads(settings.usable_cores, throttle)
-        self._switchboard = Switchboard(member, equipment, throttle, self._threads)
+        self.whereabouts = Whereabouts(member, settings.listen, open_router=settings.open_router)
+        self._switchboard = Switchboard(
+            member, equipment, throttle, self._threads, self.whereabouts
+        )
         self.core = self._switchboard.core
         member.follower.fullness = self.core.fullness
-        self.was_reached = False  # by a registry, at our address
+        member.follower.on_prompt = self._take_prompt
+        member.follower.on_dealers_conflict = self.core.take_dealers_conflict
+
+    @property
+    def forwarded_bytes(self) -> int:
+        return self._switchboard.forwarding.forwarded_bytes
 
     def hosting(self) -> frozenset[bytes]:
         """The manifests of the requests that this machine holds shares of now."""
@@ -123,12 +140,14 @@ class Node:
             stack.callback(gc.unfreeze)  # or this node and its seeds would outlive a pause
             stack.callback(self._threads.close)
             if listen := self._settings.listen:
-                serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)
+                board = self._switchboard
+                serving = self.member.links.serve(listen, board.accept, board.slots)
                 await stack.enter_async_context(serving)
             await stack.enter_async_context(
                 belong(self.member, self._settings.metrics_listen, self._prepare)
             )
             await stack.enter_async_context(background(self._switchboard.run(), self._trim_heap()))
+            await stack.enter_async_context(background(self.whereabouts.run()))
             try:
                 await asyncio.Event().wait()
             finally:
@@ -173,9 +192,11 @@ class Node:
         self.core.limit_to(model.digest, capacity)
         self._models[model.digest] = model
 
-    async def _accept(self, link: Link) -> None:
-        self.was_reached |= any(link.peer == each.key for each in self.member.config.registries)
-        await self._switchboard.accept(link)
+    def _take_prompt(self, session: Link, prompt: Prompt) -> None:
+        if isinstance(prompt, Summoned):
+            self._switchboard.take_summons(prompt.host, session.peer)
+        else:
+            self.whereabouts.hear(session, prompt)
 
     async def _trim_heap(self) -> None:
         """The GNU C library keeps freed preprocessing for itself, unless it is told to give it

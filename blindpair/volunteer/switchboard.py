@@ -20,23 +20,23 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.links import MAX_FRAME_BYTES, Link
 from blindpair.net.member import Member, background
 from blindpair.net.slots import SlotScheduler
-from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
+from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, decode_hello
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import ConflictNotice, Logged
-from blindpair.volunteer.channels import DIALLED, PARTNERS, TICK_S, Channel, Peer, Submission
+from blindpair.volunteer.calling import Caller, channel_of
+from blindpair.volunteer.channels import PARTNERS, TICK_S, Channel, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
 from blindpair.volunteer.dealer import Order
 from blindpair.volunteer.evidence import EvidenceSender
+from blindpair.volunteer.forwarding import Forwarding
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.threads import Threads
+from blindpair.volunteer.whereabouts import Whereabouts
 
 _FIRST_REDIAL_S = 0.1
 _LAST_REDIAL_S = 1.0
-_HELLO_BYTES = 16
+_HELLO_BYTES = 64
 _HELLO_TIMEOUT_S = 10.0
-# TCP retransmits about 7 s and 14 s into a cut. Giving up between the two would only lose the work
-# that goes on meanwhile, with no chance to learn that the cut has healed.
-_GATEWAY_CUT_OFF_S = 15.0
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
 _SMALL_FRAME_BYTES = 2**14
 _SEND_MUCH = (Peer.DEALER, *PARTNERS)
@@ -53,11 +53,19 @@ _RECEIVED = Counter("volunteer_received_bytes", "Bytes of messages, by their sen
 
 class Switchboard:
     def __init__(
-        self, member: Member, equipment: Equipment, throttle: Throttle, threads: Threads
+        self,
+        member: Member,
+        equipment: Equipment,
+        throttle: Throttle,
+        threads: Threads,
+        whereabouts: Whereabouts,
     ) -> None:
         self.core = Volunteer(equipment, member.follower.directory, self)
         self._member, self._throttle, self._threads = member, throttle, threads
         self.slots = SlotScheduler()
+        self._caller = Caller(member, whereabouts, self.slots)
+        directory = member.follower.directory
+        self.forwarding = Forwarding(member.signer.public, directory, throttle, self.slots)
         self._links: dict[Channel, Link] = {}
         self._dialling: set[Channel] = set()
         self._news = asyncio.Event()  # the core may want other links now
@@ -66,7 +74,7 @@ class Switchboard:
 
     @property
     def is_drained(self) -> bool:
-        return self.core.is_drained and not self._evidence
+        return self.core.is_drained and self.forwarding.is_idle and not self._evidence
 
     def send(self, channel: Channel, message: Message | bytes) -> None:
         if link := self._links.get(channel):
@@ -90,6 +98,13 @@ class Switchboard:
     def pass_on(self, partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
         self._evidence.pass_on(partner, letter, then)
 
+    def summon(self, dealer: bytes, then: Callable[[], None]) -> None:
+        self._evidence.summon(dealer, then)
+
+    def take_summons(self, host: bytes, registry: bytes) -> None:
+        self.core.take_summons(host, registry)
+        self._announce()
+
     def step_out(self, for_s: float) -> None:
         self._member.follower.away_until_s = time.monotonic() + for_s
 
@@ -99,8 +114,8 @@ class Switchboard:
             async with background(*jobs), asyncio.TaskGroup() as diallers:
                 while True:
                     news = self._news
-                    for channel in self.core.channels() - self._dialling:
-                        if channel.peer in DIALLED:
+                    for channel in self.core.sought() - self._dialling:
+                        if self._caller.must_dial(channel):
                             self._dialling.add(channel)
                             diallers.create_task(self._keep_dialling(channel))
                     await news.wait()
@@ -108,7 +123,10 @@ class Switchboard:
     async def accept(self, link: Link) -> None:
         await self._member.follower.identify(link.peer)
         hello = decode_hello(await link.receive(_HELLO_TIMEOUT_S, _HELLO_BYTES))
-        channel = Channel(Peer.HOST_A if hello.is_partner else Peer.DEALER, link.peer)
+        if hello.beyond:
+            await self.forwarding.serve(link, hello)
+            return
+        channel = channel_of(hello, link.peer)
         # The caller may have had its roster, or its envelope, a moment before us.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SILENCE_S):
@@ -117,6 +135,8 @@ class Switchboard:
         if channel in self.core.channels():
             if hello.is_partner:
                 link.leave_slots()
+            if hello.is_calling_back:
+                link.post(b"")
             await self._converse(channel, link)
 
     async def _tick(self) -> None:
@@ -147,38 +167,30 @@ class Switchboard:
 
     async def _keep_dialling(self, channel: Channel) -> None:
         pause_s = _FIRST_REDIAL_S
-        while channel in self.core.channels():
+        while channel in self.core.sought() and self._caller.must_dial(channel):
             started_at_s = time.monotonic()
-            with contextlib.suppress(BlindpairError):
-                await self._dial(channel)
+            if channel not in self._links:  # as it is, if an earlier roster had the peer dial
+                with contextlib.suppress(BlindpairError), await self._caller.dial(channel) as link:
+                    await self._converse(channel, link)
             has_lasted = time.monotonic() - started_at_s > _LAST_REDIAL_S
             pause_s = _FIRST_REDIAL_S if has_lasted else min(2 * pause_s, _LAST_REDIAL_S)
             await asyncio.sleep(random.uniform(pause_s / 2, pause_s))
         self._dialling.remove(channel)
-
-    async def _dial(self, channel: Channel) -> None:
-        machine = await self._member.follower.identify(channel.key)
-        slots = self.slots if channel.peer is Peer.FED_HOST else None
-        dialling = self._member.links.dial(machine.address, channel.key, slots=slots)
-        with await dialling as link:
-            if channel.peer is Peer.GATEWAY:
-                link.break_if_unacknowledged(_GATEWAY_CUT_OFF_S)
-            else:
-                link.post(encode(Hello(is_partner=channel.peer is Peer.HOST_B)))
-            feeders = [self._feed(channel, link)] if channel.peer is Peer.FED_HOST else []
-            async with background(*feeders):
-                await self._converse(channel, link)
 
     async def _converse(self, channel: Channel, link: Link) -> None:
         if channel in self._links:
             self.core.disconnect(channel)  # the peer has started afresh
         self._links[channel] = link
         self.core.connect(channel)
+        feeders = [self._feed(channel, link)] if channel.peer is Peer.FED_HOST else []
         try:
-            await self._read(channel, link)
+            async with background(*feeders):
+                await self._read(channel, link)
         finally:
             if self._links.get(channel) is link:
                 self.core.disconnect(channel)
+            if channel not in self._links:
+                self._demand.pop(channel, None)
 
     async def _read(self, channel: Channel, link: Link) -> None:
         received = _RECEIVED.labels(channel.peer.name.lower())
@@ -213,14 +225,11 @@ class Switchboard:
 
     async def _feed(self, host: Channel, link: Link) -> None:
         """One chunk at a time, so that a slow host fills no more than its own link's buffer."""
-        try:
-            while True:
-                await self._demand[host].wait()
-                self._demand[host].clear()
-                while order := self.core.next_order(host):
-                    await self._fill(order, link)
-        finally:
-            self._demand.pop(host, None)
+        while True:
+            await self._demand[host].wait()
+            self._demand[host].clear()
+            while order := self.core.next_order(host):
+                await self._fill(order, link)
 
     async def _fill(self, order: Order, link: Link) -> None:
         await self._threads.deal(order.compute)

@@ -2,16 +2,14 @@
 
 from collections.abc import Iterator
 from dataclasses import replace
-from random import Random
 
 import msgspec
 
-from blindpair.ops.odds import Coalition, Odds, Size, measure
+from blindpair.ops.odds import Coalition, Odds, Size, under_best_claim
 from blindpair.protocol.standing import DEALERS_PER_HOST, GROUPS_TO_BENCH
 from blindpair_lab.local.plan import GROUP_NAMES
 
 MACHINES, OPERATORS = 2500, 900
-PUNCHABLE = 0.7  # of the machines that cannot be dialled
 
 # Six of the sixty groups see who asks, so they lend nothing.
 FULL = Size(MACHINES, OPERATORS, GROUP_NAMES[:54], GROUP_NAMES[:12])
@@ -57,28 +55,13 @@ _COLUMNS = (
     "Reads, forcing retries",
     "Reads, with a gateway",
     "For a machine",
-    "Not built: reads, if punched machines could host",
 )
-
-
-class OddsAtHomes(Odds):
-    """The fields of `Odds` are today's: a machine that can only be punched through cannot host."""
-
-    unbuilt_reads_with_punching: float  # a forecast, which is not to be quoted as a result
 
 
 def measure_at(coalition: Coalition, reachable: float, epochs: int) -> Odds:
     """`reachable` is the share of honest machines that can be dialled."""
-
-    def with_hosts_from(share: float) -> Odds:
-        size = replace(coalition.size, reachable=share)
-        return measure(replace(coalition, size=size), epochs, Random(0))
-
-    today = with_hosts_from(reachable)
-    if reachable == 1:
-        return today
-    forecast = with_hosts_from(reachable + PUNCHABLE * (1 - reachable))
-    return OddsAtHomes(**msgspec.structs.asdict(today), unbuilt_reads_with_punching=forecast.reads)
+    size = replace(coalition.size, reachable=reachable)
+    return under_best_claim(replace(coalition, size=size), epochs)
 
 
 def as_table(all_odds: list[Odds]) -> Iterator[str]:

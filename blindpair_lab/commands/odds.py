@@ -1,11 +1,16 @@
 """The threat model's figures."""
 
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from typing import Annotated
 
 import msgspec
 import typer
 
 from blindpair.base.errors import BadInput
+
+_SPAWN = multiprocessing.get_context("spawn")
 
 
 def odds(
@@ -17,7 +22,7 @@ def odds(
         typer.Option(
             metavar="SHARE",
             help="Of the honest machines, from 0 to 1, that can be dialled. Of the rest, 70% can "
-            "be punched through, which does not yet let them host. Every colluder can be dialled.",
+            "be punched through. Every colluder can be dialled, and hides if that gains it more.",
         ),
     ] = 1.0,
     quarrels: Annotated[
@@ -26,6 +31,7 @@ def odds(
 ) -> None:
     """How often each coalition could read or alter an answer, among 2,500 machines."""
     from blindpair_lab.bench.odds import COALITIONS, SMALL_COALITIONS, as_table, measure_at
+    from blindpair_lab.local.plan import cores
 
     if not 0 < reachable <= 1:
         raise BadInput("--reachable is a share of 1, above 0, such as 0.2")
@@ -38,12 +44,12 @@ def odds(
         typer.echo(msgspec.json.encode(harms) if as_json else "\n".join(bench.as_table(harms)))
         return
     coalitions = SMALL_COALITIONS if small else COALITIONS
-    found = [measure_at(coalition, reachable, epochs) for coalition in coalitions]
+    with ProcessPoolExecutor(min(len(coalitions), cores()), _SPAWN) as pool:
+        found = list(pool.map(partial(measure_at, reachable=reachable, epochs=epochs), coalitions))
     typer.echo(
-        "Every machine can be dialled here. Among homes the odds are worse: see --reachable."
+        "Every machine can be dialled here. With under half, the odds are worse: see --reachable."
         if reachable == 1
-        else "Today only a machine that can be dialled may host. The last figure of each row is a "
-        "forecast for hole punching, which is not built; the others are today's.",
+        else "Each figure is for the colluders' best claim to be open, punchable or closed.",
         err=True,
     )
     typer.echo(msgspec.json.encode(found).decode() if as_json else "\n".join(as_table(found)))

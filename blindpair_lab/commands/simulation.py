@@ -13,13 +13,15 @@ from blindpair.base.errors import BadInput, BlindpairError
 def simulate(
     seeds: Annotated[str, typer.Option(help="A..B, both included. One seed shows its timeline.")],
     workers: Annotated[int | None, typer.Option(min=1, help="Seeds at once.")] = None,
+    routers: Annotated[bool, typer.Option("--routers", help="Hide half the volunteers.")] = False,
 ) -> None:
     """Play fault schedules on a made-up clock and network, and check every promise."""
     from blindpair_lab.local.plan import cores
     from blindpair_lab.simulation import runs
 
     wanted, tally, failed = _parse_seeds(seeds), Counter[str](), list[int]()
-    for result in runs.simulate(wanted, workers or cores()):
+    alteration = "blindpair_lab.simulation.routers:behind_routers" if routers else ""
+    for result in runs.simulate(wanted, workers or cores(), alteration):
         broken = result.violations + result.known_bugs
         for line in (result.timeline if len(wanted) == 1 else []) + broken:
             typer.echo(f"seed {result.seed}: {line}", err=True)
@@ -28,7 +30,8 @@ def simulate(
     summary = {"schedules": len(wanted), "failed_seeds": sorted(failed)}
     typer.echo(json.dumps(summary | {"tally": dict(sorted(tally.items()))}, indent=2))
     if failed:
-        raise BlindpairError(f"promises were broken; replay with --seeds {min(failed)}")
+        options = f"--seeds {min(failed)}" + " --routers" * routers
+        raise BlindpairError(f"promises were broken; replay with {options}")
 
 
 def _parse_seeds(text: str) -> range:

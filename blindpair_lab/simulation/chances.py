@@ -7,7 +7,7 @@ journal/bug-n-pace-3-any-fault-excused-every-failure.md.
 
 import copy
 import math
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass
 from itertools import pairwise
 from statistics import median
@@ -15,6 +15,7 @@ from statistics import median
 from blindpair.client.shortlist import Choice
 from blindpair.protocol import lengths
 from blindpair.protocol.assignment import MAX_COMMITTEES, MEMBERS
+from blindpair.protocol.routes import Reach
 from blindpair_lab.simulation.schedule import Harm, ScheduledFault
 from blindpair_lab.trial.checker import DEADLINE_S
 from blindpair_lab.trial.history import Conduct, History, Record
@@ -58,7 +59,9 @@ class Chances:
         played: list[Played],
         machines: Iterable[str],
         named: list[Named],
+        hidden: Mapping[str, Reach] = {},
     ) -> None:
+        self._hidden = hidden
         self._history, self._machines, self._named = history, list(machines), named
         self._names = {key: each.name for each in history.volunteers for key in each.keys}
         self._colluders = {each.name for each in history.volunteers if each.colludes}
@@ -166,7 +169,7 @@ class Chances:
                     known = ({self._names[key] for key in it.committee} for it in record.attempts)
                     return gateway not in lost and any(each <= well - lost for each in known)
             can_seat = len(well) >= MEMBERS and len(well - self._colluders) >= MEMBERS - 1
-            return can_seat and needed <= well
+            return can_seat and needed <= well and self._can_link(well)
 
         return any(
             meet(f"client-{record.ask}", relay) and meet(relay, gateway)
@@ -174,6 +177,11 @@ class Chances:
             if meet(gateway, "ledger") and has_committee(gateway)
             for relay in self._of("relay")
         )
+
+    def _can_link(self, well: Set[str]) -> bool:
+        """A closed host needs two open machines: its partner, and its dealer or forwarder."""
+        has_closed = Reach.CLOSED in map(self._hidden.get, well)
+        return not has_closed or len(well - self._hidden.keys()) >= 2
 
     def _had_no_honest_one_rested(self) -> "Chances":
         chances, volunteers = copy.copy(self), self._history.volunteers

@@ -82,7 +82,7 @@ class Scenario:
             self._world.scheduler.run(self._unfold())
         history = self._history()
         world, played = self._world, self._faults.played
-        chances = Chances(history, played, world.machines, world.named)
+        chances = Chances(history, played, world.machines, world.named, world.wires.hidden)
         found = [
             *checker.check(history),
             *chances.needless_failures(),

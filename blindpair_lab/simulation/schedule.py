@@ -4,6 +4,7 @@ import enum
 from dataclasses import dataclass
 from random import Random
 
+from blindpair.protocol.routes import Reach
 from blindpair_lab.cheating.orders import ENGINE_TRICKS, Trick
 from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.workloads.workload import Ask
@@ -69,6 +70,7 @@ class Schedule:
     delay_s: float  # one way
     asks: list[tuple[float, Ask]]
     faults: list[ScheduledFault]
+    hidden: tuple[Reach, ...] = ()  # the classes of the first volunteers. The rest are open.
 
 
 _OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT, Harm.CUT, Harm.SLOW)

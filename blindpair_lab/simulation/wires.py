@@ -19,10 +19,12 @@ from blindpair.base.hashing import Buffer
 from blindpair.net import http, links
 from blindpair.net.calls import Rejected
 from blindpair.net.logs import log_bug
+from blindpair.protocol.routes import Reach
 from blindpair_lab.simulation.loops import Process, Scheduler
 
 _JITTER = 0.5  # of the delay
 _REPLAY_WITHIN_S = 20.0
+_INDOORS = "192.168.1.2"
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,7 @@ class Wires:
         self._conditions: list[Condition] = []
         self._doors: dict[str, tuple[Process, bytes, links.Handler]] = {}
         self._sites: dict[str, tuple[Process, Sequence[http.Route]]] = {}
+        self.hidden: dict[str, Reach] = {}  # by name. Their routers drop a call in silence.
         self.replayers: set[str] = set()  # these send some of their HTTP requests again, later
         self.fingerprint = 0  # of who sent something to whom, and when
 
@@ -94,6 +97,10 @@ class Wires:
 
     # Links
 
+    def host_of(self, name: str) -> str:
+        """As others see it. A hidden machine's is its router's."""
+        return f"198.18.0.{[*self.hidden].index(name)}" if name in self.hidden else name
+
     @contextlib.asynccontextmanager
     async def serve_links(self, key: bytes, handle: links.Handler) -> AsyncIterator[int]:
         process = self.scheduler.current
@@ -103,11 +110,16 @@ class Wires:
         finally:
             del self._doors[process.name]
 
-    async def dial(self, own_key: bytes, address: str, key: bytes, timeout_s: float) -> "Link":
-        target, _ = links.split_address(address)
+    async def dial(
+        self, own_key: bytes, address: str, key: bytes, timeout_s: float, own_port: int = 0
+    ) -> "Link":
         near = Link(self, self.scheduler.current, key)
+        target, _ = near.far_end = links.split_address(address)
+        near.near_end = _INDOORS, own_port
 
         def shake_hands(reply: Callable[[Any], None]) -> None:
+            if target in self.hidden:
+                return
             process, listed, handle = self._doors.get(target, (None, b"", None))
             if process and handle and process.is_alive and listed == key:
                 process.create_task(self._attend(near, own_key, handle, reply))
@@ -128,6 +140,8 @@ class Wires:
             return
         with Link(self, self.scheduler.current, key) as far:
             near.other, far.other = far, near
+            if (caller := near._process.name) in self.hidden:
+                far.far_end = self.host_of(caller), near.near_end[1]
             reply(None)
             try:
                 await handle(far)

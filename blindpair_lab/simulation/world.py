@@ -36,7 +36,7 @@ from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
 from blindpair_lab.local.taps import noting_deals
 from blindpair_lab.local.waits import watch_waits
-from blindpair_lab.simulation import etcd, seams
+from blindpair_lab.simulation import etcd, routers, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.sketch import sketch_engine
@@ -84,6 +84,7 @@ class World:
         self.schedule, self._folder = schedule, folder
         self.scheduler, self.random = Scheduler(), Random(f"world {schedule.seed}")
         self.wires = Wires(self.scheduler, self.random, schedule.delay_s)
+        self.wires.hidden = {f"volunteer-{at}": reach for at, reach in enumerate(schedule.hidden)}
         self.etcd = etcd.Etcd(self.wires, self.random)
         self.machines: dict[str, Machine] = {}
         self.named: list[tuple[float, str, Choice]] = []  # when, and by which client
@@ -194,6 +195,7 @@ class World:
         seams.replace_chance(self.schedule.seed)
         seams.replace_clock(self.scheduler)
         seams.replace_network(self.wires, self.etcd)
+        routers.replace_routers(self.wires)
         seams.substitute("blindpair.gateway.node", Core=note_gateway)
         seams.substitute("prometheus_client.REGISTRY", register=lambda _: None)
         seams.substitute(volunteer.Node, _trim_heap=lambda _: asyncio.sleep(0))

@@ -44,10 +44,15 @@ def join(
     # reason is recorded for the default of all day. Set them if you need the machine. No journal
     # entry treats it; see docs/guides/volunteering.md.
     hours: Annotated[str | None, typer.Option(help="When to work, as in 22-7 or 0-24.")] = None,
-    # With it, a machine behind a router can host as well as deal; the gain was not measured. It is
-    # off because the router must forward the port. Give it once yours does. No journal entry treats
-    # it; see docs/guides/volunteering.md.
-    address: Annotated[str, typer.Option(help="The public name or address, if behind NAT.")] = "",
+    # With it, a machine can host beside any other, and forward. It is off because it opens a port
+    # in someone's home. Turn it on if the router's owner agrees. See journal/private-addresses.md.
+    open_router: Annotated[
+        bool | None,
+        typer.Option(help="Ask your router (by UPnP) to let calls in while this runs."),
+    ] = None,
+    address: Annotated[
+        str, typer.Option(help="Where others can call it, if not where its own calls come from.")
+    ] = "",
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 is the usual: 7440.")] = 0,
 ) -> None:
     """Lend this machine to a federation, and watch it work. Your choices are remembered."""
@@ -55,6 +60,7 @@ def join(
 
     limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
     limits |= {"download_mbit_s": download_mbit_s, "upload_mbit_s": upload_mbit_s}
+    limits |= {"open_router": open_router}
     given = {name: limit for name, limit in limits.items() if limit is not None}
     roles.require_free(folder)
     volunteering.set_up(folder, invitation, address, port, given)

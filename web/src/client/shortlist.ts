@@ -106,7 +106,8 @@ export class Shortlist {
 
   #isWhole(choice: Choice): boolean {
     const { roster, members } = choice;
-    return roster.allows(members) && this.roster.allows(members) && !this.#replaced.has(choice);
+    const isAllowed = roster.allows(members) && this.roster.allows(members);
+    return isAllowed && roster.canFeed(members, this.roster) && !this.#replaced.has(choice);
   }
 }
 

@@ -36,21 +36,24 @@ export function drawCommittee(roster: Roster, seed: Bytes, tried: ReadonlySet<Id
   const numbers = numbersIn(stream, 4);
   const lotsFor = (seat: number) => numbers.slice(0, -1).filter((_, at) => at % 3 === seat);
   const working = new Set<readonly Machine[]>(roster.isThin ? [] : roster.workingPairs());
-  const dealers = roster.dealersByGroup();
+  const kinds = roster.dealersByKind();
 
   /**
-   * Whether they may serve together, and other groups have dealers for the seats that are left.
-   * Looking ahead by group spares a search that must fail from trying every couple of dealers.
+   * Whether they may serve together, and there are dealers for the seats that are left.
+   *
+   * One dealer stands in for all of its group and class. That spares a search that must fail from
+   * trying every couple of dealers.
    */
   function mayServe(members: readonly Machine[]): boolean {
-    if (!roster.allows(members)) return false;
-    const groups = members.map(groupOf);
-    const fits = (each: Machine) => roster.allows([...members, each]);
-    for (const [group, machines] of dealers) {
-      if (groups.length === MEMBERS) break;
-      if (!groups.includes(group) && machines.some(fits)) groups.push(group);
+    const isFree = (each: Machine) => roster.allows([...members, each]);
+
+    function canFill(seats: readonly Machine[]): boolean {
+      if (!areStrangers(roster, seats.map(groupOf)) || !roster.canFeed(seats, roster)) return false;
+      const fills = (standIn?: Machine) => standIn && canFill([...seats, standIn]);
+      return seats.length === MEMBERS || kinds.some((kind) => fills(kind.find(isFree)));
     }
-    return areStrangers(roster, groups);
+
+    return roster.allows(members) && canFill(members);
   }
 
   function* seat(lottery: Lottery, lots: number[], taken: Machine[]): Generator<Machine[]> {
@@ -82,7 +85,7 @@ export function drawCommittee(roster: Roster, seed: Bytes, tried: ReadonlySet<Id
 
 function areStrangers(roster: Roster, groups: readonly string[]): boolean {
   const judges = impartialJudges(roster, groups);
-  return new Set(groups).size === MEMBERS && judges.length >= FEWEST_JUDGES;
+  return new Set(groups).size === groups.length && judges.length >= FEWEST_JUDGES;
 }
 
 /** One listed judge of each group but the members' `groups`. */

@@ -21,6 +21,7 @@ import {
   Role,
   type Rules,
 } from "./config.ts";
+import { CLOSED, needForwarder, OPEN, punchableSpots, type Spot } from "./routes.ts";
 
 export const MAX_ROSTER_BYTES = 4 * 2 ** 20;
 export const MIRROR_PATH = "/roster";
@@ -59,6 +60,8 @@ export const Listing = message({
   dealers: list(count),
   working: count, // how many pairs take questions, until they are crowded
   groupCap: count,
+  outside: list(tuple(count, Address)), // each punchable volunteer's, veiled
+  forwarders: list(tuple(count, list(count))), // a host's, and then its spares
 });
 export type Listing = Of<typeof Listing>;
 
@@ -138,6 +141,8 @@ export class Roster {
   private readonly dealers: readonly Machine[];
   private readonly listingDigest: Id;
   private readonly byKey: ReadonlyMap<Id, Machine>;
+  private readonly punchable: ReadonlyMap<Id, Spot>;
+  private readonly forwarders: ReadonlyMap<Id, readonly Machine[]>; // by host
   private latest: Certificate;
   private removed: ReadonlySet<Id> = new Set();
   private separated: ReadonlySet<string> = new Set(); // each couple's two keys, end to end, both ways
@@ -157,7 +162,14 @@ export class Roster {
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
     this.dealers = dealers;
-    this.isThin = isThin(config.rules, this.pairs.flat(), dealers);
+    this.punchable = punchableSpots(listing.outside.map(([it, address]) => [at(it).key, address]));
+    this.forwarders = new Map(listing.forwarders.map(([host, its]) => [at(host).key, its.map(at)]));
+    if (this.pairs.some(([a, b]) => needForwarder(this.spot(a), this.spot(b)))) {
+      throw new PeerFault("the roster pairs two hosts that cannot reach each other");
+    }
+    // A closed host does not count as one, since it has a seat only beside an open one.
+    const hosts = this.pairs.flat().filter((host) => this.spot(host) !== CLOSED);
+    this.isThin = isThin(config.rules, hosts, [...this.pairs.flat(), ...dealers]);
     this.pairLottery = new Lottery(this.pairs);
     this.dealerLottery = new Lottery(dealers.map((dealer) => [dealer]));
     this.judgesByGroup = new Map(this.listed("judge").map((judge) => [groupOf(judge), judge]));
@@ -224,16 +236,31 @@ export class Roster {
     );
   }
 
-  /** Those in service. Judges' groups come last, since a seat for one rules out its judge. */
-  dealersByGroup(): [string, Machine[]][] {
-    const dealers = new Map<string, Machine[]>();
+  /**
+   * Whether each dealer among the `members`, who follow the two hosts, can reach its host.
+   * A forwarder sees when each message passes, and can cut the stream. So it must be a stranger.
+   */
+  canFeed(members: readonly Machine[], newest: Roster): boolean {
+    const isOpen = ({ key }: Machine) => newest.isServing(key) && newest.byKey.get(key)?.address;
+    return members.slice(2).every((dealer, side) => {
+      const host = item(members, side);
+      if (!needForwarder(this.spot(dealer), this.spot(host))) return true;
+      const forwarder = this.forwarders.get(host.key)?.find(isOpen);
+      return forwarder && !members.map(groupOf).includes(groupOf(forwarder));
+    });
+  }
+
+  /** Those in service, by group and class. */
+  dealersByKind(): Machine[][] {
+    const kinds = new Map<string, Machine[]>();
     for (const dealer of this.dealers.filter(({ key }) => this.isServing(key))) {
-      const kin = dealers.get(groupOf(dealer)) ?? [];
-      kin.push(dealer);
-      dealers.set(groupOf(dealer), kin);
+      const { reach, sharedIp } = this.spot(dealer);
+      const kind = `${groupOf(dealer)} ${reach} ${sharedIp}`;
+      const alike = kinds.get(kind) ?? [];
+      alike.push(dealer);
+      kinds.set(kind, alike);
     }
-    const rank = (group: string) => Number(this.judgesByGroup.has(group));
-    return [...dealers].sort(([one], [other]) => rank(one) - rank(other));
+    return [...kinds.values()];
   }
 
   workingPairs(): Pair<Machine>[] {
@@ -243,6 +270,10 @@ export class Roster {
   checkFresh(nowS: number): void {
     if (nowS >= Math.min(this.listing.expiresAtS, this.config.expiresAtS))
       throw new Unavailable("the roster has expired; check this machine's clock");
+  }
+
+  private spot({ key, address }: Machine): Spot {
+    return address ? OPEN : (this.punchable.get(key) ?? CLOSED);
   }
 
   private adopt(certificate: Certificate): void {
@@ -292,7 +323,8 @@ function checkCertificate(config: Config, certificate: Certificate): void {
   }
 }
 
-function checkListing(config: Config, { machines, pairs, dealers }: Listing): void {
+function checkListing(config: Config, listing: Listing): void {
+  const { machines, pairs, dealers, outside, forwarders } = listing;
   const hosts = pairs.flat();
   if (hasRepeats(machines.map(({ key }) => key))) {
     throw new PeerFault("the roster lists a key twice");
@@ -303,14 +335,18 @@ function checkListing(config: Config, { machines, pairs, dealers }: Listing): vo
   if (pairs.some(([a, b]) => groupOf(item(machines, a)) === groupOf(item(machines, b)))) {
     throw new PeerFault("the roster pairs two machines of one group");
   }
-  if (!hosts.every((position) => item(machines, position).address)) {
-    throw new PeerFault("the roster has a host that cannot be reached");
+  const first = ([position]: readonly [number, unknown]) => position;
+  const named = [...new Set(forwarders.flatMap(([, its]) => its))];
+  for (const each of [outside.map(first), forwarders.map(first), named]) {
+    checkVolunteers(machines, each);
+  }
+  if (!named.every((position) => item(machines, position).address)) {
+    throw new PeerFault("the roster has a forwarder that cannot be reached");
   }
 }
 
 /** Whoever can keep honest machines from the registries would be left with its friends. */
-function isThin(rules: Rules, hosts: readonly Machine[], dealers: readonly Machine[]): boolean {
-  const workers = [...hosts, ...dealers];
+function isThin(rules: Rules, hosts: readonly Machine[], workers: readonly Machine[]): boolean {
   return (
     new Set(workers.map(({ operator }) => operator)).size < rules.minOperators ||
     new Set(workers.map(groupOf)).size < rules.minGroups ||
