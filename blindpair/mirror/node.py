@@ -7,6 +7,7 @@ from http import HTTPStatus
 
 import msgspec
 
+from blindpair.mirror.editions import launchers
 from blindpair.net.http import Reply, Request, Route, collect_seldom, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
@@ -37,12 +38,23 @@ async def run(settings: Settings) -> None:
     member = make_member(settings, Role.MIRROR, url=settings.url)
     mirror = _Mirror(member)
     routes = [Route("GET", "/", mirror.page), Route("GET", launching.PROOF_PATH, mirror.proof)]
+    routes += launcher_routes()
     async with (
         serve(*split_address(settings.listen), routes, server_tls(settings.tls)),
         belong(member, settings.metrics_listen, mirror.prepare),
     ):
         collect_seldom()
         await asyncio.Event().wait()
+
+
+def launcher_routes() -> list[Route]:
+    """They need no roster, so a bookmark gets its launcher even while there is no page."""
+
+    async def launcher(request: Request) -> Reply:
+        reply = Reply(launchers()[request.path], _TEXT, headers=_PAGE_HEADERS)
+        return reply.compressed_for(request)
+
+    return [Route("GET", path, launcher) for path in launchers()]
 
 
 class _Mirror:

@@ -28,10 +28,10 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, page, review, sites
+from blindpair.ops import amendments, founding, handouts, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
 from blindpair.ops.office import Anchored
-from blindpair.ops.sign_in import CARD_FILE, Card
+from blindpair.ops.sign_in import CARD_FILE
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat, rotation
@@ -99,12 +99,12 @@ class GroupFolder(Anchored):
             self.require_phrases(self.config if earlier else bundle.genesis)
         if helpline is not None:
             self.record.helpline = helpline
-        handouts = self._handouts(self.config if earlier else bundle.genesis)
+        for_members = self._handouts(self.config if earlier else bundle.genesis)
         self._change_ledger(bundle, earlier)
         if not earlier:
             write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
-        for path, content in handouts.items():
+        for path, content in for_members.items():
             write_atomically(path, content)
         self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
         for role in self.application.roles:
@@ -135,7 +135,7 @@ class GroupFolder(Anchored):
         return roster
 
     def renew_handouts(self) -> None:
-        """Have the card and the launcher name the relays and mirrors of the latest amendment."""
+        """Have what members are given name the relays and mirrors of the latest amendment."""
         for path, content in self._handouts(self.config).items():
             if not path.exists() or path.read_bytes() != content:
                 write_if_room(path, content)
@@ -275,13 +275,8 @@ class GroupFolder(Anchored):
         return f"{self.application.name}/{founding.check_name(person)}"
 
     def _handouts(self, config: Config) -> dict[Path, bytes]:
-        """For members. They send a member only where the groups have signed for, and are made here
-        because the office's could send one anywhere."""
-        launcher = page.render_launcher(config, config.mirrors, self.record.helpline)
-        return {
-            self.path / CARD_FILE: encode(Card(config)),
-            self.path / page.LAUNCHER_FILE: launcher,
-        }
+        made = handouts.make(config, self.application.name, self.record.helpline)
+        return {self.path / name: content for name, content in made.items()}
 
     def _change_ledger(self, bundle: Bundle, earlier: Bundle | None) -> None:
         # A replica that joins a ledger in use must start empty, and copy the others.

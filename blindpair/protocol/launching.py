@@ -19,6 +19,7 @@ from blindpair.protocol.amendments import SignedRoot, lineage
 from blindpair.protocol.config import Config
 
 PROOF_PATH = "/proof.json"
+LAUNCHER_PREFIX = "/l/"  # and the start of its hash: short, since a bookmark must fit a QR code
 PAGE_MAX_BYTES = 8 * 2**20
 _PURPOSE = "launcher endorsement"
 _LOOPBACK = "127.0.0.1"

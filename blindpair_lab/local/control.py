@@ -19,7 +19,7 @@ from blindpair.ledger.backup import Tally, tally
 from blindpair.ledger.replica.settings import majority
 from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office
-from blindpair.ops.page import LAUNCHER_FILE
+from blindpair.ops.page import LAUNCHER_FILE, render_bookmark
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.office import LocalOffice
@@ -49,6 +49,7 @@ class NetworkStatus(msgspec.Struct):
     config_version: int = 0  # the latest in force at any registry
     accounts: Tally | None = None  # summed over all groups; None while the ledger does not answer
     problems: dict[str, str] = {}  # by the node or the check that failed
+    bookmark: str | None = None  # a `data:` URL, for the address bar, in place of the launcher
 
 
 def network_of(folder: Path) -> tuple[Layout, str]:
@@ -78,14 +79,14 @@ def status(layout: Layout) -> NetworkStatus:
     if not nodes:
         return NetworkStatus(None, None, None, nodes)
     mirrors = [node for node in nodes if node.role == "mirror"]
-    pairs = zip(LocalOffice(layout.office).config.mirrors, mirrors, strict=False)
+    config = LocalOffice(layout.office).config
+    pairs = zip(config.mirrors, mirrors, strict=False)
     pages = (url + "/" for url, mirror in pairs if mirror.state == State.SERVING.value)
     words = (read_status(Path(node.dir)) for node in nodes if node.role == "registry")
     version = max((word.config_version for word in words if word), default=0)
     code = client_settings.load(layout.client_file).code
-    return NetworkStatus(
-        str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes, version
-    )
+    launcher, bookmark = str(layout.office / LAUNCHER_FILE), render_bookmark(config, config.mirrors)
+    return NetworkStatus(launcher, next(pages, None), code, nodes, version, bookmark=bookmark)
 
 
 async def accounts(layout: Layout) -> Tally | None:

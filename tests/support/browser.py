@@ -25,6 +25,8 @@ from tests.support.waiting import PATIENCE_S
 
 _ROOT = Path(__file__).parents[2]
 CHROMIUM = _ROOT / ".tools/chromium"
+# Chromium lets a bookmark call only public addresses, as a real federation's are.
+CHROMIUM_OPTIONS = ["--disable-gpu", "--ip-address-space-overrides=127.0.0.1:0=public"]
 PROMPT, SEED = "Mi casero quiere cambiar la cerradura mañana. Can he do that?", 7
 PHONE, DESKTOP = {"width": 390, "height": 844}, {"width": 1280, "height": 800}
 LEAST_LOT, MOST_LOT = 0.0001, 0.9999

@@ -1,4 +1,4 @@
-"""Debian's Chromium, Firefox and WebKit, each behind the same three commands.
+"""Debian's Chromium, Firefox and WebKit, each behind the same four commands.
 
 Playwright drives only its own builds of the last two. So Firefox is driven by WebDriver BiDi, which
 it has built in, and WebKit by classic WebDriver, on a virtual screen.
@@ -22,7 +22,8 @@ from playwright.async_api import async_playwright
 
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.processes import die_with
-from tests.support.browser import CHROMIUM
+from tests.support.browser import CHROMIUM, CHROMIUM_OPTIONS
+from tests.support.mirrors import mirror_of
 from tests.support.waiting import PATIENCE_S
 
 SCREEN = {"width": 360, "height": 640}
@@ -34,6 +35,13 @@ class Driver:
     open: Callable[[str], Awaitable[object]]
     text_of: Callable[[str], Awaitable[Any]]  # the string to which a JavaScript expression resolves
     screenshot: Callable[[], Awaitable[bytes]]
+    reload: Callable[[], Awaitable[object]]  # as by the browser's own button
+
+    async def open_afresh(self, url: str) -> None:
+        """As in a new tab. WebKit would hold a `data:` URL to the last page's security policy."""
+        async with mirror_of(b"<p>", b"") as plain:
+            await self.open(plain)
+        await self.open(url)
 
     async def evaluate(self, expression: str) -> Any:
         """The expression may use `await`, and `$(id)` for an element."""
@@ -74,12 +82,12 @@ async def chromium(_: Path) -> AsyncIterator[Driver]:
     async with (
         async_playwright() as playwright,
         await playwright.chromium.launch(
-            executable_path=CHROMIUM, args=["--disable-gpu"]
+            executable_path=CHROMIUM, args=CHROMIUM_OPTIONS
         ) as browser,
     ):
         device: dict[str, Any] = {"viewport": SCREEN, "reduced_motion": "reduce"}
         page = await browser.new_page(**device)
-        yield Driver(page.goto, page.evaluate, page.screenshot)
+        yield Driver(page.goto, page.evaluate, page.screenshot, page.reload)
 
 
 @contextlib.asynccontextmanager
@@ -120,6 +128,7 @@ async def firefox(home: Path) -> AsyncIterator[Driver]:
             lambda url: send("browsingContext.navigate", url=url, wait="interactive", **tab),
             text_of,
             screenshot,
+            lambda: send("browsingContext.reload", wait="interactive", **tab),
         )
 
 
@@ -138,7 +147,7 @@ async def webkit(home: Path) -> AsyncIterator[Driver]:
         http = await stack.enter_async_context(aiohttp.ClientSession(f"http://127.0.0.1:{port}"))
 
         async def send(path: str, method: str = "POST", **body: object) -> Any:
-            async with http.request(method, path, json=body or None) as reply:
+            async with http.request(method, path, json=body if method == "POST" else None) as reply:
                 assert reply.ok, await reply.text()
                 return (await reply.json())["value"]
 
@@ -153,6 +162,7 @@ async def webkit(home: Path) -> AsyncIterator[Driver]:
             lambda url: send(f"{at}/url", url=url),
             lambda expression: send(f"{at}/execute/sync", script=f"return {expression}", args=[]),
             screenshot,
+            lambda: send(f"{at}/refresh"),
         )
 
 

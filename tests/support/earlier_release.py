@@ -63,9 +63,9 @@ def earlier(tmp_path_factory: pytest.TempPathFactory) -> EarlierRelease:
     return EarlierRelease(tmp_path_factory.mktemp("earlier"))
 
 
-def earlier_file(path: str) -> bytes:
+def earlier_file(path: str, release: str = "0.4.0") -> bytes:
     _require_history()
-    return _run("git", "-C", _ROOT, "show", f"{COMMITS['0.4.0']}:{path}")
+    return _run("git", "-C", _ROOT, "show", f"{COMMITS[release]}:{path}")
 
 
 def _require_history() -> None:

@@ -5,7 +5,7 @@ import pytest
 import pytest_asyncio
 from playwright.async_api import Browser, Page, async_playwright
 
-from tests.support.browser import CHROMIUM, Visit, new_tab, visiting
+from tests.support.browser import CHROMIUM, CHROMIUM_OPTIONS, Visit, new_tab, visiting
 from tests.support.drivers import DRIVERS, SCREEN, Driver
 from tests.support.network import LocalNetwork
 from tests.web.stage import Stage, staging
@@ -16,7 +16,7 @@ async def browser() -> AsyncIterator[Browser]:
     async with (
         async_playwright() as playwright,
         await playwright.chromium.launch(
-            executable_path=CHROMIUM, args=["--disable-gpu"]
+            executable_path=CHROMIUM, args=CHROMIUM_OPTIONS
         ) as launched,
     ):
         yield launched

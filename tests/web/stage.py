@@ -20,11 +20,12 @@ from playwright.async_api import Page
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
+from blindpair.mirror.node import launcher_routes
 from blindpair.model import reference
 from blindpair.model.model import Model
 from blindpair.mpc import seeds
 from blindpair.net import http
-from blindpair.ops.page import PAGE_FILE, render_launcher, template
+from blindpair.ops.page import PAGE_FILE, render_bookmark, render_launcher, template
 from blindpair.protocol import envelopes, launching, ohttp, polls, privacy_pass
 from blindpair.protocol.amendments import Chain, SignedRoot, root_of
 from blindpair.protocol.config import Config, Group, Role, with_model
@@ -177,6 +178,9 @@ class Stage:
         path.write_bytes(render_launcher(self.federation.config, [self.url]))
         return path.as_uri()
 
+    def bookmark(self, *mirrors: str) -> str:
+        return render_bookmark(self.federation.config, mirrors or [self.url], "020 7946 0000")
+
     async def serve(self, request: http.Request) -> http.Reply:
         self.calls.append(Call(time.monotonic(), path := request.path, len(request.body)))
         if path.startswith(ohttp.RELAY_PREFIX):
@@ -240,7 +244,7 @@ async def staging(folder: Path) -> AsyncIterator[Stage]:
     posted = (ohttp.RELAY_PREFIX + "*", privacy_pass.BATCH_PREFIX + "*")
     routes = [http.Route("GET", path, stage.serve) for path in fetched]
     routes += [http.Route("POST", path, stage.serve, None, 99999) for path in posted]
-    async with http.serve("127.0.0.1", 0, routes) as port:
+    async with http.serve("127.0.0.1", 0, routes + launcher_routes()) as port:
         stage.url = f"http://127.0.0.1:{port}"
         stage.name_relays(stage.url)
         stage.add_group("glass", Role.MIRROR, mirror_url=stage.url)

@@ -83,7 +83,7 @@ async def test_whoever_has_called_one_is_told_to_replace_the_file(
 async def test_the_warning_can_be_read(stage: Stage, tab: Page, tmp_path: Path) -> None:
     async with former_mirror(stage, serves=True) as (former, _):
         await tab.goto(save(stage, tmp_path, former, stage.url))
-        await expect(tab.get_by_text("Ask your group for a new file")).to_be_visible()
+        await expect(tab.get_by_text("Ask your group for a new one")).to_be_visible()
         await look_at(tab, "old-file")
 
 

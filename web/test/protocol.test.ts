@@ -164,7 +164,7 @@ each("draws", vectors.draw.responses, async ({ data }) => {
   };
   const draw = { keyId: key.id, blanks: [blank] };
   assert.equal(toHex(key.requests(draw)), requests);
-  return toHex(encode(Credit, item(await key.finalize(draw, fromHex(data)), 0)));
+  return toHex(encode(Credit, item(key.finalize(draw, fromHex(data)), 0)));
 });
 
 each("oblivious exchanges", vectors.exchange.responses, async ({ data }) => {

@@ -93,8 +93,8 @@ def accept(
     ] = None,
 ) -> None:
     """Set up the group's roles from the office's bundle, or bring them up to date."""
+    from blindpair.ops import handouts
     from blindpair.ops.group import GroupFolder, describe
-    from blindpair.ops.page import LAUNCHER_FILE
 
     ours = GroupFolder(folder)
     accepted = ours.accept(bundle, helpline)
@@ -104,7 +104,7 @@ def accept(
         typer.echo(
             "The configuration does NOT hold this group as it applied. That takes an amendment."
         )
-    typer.echo(f"Give each member {LAUNCHER_FILE}, from this folder, along with their code.")
+    typer.echo(handouts.describe())
     typer.echo(f"To run this group's roles: blindpair run --dir {folder}")
 
 

@@ -100,7 +100,7 @@ export class Wallet {
   async #drawOne(roster: Roster): Promise<void> {
     const ring = new Keyring(roster.listing.publication);
     if (await this.#completeSetAside(roster, ring)) return;
-    const draw = this.#purse.read().pending ?? (await ring.current.newDraw(1));
+    const draw = this.#purse.read().pending ?? ring.current.newDraw(1);
     this.#purse.write({ ...this.#purse.read(), pending: draw });
     try {
       this.#settle(await this.#buy(roster, ring.current, draw));

@@ -1,13 +1,13 @@
 /** The launcher: fetches the page from any mirror, and runs it only if the groups signed for it. */
 
-import { type Bytes, toHex, utf8 } from "../base/bytes.ts";
-import { digest } from "../base/hashing.ts";
+import type { Bytes } from "../base/bytes.ts";
 import { call } from "../client/calls.ts";
 import { wallNowS } from "../client/clock.ts";
 import { isAtWebsite } from "../page/address.ts";
 import { armExit } from "../page/exit.ts";
 import { showHelpline } from "../page/helpline.ts";
 import { followLanguage } from "../page/language.ts";
+import { readHandout } from "./handout.ts";
 import { examine, type Finding } from "./proof.ts";
 
 const PROOF_LIMITS = { timeoutS: 10, maxBytes: 8 * 2 ** 20 };
@@ -16,17 +16,7 @@ const PAGE_LIMITS = { timeoutS: 60, maxBytes: 8 * 2 ** 20 }; // over a slow phon
 type Trouble = Exclude<Finding, "genuine"> | "unreachable";
 
 const find = <T extends HTMLElement>(selector: string) => document.querySelector(selector) as T;
-const trustedRoot = find<HTMLMetaElement>("meta[name=root]").content;
-const knownMirrors = inOrder(JSON.parse(find<HTMLMetaElement>("meta[name=mirrors]").content));
-
-/**
- * By lot, but the same at every opening of this copy, since the lot is drawn from where it is saved.
- * With a new lot each time every mirror would come to see this address, even one that has left.
- */
-function inOrder(mirrors: string[]): string[] {
-  const lot = (mirror: string) => toHex(digest("mirror", utf8(location.pathname), utf8(mirror)));
-  return mirrors.sort((a, b) => (lot(a) < lot(b) ? -1 : 1));
-}
+const { root: trustedRoot, mirrors: knownMirrors, helpline } = readHandout();
 
 /** One mirror at a time, so that usually only one learns that this address came. */
 async function launch(mirrors: readonly string[]): Promise<void> {
@@ -77,8 +67,8 @@ function retry(event: Event): void {
   void launch(typed ? [given, ...knownMirrors] : knownMirrors);
 }
 
-globalThis.groupHelpline = find<HTMLMetaElement>("meta[name=helpline]").content;
-find(".helpline").hidden = !showHelpline(find("#helpline"), globalThis.groupHelpline);
+globalThis.groupHelpline = helpline;
+find(".helpline").hidden = !showHelpline(find("#helpline"), helpline);
 followLanguage(find("#language"));
 armExit(find("#exit"));
 find("form").addEventListener("submit", retry);

@@ -19,7 +19,7 @@ async function enter(open: (purse: Purse) => Promise<void>): Promise<void> {
   const code = plainCode(welcome.code.value);
   if (welcome.enter.dataset.text === "checking") return;
   if (!code) return complain("noCode");
-  if (!isSecureContext || !AbortSignal.timeout) return complain("unsupported");
+  if (!AbortSignal.timeout) return complain("unsupported");
   complain(null);
   showChecking(true);
   await open(new Purse(code)).then(admit, (error) => complain(troubleOf(error)));

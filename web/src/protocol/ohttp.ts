@@ -3,7 +3,7 @@
 import { KeyConfig, OHTTPClient } from "ohttp-ts";
 import type { Bytes } from "../base/bytes.ts";
 import { PeerFault } from "../base/errors.ts";
-import { SUITE } from "./suite.ts";
+import { RESPONSE_CRYPTO, SUITE } from "./suite.ts";
 
 export const RELAY_PREFIX = "/gateways/";
 export const REQUEST_OVERHEAD_BYTES = 55;
@@ -15,7 +15,9 @@ export interface Exchange {
 
 /** `config` must come from the roster: a key shown to only one client would mark that client. */
 export async function sealRequest(config: Bytes, plaintext: Bytes): Promise<Exchange> {
-  const seal = async () => new OHTTPClient(SUITE, KeyConfig.parse(config)).encapsulate(plaintext);
+  const options = { responseCrypto: RESPONSE_CRYPTO };
+  const seal = async () =>
+    new OHTTPClient(SUITE, KeyConfig.parse(config), options).encapsulate(plaintext);
   const { encapsulatedRequest, context } = await seal().catch(() => {
     throw new PeerFault("the gateway's key is unusable");
   });

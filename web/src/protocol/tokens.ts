@@ -4,7 +4,7 @@
  * A token's nonce is the hash of a one-time signing key, so seeing it is not enough to spend it.
  */
 
-import { RSABSSA } from "@cloudflare/blindrsa-ts";
+import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import type { Bytes, Id } from "../base/bytes.ts";
 import {
@@ -21,12 +21,12 @@ import { bytes, bytes32, id, list, message, type Of } from "../base/codec.ts";
 import { PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { Signer } from "../base/signing.ts";
+import { blind, MODULUS_BYTES, unblind } from "./blind-rsa.ts";
 
 export const BATCH_PREFIX = "/tokens/";
 export const BATCH_REQUEST_TYPE = "application/x-blindpair-token-requests";
-export const MODULUS_BYTES = 256;
+export { MODULUS_BYTES };
 
-const BLIND_RSA = RSABSSA.SHA384.PSS.Deterministic();
 const TYPE = Uint8Array.of(0, 2);
 const CHALLENGE_DIGEST = sha256(concat(TYPE, utf8("\x00\x09blindpair\x00\x00\x00")));
 
@@ -63,7 +63,7 @@ export function tokenId(token: Token): Bytes {
 /** Take it only from a verified roster: a key shown to one member would mark their tokens. */
 export class TokenKey {
   readonly id: Id;
-  readonly #modulus: Bytes;
+  readonly #modulus: bigint;
 
   constructor(encoded: Bytes) {
     const modulus = encoded.subarray(KEY_PREFIX.length, KEY_PREFIX.length + MODULUS_BYTES);
@@ -73,12 +73,12 @@ export class TokenKey {
     if (item(modulus, 0) < 0x80 || item(modulus, MODULUS_BYTES - 1) % 2 === 0) {
       throw new PeerFault("not a 2048-bit RSA modulus");
     }
-    this.#modulus = modulus;
+    this.#modulus = bytesToNumberBE(modulus);
     this.id = toHex(sha256(encoded));
   }
 
-  async newDraw(count: number): Promise<Draw> {
-    const blanks = await Promise.all(Array.from({ length: count }, () => this.#newBlank()));
+  newDraw(count: number): Draw {
+    const blanks = Array.from({ length: count }, () => this.#newBlank());
     return { keyId: this.id, blanks };
   }
 
@@ -87,51 +87,30 @@ export class TokenKey {
     return concat(...draw.blanks.flatMap((blank) => [header, blank.blinded]));
   }
 
-  async finalize(draw: Draw, responses: Bytes): Promise<Credit[]> {
+  finalize(draw: Draw, responses: Bytes): Credit[] {
     if (responses.length !== draw.blanks.length * MODULUS_BYTES) {
       throw new PeerFault("the issuer sent the wrong number of signatures");
     }
     const signatures = split(responses, MODULUS_BYTES);
-    return Promise.all(draw.blanks.map((blank, at) => this.#finish(blank, item(signatures, at))));
+    return draw.blanks.map((blank, at) => this.#finish(blank, item(signatures, at)));
   }
 
-  async #newBlank(): Promise<Blank> {
+  #newBlank(): Blank {
     const holderSecret = randomBytes(32);
-    const signed = this.#signedPart(nonceOf(holderSecret));
-    const { blindedMsg, inv } = await BLIND_RSA.blind(await this.#rsa(), signed).catch(() => {
-      throw new PeerFault("the RSA modulus is unsound");
-    });
-    return { holderSecret, blinded: blindedMsg, inverse: inv };
+    return { holderSecret, ...blind(this.#modulus, this.#signedPart(nonceOf(holderSecret))) };
   }
 
-  async #finish({ holderSecret, inverse }: Blank, response: Bytes): Promise<Credit> {
-    const [rsa, nonce] = [await this.#rsa(), nonceOf(holderSecret)];
-    try {
-      const signature = await BLIND_RSA.finalize(rsa, this.#signedPart(nonce), response, inverse);
-      return { token: { keyId: this.id, nonce, signature }, holderSecret };
-    } catch {
-      throw new PeerFault("the blind signature is wrong");
-    }
+  #finish({ holderSecret, inverse }: Blank, response: Bytes): Credit {
+    const nonce = nonceOf(holderSecret);
+    const signature = unblind(this.#modulus, this.#signedPart(nonce), response, inverse);
+    return { token: { keyId: this.id, nonce, signature }, holderSecret };
   }
 
   #signedPart(nonce: Bytes): Bytes {
     return concat(TYPE, nonce, CHALLENGE_DIGEST, fromHex(this.id));
   }
-
-  /** Browsers cannot import the RSASSA-PSS form of a key. */
-  #rsa(): Promise<CryptoKey> {
-    const key = { kty: "RSA", n: base64Url(this.#modulus), e: "AQAB" };
-    return crypto.subtle.importKey("jwk", key, { name: "RSA-PSS", hash: "SHA-384" }, true, [
-      "verify",
-    ]);
-  }
 }
 
 function nonceOf(holderSecret: Bytes): Bytes {
   return digest("token nonce", fromHex(new Signer(holderSecret).public));
-}
-
-function base64Url(data: Bytes): string {
-  const standard = btoa(String.fromCharCode(...data));
-  return standard.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 }

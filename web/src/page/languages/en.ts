@@ -22,10 +22,10 @@ export const en = {
     "Too few groups take part to keep your question private. Don’t ask anything that could put you at risk.",
   pilotWarning: "This is a pilot, and is not private.",
   oldFile:
-    "Your file is out of date. It shows your internet address to a server that is no longer ours, though never your question. Ask your group for a new file, and delete this one.",
+    "Your bookmark or file is out of date. It shows your internet address to a server that is no longer ours, though never your question. Ask your group for a new one, and delete this one.",
   websiteTitle: "This doesn’t work from a website.",
   websiteLead:
-    "Open the file that your group gave you. Never type your code or your question into a website.",
+    "Open the bookmark or file that your group gave you. Never type your code or your question into a website.",
   codeLabel: "Your group’s code",
   codeHint: "Your support group gives you this. It has 20 or 40 letters and numbers.",
   enter: "Continue",
@@ -147,7 +147,7 @@ export const en = {
     "If it is safe to, keep this page open and in view for three minutes after you ask. That hides when your answer ended.",
   copyTitle: "Trusting this page",
   copyHint:
-    "The file from your group checks this page every time, before you type anything. Always start from that file. A website that looks like this page is a fake, and could read what you type.",
+    "The bookmark or file from your group checks this page every time, before you type anything. Always start from there. A website that looks like this page is a fake, and could read what you type.",
   keepsNothing:
     "This page keeps nothing on your device. Starting to write a question takes one of your group’s credits, even if you never send it.",
 };

@@ -23,10 +23,10 @@ export const es: Phrases = {
     "Participan muy pocos grupos para que tu pregunta sea privada. No preguntes nada que pueda ponerte en riesgo.",
   pilotWarning: "Esto es un piloto y no es privado.",
   oldFile:
-    "Tu archivo está desactualizado. Muestra tu dirección de internet a un servidor que ya no es nuestro, aunque nunca tu pregunta. Pide un archivo nuevo a tu grupo y borra este.",
+    "Tu marcador o archivo está desactualizado. Muestra tu dirección de internet a un servidor que ya no es nuestro, aunque nunca tu pregunta. Pide uno nuevo a tu grupo y borra este.",
   websiteTitle: "Esto no funciona desde un sitio web.",
   websiteLead:
-    "Abre el archivo que te dio tu grupo. Nunca escribas tu código ni tu pregunta en un sitio web.",
+    "Abre el marcador o el archivo que te dio tu grupo. Nunca escribas tu código ni tu pregunta en un sitio web.",
   codeLabel: "El código de tu grupo",
   codeHint: "Te lo da tu grupo de apoyo. Tiene 20 o 40 letras y números.",
   enter: "Continuar",
@@ -152,7 +152,7 @@ export const es: Phrases = {
     "Si no corres peligro, deja esta página abierta y a la vista tres minutos después de preguntar. Así no se sabe cuándo terminó tu respuesta.",
   copyTitle: "Confiar en esta página",
   copyHint:
-    "El archivo de tu grupo comprueba esta página cada vez, antes de que escribas nada. Entra siempre desde ese archivo. Un sitio web que se parezca a esta página es falso y podría leer lo que escribes.",
+    "El marcador o el archivo de tu grupo comprueba esta página cada vez, antes de que escribas nada. Entra siempre desde ahí. Un sitio web que se parezca a esta página es falso y podría leer lo que escribes.",
   keepsNothing:
     "Esta página no guarda nada en tu dispositivo. Empezar a escribir una pregunta gasta un crédito de tu grupo, aunque no la envíes.",
 };
