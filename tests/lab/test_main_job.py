@@ -31,6 +31,8 @@ def test_status_lists_every_node_as_a_process_of_its_own(network: LocalNetwork) 
     status = json.loads(blindpair("status", "--dir", network.root, "--json").stdout)
     assert status["launcher"].endswith(".html")
     assert status["page_url"].startswith("http://127.0.0.1:")
+    assert status["bookmark"].startswith("data:text/html,")
+    assert status["page_url"].rstrip("/") in status["bookmark"]
     for node in status["nodes"]:
         assert {"name", "role", "operator", "pid", "dir", "state"} <= node.keys()
         assert ("hosting" in node) == (node["role"] == "volunteer")
