@@ -26,16 +26,16 @@ from blindpair.model.model import Model
 from blindpair.model.tokenizer import ASCII, CONTEXT_TOKENS, MOST_PROMPT_BYTES, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
-PROTOCOLS: tuple[int, ...] = (7,)
+PROTOCOLS: tuple[int, ...] = (8,)
 """Those that this release speaks."""
 
-UPGRADABLE_PROTOCOLS = (5, 6)
-"""Those of releases 0.4.0 and 0.5.0. Nothing is served under them, but amendments are followed."""
+UPGRADABLE_PROTOCOLS = (5, 6, 7)
+"""Those of releases 0.4.0 to 0.6.0. Nothing is served under them, but amendments are followed."""
 
 HOW_TO_UPGRADE = (
-    "the federation is still on the protocol of blindpair 0.5.0 or 0.4.0, which this release does "
-    "not serve. Its groups must stop their nodes, sign "
-    "`blindpair amendment propose protocol_version=7`, and each publish it: "
+    "the federation is still on the protocol of blindpair 0.6.0 or earlier, which this release "
+    "does not serve. Its groups must stop their nodes, sign "
+    "`blindpair amendment propose protocol_version=8`, and each publish it: "
     "see docs/guides/upgrading.md"
 )
 

@@ -1,4 +1,4 @@
-"""A signed roster of protocol 5 or 6. Only its token keys outlive the upgrade, for the wallets."""
+"""A signed roster of protocol 5 to 7. Only its token keys outlive the upgrade, for the wallets."""
 
 from typing import NamedTuple
 
@@ -18,6 +18,7 @@ class _Publication(Message):
     page_hash: bytes
     token_key_floor: Count
     token_key_since_s: Count
+    retired_keys: tuple[tuple[Count, bytes], ...] = ()  # Protocol 7 added it.
 
 
 class _Listing(Message):
@@ -63,7 +64,7 @@ _decode_version: Decoder[_Version] = Decoder(_Version)
 
 
 def token_keys_in(known: Config, data: bytes) -> TokenKeys:
-    """Raises `PeerFault` unless `data` is a roster of protocol 5 or 6, which a majority of the
+    """Raises `PeerFault` unless `data` is a roster of protocol 5 to 7, which a majority of the
     registries signed under one of the configurations that led to `known`."""
     signed = _decode_roster(data)
     root = last_root(known, signed.chain)
@@ -78,6 +79,7 @@ def token_keys_in(known: Config, data: bytes) -> TokenKeys:
         token_keys=old.token_keys,
         token_key_floor=old.token_key_floor,
         token_key_since_s=old.token_key_since_s,
+        retired_keys=old.retired_keys,
     )
     return TokenKeys(version.epoch, publication)
 

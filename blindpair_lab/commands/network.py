@@ -93,7 +93,7 @@ def up(
         if round_trip_ms is not None:
             plan = dataclasses.replace(plan, round_trip_ms=round_trip_ms)
         if read_config(Layout(folder).office / CONFIG_FILE).awaits_upgrade:
-            typer.echo("Release 0.4.0 made this network. Upgrading it, for good.", err=True)
+            typer.echo("An earlier release made this network. Upgrading it, for good.", err=True)
     else:
         plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers)
         plan = dataclasses.replace(plan, model=locate_model(model or "tiny"), signed_in=True)

@@ -1,6 +1,6 @@
 """Starts a stopped local network again, with its keys and accounts.
 
-One that release 0.4.0 made is first taken through docs/guides/upgrading.md: the upgrade is signed
+One of an earlier release is first taken through docs/guides/upgrading.md: the upgrade is signed
 and published while all is stopped, and the ledger then grows by one seat for each amendment.
 Each step is chosen from what the folder holds, so a start that is interrupted can be repeated.
 """

@@ -180,7 +180,7 @@ def upgrade(apart: Apart, tmp_path: Path) -> tuple[Config, amendments.Amendment]
     unsaid = {"protocol_version": 5, "is_pilot": False, "reach_tokens": 1024}
     old = replace(genesis, rules=replace(with_model(genesis.rules, model), **unsaid), page=b"old")
     chain = extend(None, old, {})
-    return old, amendments.propose(old, chain, ["protocol_version=7"], tmp_path)
+    return old, amendments.propose(old, chain, ["protocol_version=8"], tmp_path)
 
 
 def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
@@ -199,7 +199,7 @@ def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
         (seats_for("olive"), "later amendment"),
         (rules(reach_tokens=1024), "misdescribe"),
         (rules(is_pilot=False), "pilot"),
-        (rules(protocol_version=5), "protocol_version=7"),
+        (rules(protocol_version=5), "protocol_version=8"),
     ],
 )
 def test_no_group_signs_an_unsound_upgrade(

@@ -1,4 +1,4 @@
-"""A federation that the real release 0.5.0 founded is used, and upgraded by the guide."""
+"""A federation that the real release 0.5.0 or 0.6.0 founded is used, and upgraded by the guide."""
 
 import asyncio
 import contextlib
@@ -42,9 +42,9 @@ LATE = "hazel"  # Its replica goes on running the old release.
 BACKUP, PROPOSE, SIGN, PUBLISH, *_ = commands_in(GUIDE, "## From", "## Grow")
 
 
-@pytest.mark.parametrize("release", ["0.5.0", "0.5.0+fixes"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.5.0+fixes", "0.6.0"])
 def test_an_upgrade_loses_nothing(tmp_path_factory, at_scale, release):
-    if release != "0.5.0" and not at_scale(0, 1):
+    if release.endswith("+fixes") and not at_scale(0, 1):
         pytest.skip("it was never released, so only a thorough run upgrades it")
     old = EarlierRelease(tmp_path_factory.mktemp("old"), release)
     with contextlib.closing(Apart(tmp_path_factory.mktemp("six"))) as apart:
@@ -122,7 +122,7 @@ class Life:
         finally:
             self.run("stop", "--dir=member")
         self.accounts = [self.run("office", it, "--dir=office") for it in ("balances", "payouts")]
-        with pytest.raises(NotUpgraded, match="protocol_version=7"):
+        with pytest.raises(NotUpgraded, match="protocol_version=8"):
             self.sign_in("early", self.code)
 
     def sign_in(self, name, code):
@@ -135,7 +135,7 @@ class Life:
         apart.stop("alder")
         apart.stop(*punctual[1:])
         apart.program = COMMAND
-        assert "protocol_version: 6 -> 7" in run_here(apart, PROPOSE)
+        assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, PROPOSE)
         for words in (SIGN, PUBLISH):
             for group in (*punctual, *LENDERS):
                 run_here(apart, for_group(words, group))

@@ -16,7 +16,9 @@ COMMITS = {
     "0.4.0": "81686506fc5f57698ead3a73f2c554987a5acbde",
     "0.5.0": "b2b8c582677bc9b8348dd7eb3d4220e786b42d49",
     "0.5.0+fixes": "5daa205b3f6d9d506c25c16b8766d935afa9e2e4",  # It stores more, under protocol 6.
+    "0.6.0": "ee59412305b210d6e33f0c25c5b0af7ed0339cdc",
 }
+_PROTOCOLS = {"0.4.0": 5, "0.5.0": 6, "0.6.0": 7}
 _ROOT = Path(__file__).parents[2]
 _PARTS = ("blindpair", "blindpair_lab", "docs/guides", "pyproject.toml", "README.md", "LICENSE")
 
@@ -37,7 +39,8 @@ class EarlierRelease:
         programs = f"PATH={find_etcd().parent}{os.pathsep}{os.environ['PATH']}"
         self._python = (*paths, programs, sys.executable)
         self.command = (*self._python, "-m", "blindpair")
-        said = f"blindpair {release[:5]} (protocol {5 if release == '0.4.0' else 6},"
+        self.protocol = _PROTOCOLS[release[:5]]
+        said = f"blindpair {release[:5]} (protocol {self.protocol},"
         assert _run(*self.command, "--version").decode().startswith(said)
 
     def run(self, *arguments: object, within: Path = _ROOT) -> subprocess.CompletedProcess[str]:
