@@ -54,7 +54,7 @@ def test_an_upgrade_loses_nothing(tmp_path_factory, at_scale, release):
         life.upgrade()
         life.check_the_accounts()
         life.check_old_programs()
-        life.check_the_wallet()
+        life.check_the_wallet(life.member)
         asyncio.run(life.check_the_launcher())
         asyncio.run(life.go_on_with_the_charged_token())
         life.restore_the_old_backup()
@@ -63,6 +63,7 @@ def test_an_upgrade_loses_nothing(tmp_path_factory, at_scale, release):
 class Life:
     def __init__(self, apart, old):
         self.apart, self.old, self.member = apart, old, apart.root / "member"
+        self.idle = apart.root / "idle"  # It first asks after the restore.
 
     def run(self, *arguments):
         return self.old.output(*arguments, within=self.apart.root)
@@ -115,8 +116,10 @@ class Life:
             "office", "codes", "alder", "--count=2", "--dir=office"
         ).split()
         self.run("office", "revoke", self.revoked, "--dir=office")
-        self.insist("sign-in", "federation.card", "--dir=member", "--code", self.code)
-        self.credits = {it.token.id: it for it in Purse(self.member / "wallet").read().credits}
+        self.credits = {}
+        for folder in (self.member, self.idle):  # 0.6.0 draws only two tokens for each.
+            self.insist("sign-in", "federation.card", "--dir", folder, "--code", self.code)
+            self.credits |= {it.token.id: it for it in Purse(folder / "wallet").read().credits}
         try:
             self.insist("ask", "--dir=member", "--now", *QUESTION)
         finally:
@@ -173,11 +176,9 @@ class Life:
         assert (refused.returncode, INSTALL in refused.stderr) == (1, True), refused.stderr
         assert "HandoverUnreadable" not in "".join(map(self.apart.said, GROUPS))
 
-    def check_the_wallet(self):
+    def check_the_wallet(self, member):
         before = asyncio.run(audit(self.apart)).tokens.keys()
-        wait_until(
-            lambda: blindpair("ask", "--dir", self.member, "--now", *QUESTION).stdout == ANSWER
-        )
+        wait_until(lambda: blindpair("ask", "--dir", member, "--now", *QUESTION).stdout == ANSWER)
         (spent,) = asyncio.run(audit(self.apart)).tokens.keys() - before
         assert spent.digest in self.credits
 
@@ -215,4 +216,4 @@ class Life:
             apart.accept(group)
         wait_until(self.is_well)
         self.check_the_accounts()
-        self.check_the_wallet()
+        self.check_the_wallet(self.idle)
