@@ -103,3 +103,14 @@ async def test_under_a_launcher_of_0_4_0_the_page_warns_too_and_can_replay(
     await driver.ask(PROMPT, SEED)
     assert await driver.answer() == expected()
     assert await driver.evaluate("$('status-text').dataset.text") == "done"
+
+
+async def test_a_saved_launcher_of_0_6_0_runs_the_page(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    template = earlier_file("blindpair/ops/launcher.html", "0.6.0").decode()
+    with mock.patch("blindpair.ops.page.template", return_value=template):
+        saved = render_launcher(stage.federation.config, [stage.url])
+    (path := tmp_path / "old.html").write_bytes(saved)
+    await tab.goto(path.as_uri())
+    await expect(tab.locator("#code")).to_be_visible()

@@ -147,7 +147,7 @@ async def test_over_tls_a_gateway_cannot_make_chromium_call_it(
             tmp_path / "profile", executable_path=CHROMIUM, args=["--disable-gpu", trust]
         ) as browser:
             page = await browser.new_page()
-            mood = await ask(Driver(page.goto, page.evaluate, page.screenshot), stage)
+            mood = await ask(Driver(page.goto, page.evaluate, page.screenshot, page.reload), stage)
     server.close()
     assert stage.honest.accepted
     with contextlib.suppress(BlockingIOError):
