@@ -101,7 +101,7 @@ def up(
     if Layout(folder).is_founded:
         plan = _plan_again(folder, volunteers, cover_floor, full_cover, workers, model)
         if read_config(Layout(folder).office / CONFIG_FILE).awaits_upgrade:
-            typer.echo("Release 0.4.0 made this network. Upgrading it, for good.", err=True)
+            typer.echo("An earlier release made this network. Upgrading it, for good.", err=True)
     else:
         plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers)
         plan = dataclasses.replace(plan, model=locate_model(model or "tiny"), signed_in=True)
