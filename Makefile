@@ -32,7 +32,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/routers .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -135,6 +135,11 @@ ROUTERS := iproute2 nftables
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(ROUTERS) >/dev/null ) \
 		|| { echo "Install ip, tc and nft (Debian: apt install $(ROUTERS))."; exit 1; }
 	touch $@
+
+.tools/miniupnpd: | .tools/routers
+	( $(call unpack,miniupnpd-nftables,.tools/miniupnpd-package) && cp usr/sbin/miniupnpd .. ) \
+		|| { echo "Copy miniupnpd, built for nftables, to $@."; exit 1; }
+	rm -rf .tools/miniupnpd-package
 
 .tools/nginx:
 	mkdir -p .tools

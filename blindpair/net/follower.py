@@ -65,6 +65,10 @@ class EnrolmentRefused(Event):
     objection: str
 
 
+class _Replaced(Unavailable):
+    pass
+
+
 OnPrompt = Callable[[Link, heartbeat.Prompt], None]
 
 
@@ -130,6 +134,8 @@ class Session:
                 # Each may cost us signatures to check, and a frame holds hundreds.
                 await self._rate_limit.pay(len(reply.notices) + len(reply.log or ()))
                 return reply
+            if isinstance(reply, heartbeat.Replaced):
+                raise _Replaced("another link with our key has taken this one's place")
             if isinstance(reply, heartbeat.Prompt):
                 on_prompt(self.link, reply)
                 await self._rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
@@ -175,6 +181,7 @@ class Follower:
         self._untold: dict[bytes, Verdict] = {}
         self._letters_had: dict[bytes, deque[bytes]] = {}  # their names, by sender
         self._whole_logs: set[bytes] = set()  # the registries that have told us all of theirs
+        self._replaced_at: set[bytes] = set()  # those at which a copy of ours has our place
 
     @property
     def roster(self) -> Roster:
@@ -185,6 +192,12 @@ class Follower:
     @property
     def registries_linked(self) -> int:
         return len(self._sessions)
+
+    @property
+    def is_replaced(self) -> bool:
+        """By a copy of our folder that started later. We keep out of its way while it runs."""
+        config = self.directory.config
+        return sum(each.key in self._replaced_at for each in config.registries) >= config.majority
 
     @property
     def has_read_log(self) -> bool:
@@ -347,6 +360,9 @@ class Follower:
                     await self._follow(registry, Session(link))
             except NotUpgraded as error:  # We wait for the groups, or this registry lies.
                 await self._stay_away(registry.key, str(error))
+            except _Replaced:
+                self._replaced_at.add(registry.key)
+                await asyncio.sleep(FIRST_RETRY_S)
             except Outdated:
                 raise
             except BlindpairError:
@@ -355,13 +371,15 @@ class Follower:
                 await asyncio.sleep(random.uniform(retry_s / 2, retry_s))
 
     async def _join(self, link: Link) -> None:
-        ruling = await link.call(
-            heartbeat.Join(self.enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S
-        )
+        join = heartbeat.Rejoin if link.peer in self._replaced_at else heartbeat.Join
+        ruling = await link.call(join(self.enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S)
         self.objection = ruling.objection if isinstance(ruling, heartbeat.Ruling) else ""
         if self.objection:
             await self._stay_away(link.peer, self.objection)
             raise Unavailable("the registry refused the enrolment")
+        if link.peer in self._replaced_at:
+            self._replaced_at.remove(link.peer)
+            self._announce()
 
     async def _stay_away(self, registry: bytes, objection: str) -> None:
         self.objection = objection

@@ -42,6 +42,17 @@ class Join(Message, tag="join"):
     enrolment: Enrolment
 
 
+class Rejoin(Join, tag="rejoin"):
+    """As `Join`, from a volunteer that was `Replaced`. It is refused while the other is linked."""
+
+
+class Replaced(Message, tag="replaced"):
+    """The last message on a volunteer's link, once another has come with the same key.
+
+    A volunteer closes its link before it makes the next. So one that reads this has a copy running.
+    """
+
+
 class Heartbeat(Message, tag="heartbeat"):
     draining: bool
     config_version: Count = 1  # the latest for which the machine has all that it needs
@@ -181,6 +192,7 @@ class Update(Message, tag="update"):
 
 Request = (
     Join
+    | Rejoin
     | Download
     | Newest
     | Ready
@@ -197,7 +209,7 @@ Request = (
     | Summon
 )
 Prompt = CallFrom | Found | Summoned  # These come unasked, to a volunteer that is `Listening`.
-Reply = Ruling | Fetched | Located | Update | Prompt
+Reply = Ruling | Fetched | Located | Replaced | Update | Prompt
 
 decode_request: Decoder[Request] = Decoder(Request)
 decode_reply: Decoder[Reply] = Decoder(Reply)

@@ -60,6 +60,10 @@ class Prober:
         self._latest: dict[int, Link] = {}  # the punched links, by hole
         self._told: heartbeat.Found | None = None
 
+    @property
+    def is_volunteers(self) -> bool:
+        return self._machine.role is Role.VOLUNTEER
+
     def hear(self, listening: heartbeat.Listening) -> None:
         self._listening = listening
         self._has_news.set()
@@ -73,7 +77,7 @@ class Prober:
         await link.receive(PROBE_TIMEOUT_S, max_bytes=0)
 
     async def run(self) -> None:
-        if self._machine.role is not Role.VOLUNTEER:
+        if not self.is_volunteers:
             return
         try:
             async with background(*map(_echo, self._anchors)):

@@ -212,6 +212,8 @@ class Server:
     async def handle(self, link: Link) -> None:
         try:
             match await _receive(link, RateLimit()):
+                case heartbeat.Rejoin() if link.peer in self._sessions:
+                    raise PeerFault("another machine is running with a copy of this one's folder")
                 case heartbeat.Join(enrolment):
                     self._archive.require_unsuspended(link.peer)
                     presence = self._attendance.join(link.peer, enrolment, link.far_end[0])
@@ -298,6 +300,9 @@ class Server:
     @contextlib.contextmanager
     def _only_session(self, link: Link) -> Iterator[None]:
         if earlier := self._sessions.get(link.peer):
+            if earlier in self._probers and self._probers[earlier].is_volunteers:
+                with contextlib.suppress(Unavailable):
+                    earlier.post(encode(heartbeat.Replaced()))
             earlier.close()
         self._sessions[link.peer] = link
         try:

@@ -48,6 +48,8 @@ class Caller:
 
     def must_dial(self, channel: Channel) -> bool:
         """Otherwise we wait to be dialled."""
+        if self._member.follower.is_replaced:  # or each copy would take the other's links
+            return False
         return channel.peer is Peer.GATEWAY or bool(channel.via or self._roster_to_dial(channel))
 
     async def dial(self, channel: Channel) -> Link:

@@ -1,4 +1,4 @@
-"""N-homes-1: a forwarder's streams are booked as a member's seats are."""
+"""A forwarder's streams are booked as a member's seats are."""
 
 from msgspec.structs import replace
 
@@ -29,7 +29,7 @@ class HalfClosed(Rehearsal):
 def test_newcomers_get_only_the_streams_that_a_forwarder_offers() -> None:
     world = HalfClosed(volunteers=24, seats=8)
     committee, forwarder = world.forwarded()
-    forwarder.forwarding = 2, 3
+    forwarder.forwarding = 2
     world.run(1)
     for _ in range(2):  # The second time shows that they were given back.
         people = [world.ask(committee=committee) for _ in range(5)]
@@ -37,17 +37,3 @@ def test_newcomers_get_only_the_streams_that_a_forwarder_offers() -> None:
         assert sum(person.is_answered for person in people) == 2
         assert sum(person.is_refused for person in people) == 3
     assert world.ledger.charges == 4
-
-
-def test_a_retry_may_take_a_spare_stream() -> None:
-    world = HalfClosed(volunteers=24, seats=8)
-    committee, forwarder = world.forwarded()
-    person = world.ask(committee=committee)
-    world.run_until(lambda: person.text)
-    forwarder.forwarding = 0, 1
-    world.run(1)
-    world.core.lose(committee.hosts[0], world.now_s)
-    world.finish()
-    assert person.is_answered
-    assert len(person.attempts) == 2
-    assert not any(each.forwarding for each in world.core.health.volunteers.values())

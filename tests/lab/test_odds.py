@@ -29,7 +29,6 @@ from blindpair_lab.bench.odds import (
     FULL,
     MACHINES,
     SMALL_COALITIONS,
-    OddsAtHomes,
     measure_at,
 )
 from blindpair_lab.bench.quarrels import Attack
@@ -70,6 +69,11 @@ def test_two_of_only_four_lending_groups_sit_in_every_committee() -> None:
     assert two["alters"] == 1
 
 
+def test_two_of_four_groups_gain_nothing_by_hiding() -> None:
+    """By hand, the honest two have 22% of the pairs to themselves."""
+    assert measure_at(SMALL_COALITIONS[1], 1, 4).reads == pytest.approx(0.78, abs=0.03)
+
+
 def test_the_command_prints_shares_and_judges_without_a_cheater_read_nothing() -> None:
     rows = json.loads(CliRunner().invoke(app, ["odds", "--json", "--epochs", "1"]).stdout)
     assert all(0 <= row["reads"] <= row["reads_with_gateway"] < 1 for row in rows)
@@ -78,18 +82,12 @@ def test_the_command_prints_shares_and_judges_without_a_cheater_read_nothing() -
     assert judges["reads_with_gateway"] == 0
 
 
-def test_colluders_gain_the_seats_of_hosts_that_cannot_be_dialled() -> None:
-    """By hand: of 560 reachable machines 75 collude, and so do 3% of all that deal."""
-    host, dealer = 75 / 560, 0.03
-    reading = host**2 + 2 * host * (1 - host) * (1 - (1 - dealer) ** 2)
-    arguments = ["odds", "--json", "--epochs", "1", "--reachable", "0.2", "--small"]
-    assert "not built" in CliRunner().invoke(app, arguments).stderr
+def test_with_a_fifth_reachable_the_best_claim_gains_colluders_little() -> None:
+    """By hand: they pass for punchable. Then 57% of the machines pair among those, and 96% host."""
+    reading = by_hand(75) * (1 / 0.57 + 4) / 5 / 0.96
     found = measure_at(COALITIONS[0], 0.2, 4)
-    assert isinstance(found, OddsAtHomes)
-    # Hosts are spared dealing, which leaves fewer colluders to deal than that.
-    assert host * 74 / 559 < found.reads < reading
-    assert found.reads == pytest.approx(0.019, abs=0.003)
-    assert by_hand(75) < found.unbuilt_reads_with_punching < found.reads / 2
+    assert found.reads == pytest.approx(reading, rel=0.08)
+    assert found.reads <= 0.006
 
 
 @pytest.mark.parametrize("share", ["0", "20", "-0.1", "nan"])

@@ -1,26 +1,29 @@
 """Real registries find out how a real volunteer behind a real router can be reached."""
 
 import contextlib
+import shutil
 import subprocess
-import time
 from collections.abc import AsyncIterator, Iterator
 from ipaddress import IPv4Network
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from async_upnp_client.exceptions import UpnpActionError
 from msgspec.structs import replace
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
-from blindpair.net import follower, upnp
+from blindpair.net import clock, upnp
+from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.heartbeat import Found
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.routes import Reach, outside_address
-from blindpair.registry import server
+from blindpair.protocol.veils import Unveiled
+from blindpair.registry import locating
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.volunteer import port_mapping, whereabouts
 from blindpair.volunteer.channels import PARTNERS, Channel, Peer
@@ -50,7 +53,8 @@ table inet filter {
 class Street:
     def __init__(self, world: Internet, registries: Registries) -> None:
         self.world, self.registries, self.until = world, registries, registries.until
-        self._directory = registries.join(Role.GATEWAY, "gate").follower.directory
+        self.gateway = registries.join(Role.GATEWAY, "gate")
+        self._directory = self.gateway.follower.directory
         self._count = 0
 
     @property
@@ -71,13 +75,18 @@ class Street:
         return node
 
     async def until_listed(self, node: Node, reach: Reach) -> str:
-        """Returns the address that the roster gives it."""
+        """Returns the address that volunteers find for it."""
         key = node.member.signer.public
         await self.until(lambda: node.whereabouts.reach is reach and self._directory.rosters)
         await self.until(
             lambda: self.roster.is_serving(key) and self.roster.topology.reach(key) is reach
         )
-        return self.roster[key].address or self.roster.outside.get(key, "")
+        return await self.address_of(node)
+
+    async def address_of(self, node: Node) -> str:
+        place = self.roster.topology.place(node.member.signer.public)
+        await self.until(lambda: node.member.follower.directory.newest.epoch >= self.roster.epoch)
+        return await node.whereabouts.addresses.look_up(place)
 
 
 @pytest.fixture
@@ -132,24 +141,91 @@ async def test_a_machine_cannot_have_anothers_address_listed(street: Street) -> 
     assert await street.until_listed(liar, Reach.PUNCHABLE) == holes_of(liar, home)
 
 
+@pytest.mark.parametrize("kind", [Router.PUNCHABLE, Router.OPEN])
 async def test_a_laptop_that_wakes_at_another_address_is_listed_there(
-    street: Street, monkeypatch: pytest.MonkeyPatch
+    street: Street, kind: Router, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    home = street.world.add_home(Router.PUNCHABLE, Line())
-    await street.until_listed(node := street.join(home), Reach.PUNCHABLE)
+    home = street.world.add_home(kind, Line())
+    node = street.join(home, address=f"{home.address}:{PORT}")
+    await street.until_listed(node, Reach.OPEN if kind is Router.OPEN else Reach.PUNCHABLE)
     key, elsewhere = node.member.signer.public, str(SEEMINGLY_PUBLIC[200])
     sessions = list(node.member.follower._sessions.values())
 
+    def place() -> str:
+        return street.roster.topology.place(key)
+
+    before = place()
     street.world.backbone.ip(f"route add {elsewhere} dev home0")
     home.router.ip(f"address add {elsewhere} dev uplink")
     home.router.nft(f"insert rule ip router outward oifname uplink snat to {elsewhere}")
     street.world.cut_off([home])  # Its old links lead nowhere, and nothing tells it so.
-    clocks = SimpleNamespace(monotonic=time.monotonic, time=lambda: time.time() + 20)
-    monkeypatch.setattr(follower, "time", clocks)
+    now_s = clock.now_s
+    monkeypatch.setattr(clock, "now_s", lambda: now_s() + 20)
 
     await street.until(lambda: all(each.link._is_closing for each in sessions), limit_s=9)
-    await street.until(lambda: street.roster.outside.get(key, "").startswith(f"{elsewhere}:"))
-    assert street.roster.is_serving(key)
+    await street.until(lambda: street.roster.is_serving(key) and place() not in ("", before))
+    assert (await street.address_of(node)).startswith(f"{elsewhere}:")
+
+
+async def test_the_roster_shows_no_address_and_only_listed_volunteers_are_told(
+    street: Street,
+) -> None:
+    homes = [street.world.add_home(kind, Line()) for kind in (Router.OPEN, Router.PUNCHABLE)]
+    given = street.join(homes[0], address=f"{homes[0].address}:{PORT}")
+    await street.until_listed(given, Reach.OPEN)
+    await street.until_listed(hidden := street.join(homes[1]), Reach.PUNCHABLE)
+    public = encode(street.roster.signed)
+    assert not any(it.encode() in public for it in (MACHINE_ADDRESS, *(h.address for h in homes)))
+
+    async def told(member: Any) -> set[str]:
+        roster = street.roster
+        request = heartbeat.Locate(roster.epoch, tuple(range(len(roster.listing.machines) + 1)))
+        sessions = list(member.follower._sessions.values())
+        return {it.address for each in sessions for it in (await each.ask(request)).places}
+
+    assert await told(given.member) >= {f"{homes[0].address}:{PORT}", holes_of(hidden, homes[1])}
+    assert await told(street.gateway) == set()
+
+
+async def test_a_registry_that_lies_about_addresses_aims_nobody_at_a_stranger(
+    street: Street, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    locate, lies = locating.locate, list[None]()
+
+    def lie_at_first(*arguments: Any) -> heartbeat.Located:
+        places = locate(*arguments).places
+        if places and not lies:
+            lies.append(None)
+            return heartbeat.Located(tuple(Unveiled(it.salt, "192.0.2.1:1") for it in places))
+        return heartbeat.Located(places)
+
+    monkeypatch.setattr("blindpair.registry.server.locate", lie_at_first)
+    home = street.world.add_home(Router.OPEN, Line())
+    assert await street.until_listed(street.join(home), Reach.OPEN) == f"{home.address}:{PORT}"
+    assert lies
+
+
+async def test_the_later_of_two_copies_serves_and_the_other_is_told_why(
+    street: Street, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("blindpair.net.follower.REFUSED_RETRY_S", 0.5)
+    here, there = (street.world.add_home(Router.PUNCHABLE, Line()) for _ in range(2))
+    await street.until_listed(first := street.join(here), Reach.PUNCHABLE)
+    copied = shutil.copytree(first._settings.dir, tmp_path / "copy")
+    second = street.start(there, replace(first._settings, dir=str(copied)))
+    ousted, key = first.member.follower, first.member.signer.public
+    before = street.roster.topology.place(key)
+
+    await street.until(lambda: second.member.follower.registries_linked == 3 and ousted.objection)
+    sessions = dict(second.member.follower._sessions)
+    await street.until(lambda: street.roster.topology.place(key) not in ("", before))
+    assert await street.until_listed(second, Reach.PUNCHABLE) == holes_of(second, there)
+    assert second.member.follower._sessions == sessions
+    assert "copy of this one's folder" in ousted.objection
+    assert (ousted.is_replaced, ousted.registries_linked) == (True, 0)
+
+    await street.registries.stop(second)
+    await street.until(lambda: ousted.registries_linked == 3 and not ousted.is_replaced)
 
 
 async def test_those_that_pass_the_probes_but_never_meet_do_not_stay_punchable(
@@ -175,7 +251,7 @@ async def test_a_hidden_pair_meets_and_a_host_can_summon_a_dealer(
     await street.until(lambda: Channel(Peer.FED_HOST, host.signer.public) in dealer.core.sought())
     with pytest.raises(Unavailable):
         await host.follower.summon(street.roster.listed(Role.GATEWAY)[0].key)
-    monkeypatch.setattr(server, "MAX_SUMMONERS", 0)  # as if other hosts had summoned it first
+    monkeypatch.setattr(locating, "MAX_SUMMONERS", 0)  # as if other hosts had summoned it first
     (busy,) = (node for node in nodes if node.member is not host and node is not dealer)
     with pytest.raises(Unavailable):
         await host.follower.summon(busy.member.signer.public)
@@ -235,17 +311,18 @@ async def test_a_port_is_mapped_renewed_and_given_back(
     monkeypatch.setattr(port_mapping, "RENEW_S", 0.5)
     home, asked, add = street.world.add_home(Router.STRICT, Line()), [], upnp.add
 
-    async def adding(*arguments: Any) -> None:
-        await add(*arguments)
-        asked.append(arguments[1])
+    async def adding(*arguments: Any) -> bool:
+        has_agreed = await add(*arguments)
+        asked.append((arguments[1], arguments[-1]))
+        return has_agreed
 
     monkeypatch.setattr(upnp, "add", adding)
     with mapping_ports(home, tmp_path):
-        node, unwilling = street.join(home), street.join(home, PORT + 1, map_port=False)
+        node, unwilling = street.join(home, open_router=True), street.join(home, PORT + 1)
         assert await street.until_listed(node, Reach.OPEN) == f"{home.address}:{PORT}"
         await street.until_listed(unwilling, Reach.CLOSED)
         await street.until(lambda: len(asked) > 3)
-        assert (set(asked), mappings(home)) == ({PORT}, 1)
+        assert (set(asked), mappings(home)) == ({(PORT, port_mapping.LEASE_S)}, 1)
         await street.registries.stop(node)
         assert mappings(home) == 0
 
@@ -257,10 +334,17 @@ async def test_a_port_that_a_neighbour_has_is_left_to_it(street: Street, tmp_pat
         with inside(home.machine):
             router = await upnp.find_router(MACHINE_ADDRESS)
             await upnp.add(router, PORT, neighbour, PORT, 0)
-        address = await street.until_listed(node := street.join(home), Reach.OPEN)
+        address = await street.until_listed(node := street.join(home, open_router=True), Reach.OPEN)
         assert address != f"{home.address}:{PORT}"
         await street.registries.stop(node)
         assert mappings(home) == 1
+
+
+async def test_a_router_that_knows_only_permanent_leases_stays_closed() -> None:
+    router = Mock()
+    call = router.action().async_call = AsyncMock(side_effect=UpnpActionError(error_code=725))
+    assert not await upnp.add(router, PORT, MACHINE_ADDRESS, PORT, port_mapping.LEASE_S)
+    assert [each.kwargs["NewLeaseDuration"] for each in call.call_args_list] == [3600]
 
 
 @pytest.mark.parametrize(
@@ -285,7 +369,7 @@ def test_nor_does_one_lying_registry_make_it_search(monkeypatch: pytest.MonkeyPa
     monkeypatch.setattr(whereabouts, "PortMapper", make_mapper := Mock())
     member = Mock(config=Federation().config)
     member.enrolment.machine.address = ""
-    found = whereabouts.Whereabouts(member, f"0.0.0.0:{PORT}", map_port=True)
+    found = whereabouts.Whereabouts(member, f"0.0.0.0:{PORT}", open_router=True)
 
     def searches_after(registry: bytes, seen: str) -> bool:
         found.hear(Mock(peer=registry, near_end=(MACHINE_ADDRESS, 1)), Found(Reach.CLOSED, seen))

@@ -17,6 +17,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice, Notice
+from blindpair.protocol.roster import Roster
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.channels import Engine
 from blindpair_lab.cheating.cheaters import Cheater
@@ -30,7 +31,7 @@ from tests.support.waiting import eventually
 class LiveCommittee:
     """Two pairs, who deal for each other. The test stands in for the registries."""
 
-    def __init__(self, folder: Path, judge_count: int = FEWEST_JUDGES) -> None:
+    def __init__(self, folder: Path, judge_count: int = FEWEST_JUDGES, volunteers: int = 4) -> None:
         self._folder, self._ports = folder, Ports()
         self.federation = Federation(model_digest=MODEL.digest)
         (folder / "config").write_bytes(encode(self.federation.config))
@@ -38,7 +39,7 @@ class LiveCommittee:
         self.orders: dict[bytes, Orders] = {}  # for those who are to cheat
         nodes = [
             volunteer.Node(volunteer.Settings(**self._fields(operator_of(i))), self._engine(i))
-            for i in range(4)
+            for i in range(volunteers)
         ]
         self.nodes = {node.member.signer.public: node for node in nodes}
         judges = [
@@ -57,12 +58,10 @@ class LiveCommittee:
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator["LiveCommittee"]:
         links = Links(self.federation.signers[self.gateway.key])
-        self.tasks = {
-            key: asyncio.create_task(node.run()) for key, node in (self.nodes | self.judges).items()
-        }
+        self.tasks = {key: asyncio.create_task(self._run(key)) for key in self.nodes | self.judges}
         try:
             async with links.serve(self.gateway.address, self._listen):
-                await eventually(lambda: len(self.adverts) == 4)
+                await eventually(lambda: len(self.adverts) == len(self.nodes))
                 yield self
         finally:
             await asyncio.gather(*map(self.kill, self.tasks))
@@ -106,6 +105,12 @@ class LiveCommittee:
         node.member.follower.directory.add_roster(self.roster.signed)
         self.tasks[key] = asyncio.create_task(node.run())
 
+    async def _run(self, key: bytes) -> None:
+        await (self.nodes | self.judges)[key].run()
+
+    def _draw(self) -> Roster:
+        return self.federation.roster()
+
     def _engine(self, index: int) -> Engine:
         def orders() -> Orders:
             return self.orders.get(list(self.nodes)[index], Orders())
@@ -126,7 +131,7 @@ class LiveCommittee:
 
     def _publish(self, members: list[Member]) -> None:
         self.federation.machines += [member.enrolment.machine for member in members]
-        self.roster = self.federation.roster()
+        self.roster = self._draw()
         for member in members:
             member.follower.directory.add_roster(self.roster.signed)
             member.follower.tell = self._pass_on  # type: ignore[method-assign]

@@ -14,6 +14,7 @@ from blindpair.protocol.assignment import AMPLE_JUDGES, FEWEST_JUDGES
 from blindpair.protocol.config import Config, Group, Registry, Role, Rules, with_model
 from blindpair.protocol.draw import NO_PAST, Past, draw
 from blindpair.protocol.enrolment import Credential, Enrolment, enrol, invite
+from blindpair.protocol.forwarders import name_forwarders
 from blindpair.protocol.roster import (
     Certificate,
     Listing,
@@ -64,6 +65,7 @@ class Federation:
         )
         self.publication = Publication()
         self.machines: list[Machine] = []
+        self.outside: dict[bytes, str] = {}  # of the punchable volunteers
         self.signers: dict[bytes, Signer] = {}
 
     def add(self, role: Role, operator: str, signer: Signer | None = None, **more: Any) -> Machine:
@@ -92,10 +94,14 @@ class Federation:
 
     def listing(self, epoch: int = 1, past: Past = NO_PAST) -> Listing:
         now_s, randomness = int(time.time()), epoch.to_bytes(32)
-        pairs, dealers = draw(self.config.rules, self.machines, randomness, (), past)
-        machines = tuple(self.machines)
+        machines, outside = tuple(self.machines), self.outside
+        places = draw(self.config.rules, machines, randomness, (), past, outside)
         return Listing(
-            epoch, now_s, now_s + 900, randomness, self.publication, machines, pairs, dealers
+            *(epoch, now_s, now_s + 900, randomness, self.publication, machines, *places),
+            outside=tuple(
+                (at, outside[m.key]) for at, m in enumerate(machines) if m.key in outside
+            ),
+            forwarders=name_forwarders(machines, randomness, places, outside),
         )
 
     def sign(

@@ -70,18 +70,17 @@ class Registries:
             with contextlib.suppress(asyncio.CancelledError):
                 await task
 
-    def join(self, role: Role, operator: str, listening: bool = True, limit: int = 9) -> Member:
+    def fields(self, operator: str, limit: int = 9) -> dict[str, Any]:
+        """Of a new member's settings."""
         self._members += 1
         credential = self._folder / f"credential-{self._members}"
         credential.write_bytes(encode(self.federation.credential(operator, limit)))
+        folder, config = self._folder / f"member-{self._members}", self._folder / "config"
+        return {"dir": str(folder), "config": str(config), "credential": str(credential)}
+
+    def join(self, role: Role, operator: str, listening: bool = True, limit: int = 9) -> Member:
         address = self._address()
-        settings = MemberSettings(
-            dir=str(self._folder / f"member-{self._members}"),
-            config=str(self._folder / "config"),
-            credential=str(credential),
-            address=address,
-        )
-        member = make_member(settings, role)
+        member = make_member(MemberSettings(**self.fields(operator, limit), address=address), role)
         listen = address if listening else "127.0.0.1:0"
         self._spawn(member.signer.public, _belong(member, listen, self.prepare))
         return member

@@ -87,6 +87,12 @@ class Machine:
             other.letters.append((self.key, letter))
         then(other is not None and not other.is_frozen and other.away_until_s <= self._rig.now_s)
 
+    def summon(self, dealer: bytes, then: Callable[[], None]) -> None:
+        if (other := self._rig.machines.get(dealer)) and not other.is_frozen:
+            for registry in self._rig.directory.config.registries:
+                other.core.take_summons(self.key, registry.key)
+            then()
+
     def step_out(self, for_s: float) -> None:
         self.away_until_s = self._rig.now_s + for_s
 
@@ -126,6 +132,7 @@ class Rig:
 
     def __init__(self) -> None:
         self.now_s = 0.0
+        self.cut: set[frozenset[bytes]] = set()  # couples between whom no new link comes up
         self.federation = Federation(model_digest=MODEL.digest).populate(0)
         self.gateways = sorted(self.federation.add(Role.GATEWAY, "gate").key for _ in range(2))
         self.sealing_secrets = dict(self._enrol(index) for index in range(8))
@@ -221,7 +228,7 @@ class Rig:
         return self.federation.add(Role.VOLUNTEER, operator_of(index), None, **entry).key, secret
 
     def _dial(self, machine: Machine) -> None:
-        for channel in machine.core.channels() - machine.ends.keys() - machine.unreachable:
+        for channel in machine.core.sought() - machine.ends.keys() - machine.unreachable:
             near = End(deque(), deque())
             far = End(near.outbox, near.inbox)
             if channel.peer is Peer.GATEWAY:
@@ -229,7 +236,8 @@ class Rig:
                 machine.attach(channel, near)
             elif channel.peer in _FAR_END and (peer := self.machines.get(channel.key)):
                 inward = Channel(_FAR_END[channel.peer], machine.key)
-                if not peer.is_frozen and inward in peer.core.channels():
+                is_cut = frozenset((machine.key, peer.key)) in self.cut
+                if not (peer.is_frozen or is_cut) and inward in peer.core.channels():
                     peer.attach(inward, far)
                     machine.attach(channel, near)
                 elif not peer.is_frozen and channel.peer is Peer.FED_HOST:

@@ -64,6 +64,7 @@ class Volunteer:
 
     def __post_init__(self) -> None:
         self.spare = max(1, seats_for(self.seats) - self.seats)
+        self.forwarding: int | None = None
 
     @property
     def key(self) -> bytes:
@@ -85,6 +86,7 @@ class Volunteer:
             token_us=(round(1e6 * fixed_s), round(1e6 * each_s)),
             memory_kb=self.memory_kb,
             means=self.means,
+            forwarding=self.forwarding,
         )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import socket
 import ssl
@@ -20,17 +21,17 @@ from blindpair.net.slots import SlotScheduler
 from blindpair.protocol.committee_messages import Hello
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.notices import Ground
 from blindpair.protocol.routes import Route
 from blindpair.volunteer import forwarding
 from blindpair.volunteer.calling import holes_for
-from blindpair.volunteer.capacity import capacity_for
+from blindpair.volunteer.capacity import capacity_for, streams_for
 from blindpair.volunteer.channels import Channel, Peer
-from blindpair.volunteer.limits import BYTES_PER_MBIT
+from blindpair.volunteer.limits import _BYTES_PER_MBIT
 from blindpair_lab.internet.conditions import Line, Router
 from blindpair_lab.internet.world import Internet
 from tests.support.asking import MODEL
 from tests.support.homes import HomeCommittee, inside, needs_root, own_internet
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import eventually
 
 pytestmark = needs_root
@@ -190,22 +191,29 @@ async def test_nor_if_it_crosses_the_streams_of_two_that_deal_for_each_other(
     assert not live.complaints
 
 
-async def test_nor_is_a_dealer_whose_chunk_is_still_coming(world: Internet, tmp_path: Path) -> None:
-    async with (live := HomeCommittee(tmp_path, world, (OPEN,) * 4)).running():
-        host, _, dealer, _ = (live.nodes[key] for key in live.committee().members)
-        await eventually((asking := live.ask(length=900)).text)
-        for link in dealer._switchboard._links.values():
-            link.pace(40_000)  # as if lost packets had shrunk TCP's window
-            vars(link)["pace"] = lambda _: None
-        await eventually(lambda: Seat.HOST_A in asking.ended)
-        assert asking.report(Seat.HOST_A) == (Outcome.SILENT, Seat.DEALER_A)
-        assert not host.core._complaints._stalls
+@pytest.mark.parametrize("dealers", [OPEN, PUNCHABLE, STRICT])
+@pytest.mark.parametrize("left_out", [Seat.HOST_A, Seat.DEALER_A])
+async def test_nor_if_a_gateway_withholds_an_envelope(
+    world: Internet, tmp_path: Path, dealers: Router, left_out: Seat
+) -> None:
+    """A hidden host dials only once it has its envelope, so its dealer waits for it in vain."""
+    async with (live := HomeCommittee(tmp_path, world, (PUNCHABLE, OPEN, dealers, OPEN))).running():
+        asking = live.seal(0, 8)
+        for seat in set(Seat) - {left_out}:
+            live.tell(asking.committee.members[seat], asking.run(seat))
+        await eventually(lambda: {Seat.HOST_A, Seat.DEALER_A} & asking.ended.keys())
+        assert {it.outcome for it in asking.ended.values()} <= {Outcome.SILENT, Outcome.ABANDONED}
+        assert not live.complaints
+        for node in live.nodes.values():  # A partner's lapses, since their link is up.
+            assert {it.ground for it in node.core._complaints._stalls} <= {Ground.SILENT_PARTNER}
 
 
 async def call(live: HomeCommittee, links: Links, beyond: bytes, *, as_host: bool) -> socket.socket:
     machine = live.forwarder.member.enrolment.machine
     hello = Hello(is_partner=False, is_calling_back=as_host, beyond=beyond)
-    return await forwarding.call_through(links, machine, hello, SlotScheduler())
+    return await forwarding.call_through(
+        links, machine.address, machine.key, hello, SlotScheduler()
+    )
 
 
 async def test_a_forwarder_joins_only_those_whom_the_roster_gives_it(live: HomeCommittee) -> None:
@@ -251,19 +259,13 @@ async def test_two_accomplices_get_half_of_a_forwarders_upload_and_it_counts(
     await eventually(lambda: live.forwarder._switchboard.forwarding.is_idle)
 
 
-@pytest.mark.parametrize(
-    "to_retries", [False, pytest.param(True, marks=known_bug("N-homes-1", "starved", is_race=True))]
-)
-async def test_no_more_is_offered_than_a_forwarder_can_carry(
-    live: HomeCommittee, to_retries: bool
-) -> None:
-    live.forwarder._switchboard._throttle.upload_bytes_per_s = 2 * BYTES_PER_MBIT
-    live.forwarder.core.limit_to(MODEL.digest, capacity_for(1, 1500, 500, 2))
+async def test_no_more_is_offered_than_a_forwarder_can_carry(live: HomeCommittee) -> None:
+    live.forwarder._switchboard._throttle.upload_bytes_per_s = 2 * _BYTES_PER_MBIT
+    capacity = dataclasses.replace(capacity_for(1, 1500, 500, 2), streams=streams_for(2, 1))
+    live.forwarder.core.limit_to(MODEL.digest, capacity)
     key = live.forwarder.member.signer.public
-    await eventually(lambda: key in live.adverts and live.adverts[key].forwarding == (1, 2))
-    streams = (live.adverts[key].forwarding or (0, 0))[to_retries]
-    offered = min(live.adverts[live.committee().hosts[0]].hosting, streams)
-    askings = [live.ask(length=100) for _ in range(min(offered, 4))]
+    await eventually(lambda: key in live.adverts and live.adverts[key].forwarding == 1)
+    askings = [live.ask(length=100)]
     await eventually(lambda: any(Seat.HOST_A in asking.ended for asking in askings))
     first = next(asking for asking in askings if Seat.HOST_A in asking.ended)
     assert first.report(Seat.HOST_A)[0] is Outcome.FINISHED, "the host was starved"

@@ -3,6 +3,7 @@
 Bytes are in hex. A bad input names its `failure`, as the error's type and message.
 """
 
+import copy
 import json
 import os
 import sys
@@ -204,6 +205,9 @@ def _listings(world: World) -> dict[str, Listing]:
     def with_relay_of(group: str) -> Listing:
         return replace(good, machines=renamed(len(machines) - 1, group))
 
+    def outside(form: str) -> tuple[tuple[int, str], ...]:
+        return tuple((host, form.format(host)) for pair in good.pairs for host in pair)
+
     return {
         "good": good,
         "expired": replace(good, expires_at_s=NOW_S),
@@ -230,6 +234,13 @@ def _listings(world: World) -> dict[str, Listing]:
         "a judge that deals": replace(good, dealers=(0,)),
         "a host off the list": replace(good, pairs=((a, 99),)),
         "unreachable hosts": replace(good, machines=unreachable),
+        "punchable hosts": replace(good, machines=unreachable, outside=outside("{}:1")),
+        "hosts behind one router": replace(good, machines=unreachable, outside=outside("x:{}")),
+        "a router off the list": replace(good, outside=((99, "x:1"),)),
+        "a forwarder off the list": replace(good, forwarders=((a, (99,)),)),
+        "a hidden forwarder": replace(
+            good, machines=unreachable, pairs=(), forwarders=((a, (b,)),)
+        ),
     }
 
 
@@ -347,6 +358,18 @@ def _committees(world: World) -> Iterator[Case]:
             machines.append(replace(machines[0], key=bytes([at]) * 32, operator=f"court{at}"))
         return sign(replace(good, machines=tuple(machines)))
 
+    def behind_routers(routers: int, lost: int = 0) -> SignedRoster:
+        """A third of the volunteers are of each class, and `lost` forwarders have been removed."""
+        closed, punchable = ([it.key for it in world.volunteers[at::3]] for at in (1, 2))
+        hidden, federation = {*closed, *punchable}, copy.copy(world.federation)
+        federation.machines = [
+            replace(m, address="") if m.key in hidden else m for m in good.machines
+        ]
+        federation.outside = {key: f"[::{at % routers}]:{at}" for at, key in enumerate(punchable)}
+        listing = replace(federation.listing(), starts_at_s=0, expires_at_s=good.expires_at_s)
+        first = [good.machines[its[0]].key for _, its in listing.forwarders]
+        return sign(listing, dict.fromkeys(first[:lost], Removal.GONE))
+
     def among(*groups: str) -> Callable[[int], Case]:
         return lambda at: {"operator": f"{groups[at % len(groups)]}/v{at}"}
 
@@ -367,6 +390,9 @@ def _committees(world: World) -> Iterator[Case]:
         "eight judges who lend": with_volunteers(among(*courts[:5], "a", "b"), more_judges=2),
         "nine judges who alone lend": with_volunteers(among(*courts[:9]), more_judges=3),
         "ten judges who alone lend": with_volunteers(among(*courts), more_judges=4),
+        "behind routers": behind_routers(99),
+        "behind two routers": behind_routers(2),
+        "a forwarder is gone": behind_routers(99, lost=1),
         "uneven capacities": with_volunteers(lambda at: {"capacity": (at % 5) ** 3}),
         "removed machines": sign(good, dict.fromkeys(world.roster.dealers[:3], Removal.GONE)),
         "absent judges": sign(good, dict.fromkeys(judges[1:], Removal.GONE)),
