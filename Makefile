@@ -4,16 +4,16 @@ INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
 KERNEL := $(wildcard blindpair/mpc/kernel/c/*.[ch])
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
-# A federation takes six cores as it starts, so one worker for every six. One more fills their idle time.
-WORKERS ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 6))')
-PYTEST = $(BIN)/pytest -n $$(($(WORKERS) + 1)) --filler
+# TESTS names some files, or gives pytest options: make test TESTS="tests/net -x".
+PYTEST := MAKEFLAGS= $(BIN)/pytest --cells
+AT_ONCE := --no-print-directory --keep-going --jobs
 
 # Unpacks a Debian package into a new folder and goes there. It needs no root and starts no service.
 APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install wheel demo develop peers bytecode test thorough lint format page pin
+.PHONY: install wheel demo develop peers bytecode test suite light thorough lint format page pin
 
 install: .venv/.package .tools/etcd
 
@@ -38,15 +38,22 @@ peers: develop .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browse
 bytecode: develop
 	$(BIN)/python -m compileall -q blindpair blindpair_lab
 
+test: peers bytecode
+	@$(MAKE) $(AT_ONCE) lint suite
+
 # The order of a set is a draw too (journal/the-same-draws-in-every-run.md).
-test: lint peers bytecode
-	PYTHONHASHSEED=0 $(PYTEST)
+suite: peers bytecode
+	PYTHONHASHSEED=0 $(PYTEST) $(TESTS)
+
+# Only the files that start no federation and no ledger.
+light: peers bytecode
+	PYTHONHASHSEED=0 $(PYTEST) --light $(TESTS)
 
 # The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what
 # those tests measure, such as the timing of journal/a-dealers-clock.md.
 thorough: lint peers bytecode
-	$(PYTEST) --thorough --new-draws
+	$(PYTEST) --thorough --new-draws $(TESTS)
 
 lint: develop $(WEB)
 	$(BIN)/ruff format --check

@@ -60,7 +60,7 @@ that have the most tests, which leaves the longest for last.
 
 Now the longest go first, and one more worker runs only tests that meet no real clock, at the lowest priority. Its `nice` is not
 enough: Linux may share the processor among sessions first, so it also lowers a session of its own.
-The lists are in `tests/support/schedule.py`. The same nine files on two cores, with no failure in either run:
+The same nine files on two cores, with no failure in either run:
 
 | | Tests | Core-seconds | Seconds | Cores busy |
 |---|---|---|---|---|

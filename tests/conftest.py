@@ -17,7 +17,7 @@ pytest_plugins = [
     "tests.support.network",
     "tests.support.front",
     "tests.support.scale",
-    "tests.support.schedule",
+    "tests.support.suite.runner",
     "tests.support.traps",
 ]
 

@@ -50,6 +50,7 @@ from blindpair_lab.local.processes import Process
 from blindpair_lab.local.program import Program
 from blindpair_lab.local.saved import edit_settings, saved_addresses
 from blindpair_lab.local.scrape import scrape
+from blindpair_lab.local.turns import turn_to_start
 from blindpair_lab.local.wiring import Wiring
 
 MODEL = "tiny"
@@ -317,10 +318,11 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     """A newly founded network that is ready. Nothing of it outlives the block, or this process."""
     async with empty_network(folder, plan) as network:
         _clear(network.layout)
-        await network.found()
-        for node in network.nodes:
-            await network.start(node)
-        await network.become_ready()
+        async with turn_to_start():
+            await network.found()
+            for node in network.nodes:
+                await network.start(node)
+            await network.become_ready()
         yield network
 
 

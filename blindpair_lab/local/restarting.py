@@ -29,6 +29,7 @@ from blindpair_lab.local.network import Network, Node, empty_network
 from blindpair_lab.local.office import group_signer
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.saved import edit_settings
+from blindpair_lab.local.turns import turn_to_start
 
 _STRAGGLERS_S = 20.0  # for a volunteer that may be suspended, and so never be listed
 
@@ -41,10 +42,11 @@ async def relaunch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
         config = _upgrade(network)
         newcomers = await _place_seats(network, config)
         _equip_client(network)
-        for node in network.nodes:
-            if node not in newcomers:
-                await network.start(node)
-        await _until_served(network)
+        async with turn_to_start():
+            for node in network.nodes:
+                if node not in newcomers:
+                    await network.start(node)
+            await _until_served(network)
         for node in newcomers:
             await _add_seat(network, node)
         if newcomers:

@@ -6,6 +6,7 @@ Each machine has a loopback address and a folder of its own, and they share no s
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
@@ -19,6 +20,7 @@ from blindpair.ops.commands.main import app
 from blindpair.ops.status import Status
 from blindpair.protocol.config import decode_config
 from blindpair_lab.local.processes import die_with
+from blindpair_lab.local.turns import ask_for_turn
 from tests.support.network import COMMAND
 from tests.support.subnets import claim_subnet
 from tests.support.waiting import PATIENCE_S
@@ -51,6 +53,7 @@ class Apart:
         self.program: Sequence[str] = COMMAND  # that machines are started with
         self._inviters: dict[str, str] = {}
         self._subnet, self._hosts = claim_subnet(), 0
+        self._turn: socket.socket | None = None
 
     def new_host(self) -> str:
         self._hosts += 1
@@ -145,11 +148,15 @@ class Apart:
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
             process.wait()
+        if self._turn:
+            self._turn.close()
 
     def _output(self, name: str) -> Path:
         return self.root / f"{name.replace('/', '-')}.out"
 
     def spawn(self, name: str, *arguments: object) -> None:
+        if not self._turn and arguments[0] in ("run", "ledger"):
+            self._await_turn()
         tests_pid = os.getpid()
         with self._output(name).open("ab") as output:
             self.running[name] = subprocess.Popen(
@@ -158,3 +165,9 @@ class Apart:
                 stderr=output,
                 preexec_fn=lambda: die_with(tests_pid),
             )
+
+    def _await_turn(self) -> None:
+        """Only the test can tell when the start is over, so the turn lasts as long as any may."""
+        if turn := ask_for_turn():
+            self._turn = turn
+            turn.recv(1)
