@@ -1,12 +1,14 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
+# uv is five times as fast, but does not read pip's settings, where a mirror may be named.
+INSTALL_PINS := UV_DEFAULT_INDEX="$${PIP_INDEX_URL:-$$($(BIN)/pip config get global.index-url 2>/dev/null)}" \
+	$(BIN)/uv pip install --quiet --system-certs --python $(BIN)/python --compile-bytecode --no-deps --require-hashes
 KERNEL := $(wildcard blindpair/mpc/kernel/c/*.[ch])
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
 # TESTS names some files, or gives pytest options: make test TESTS="tests/net -x".
 PYTEST := MAKEFLAGS= $(BIN)/pytest --cells
-AT_ONCE := --no-print-directory --keep-going --jobs
 
 # Unpacks a Debian package into a new folder and goes there. It needs no root and starts no service.
 APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
@@ -38,8 +40,9 @@ peers: develop .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browse
 bytecode: develop
 	$(BIN)/python -m compileall -q blindpair blindpair_lab
 
-test: peers bytecode
-	@$(MAKE) $(AT_ONCE) lint suite
+# The installs run side by side, and then the linters beside the tests.
+test:
+	@$(MAKE) --no-print-directory --keep-going --jobs lint suite
 
 # The order of a set is a draw too (journal/the-same-draws-in-every-run.md).
 suite: peers bytecode
@@ -72,9 +75,10 @@ page: develop $(WEB)
 	$(BIN)/python -m tests.web.vectors > web/test/vectors.json
 	$(BIN)/node web/build.ts blindpair/ops
 
-# Needs uv. The pins carry hashes and no addresses, so they install from any mirror.
-PIN := uv pip compile -q --universal --python-version 3.11 --generate-hashes --no-header --no-annotate
-pin:
+# The pins carry hashes and no addresses, so they install from any mirror.
+PIN := $(BIN)/uv pip compile -q --universal --python-version 3.11 --generate-hashes --no-header --no-annotate
+pin: $(BIN)/uv
+	$(PIN) requirements/uv.in -o requirements/uv.txt
 	$(PIN) pyproject.toml blindpair_lab/pyproject.toml requirements/build.in --no-emit-package blindpair -o requirements/run.txt
 	$(PIN) requirements/test.in -o requirements/test.txt
 
@@ -91,12 +95,17 @@ $(BIN)/pip:
 		|| { rm -rf .venv; echo "Install Python's venv (Debian: apt install python3-venv)."; exit 1; }
 	@rm -rf .venv/pip-package
 
-.venv/.run-requirements: requirements/run.txt | $(BIN)/pip
+$(BIN)/uv: requirements/uv.txt | $(BIN)/pip
 	$(INSTALL) --require-hashes -r $<
 	@touch $@
 
-.venv/.test-requirements: requirements/test.txt | $(BIN)/pip
-	$(INSTALL) --require-hashes -r $<
+.venv/.run-requirements: requirements/run.txt | $(BIN)/uv
+	$(INSTALL_PINS) -r $<
+	@touch $@
+
+# After the package, since two installers must not work on one environment at once.
+.venv/.test-requirements: requirements/test.txt | $(BIN)/uv .venv/.package
+	$(INSTALL_PINS) -r $<
 	@touch $@
 
 .venv/.package: .venv/.run-requirements pyproject.toml blindpair_lab/pyproject.toml $(KERNEL)
@@ -127,7 +136,7 @@ BROWSERS := chromium firefox-esr webkit2gtk-driver xvfb
 
 # Valgrind looks for secrets in the kernel's branches and addresses. QEMU runs its ARM path.
 CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aarch64-linux-gnu libc6-dev-arm64-cross)
-.tools/kernel-checkers:
+.tools/kernel-checkers: | .tools/browsers # apt installs one thing at a time
 	mkdir -p .tools
 	dpkg -s $(CHECKERS) >/dev/null 2>&1 \
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(CHECKERS) >/dev/null ) \

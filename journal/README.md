@@ -123,6 +123,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [How far from twice](how-far-from-twice.md): the faster engine and the new servers beside 0.4.0, with every run.
 - [Measuring the life cycle](measuring-the-life-cycle.md): starving every node, and six versions of admission.
 - [A shorter suite](a-shorter-suite.md), and [what would not shrink](what-would-not-shrink.md): lines, harnesses and minutes.
+- [The suite in cells](the-suite-in-cells.md): how the test files share a machine, and why some tests depended on its speed.
 - [Fuzzing a running network](fuzzing-a-running-network.md): forged messages at every port, and what they do not reach.
 
 ## Attacks and reviews
