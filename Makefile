@@ -15,7 +15,7 @@ APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install wheel demo develop peers bytecode test suite light thorough lint format page pin
+.PHONY: install wheel demo develop peers bytecode test suite light thorough lint quiet-lint format page pin
 
 install: .venv/.package .tools/etcd
 
@@ -42,7 +42,7 @@ bytecode: develop
 
 # The installs run side by side, and then the linters beside the tests.
 test:
-	@$(MAKE) --no-print-directory --keep-going --jobs lint suite
+	@$(MAKE) --no-print-directory --keep-going --jobs quiet-lint suite
 
 # The order of a set is a draw too (journal/the-same-draws-in-every-run.md).
 suite: peers bytecode
@@ -64,6 +64,10 @@ lint: develop $(WEB)
 	$(BIN)/lint-imports --no-logo
 	$(BIN)/mypy
 	cd web && $(NODE) node_modules/.bin/biome ci --error-on-warnings && $(NODE) node_modules/.bin/tsc
+
+# So that the tests' summary is the last word, unless a linter has something to say.
+quiet-lint: develop $(WEB)
+	@said=$$($(MAKE) lint 2>&1) || { echo "$$said"; exit 1; }
 
 format: develop $(WEB)
 	$(BIN)/ruff check --fix-only --quiet
