@@ -364,7 +364,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
 - [N-check-19](bug-n-check-19-a-lasting-cut.md): a lasting cut between a few volunteers fails answers, and used up their tokens. **Partly fixed.** *Not reached.*
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.** *Unfixable:* among five volunteers. *Tried and failed:* among more.
-- [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. **Open.** *Not reached.*
+- [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. Fixed.
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. Fixed.
 - [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. Fixed.
@@ -573,7 +573,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-10, T-answers-1](bug-t-record-10-charged-after-leaving.md): a question that meets an outage of the ledger is not refused, and can be charged after its asker has left. Fixed.
 - [T-record-11](bug-t-record-11-a-corrected-clock-charged-twice.md): putting the asker's clock right charged a question again. Fixed.
 - [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed, but for a gap. *Not reached.*
-- [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. **Partly fixed.** *Unfixable.*
+- [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. Fixed.
 - [T-review-4](bug-t-review-4-a-slow-disk-dated-a-question.md): on a slow disk, a late poll showed a relay when a question set off. Fixed.
 - [T-review-7](bug-t-review-7-a-remembered-absence.md): a gateway remembered for good that a token had no record. Fixed.
 - [T-review-9](bug-t-review-9-one-relay-was-believed-for-ever.md): one relay that was behind in an upgrade stopped every question. Fixed.
@@ -615,7 +615,7 @@ The decisions, reviews and runs that go with them:
 - [U-eased-1](bug-u-eased-1-many-moves.md): a few slow pairs have half of all questions moved. **Open.** *Not reached.*
 - [U-eased-2](bug-u-eased-2-the-audit-path.md): the audit path is longer than its limit. **Open.** *Not reached.*
 - [U-eased-3](bug-u-eased-3-a-version-adds-pairs.md): a later version of a roster puts more pairs to work. **Open.** *Not reached.*
-- [U-eased-4](bug-u-eased-4-no-large-model.md): nothing is answered under a model of over 4 MiB. **Open.** *Not reached.*
+- [U-eased-4](bug-u-eased-4-no-large-model.md): nothing is answered under a model of over 4 MiB. Fixed.
 - [U-eased-5](bug-u-eased-5-a-rest-of-seventy-minutes.md): a rest lasts over an hour. **Open.** *Not reached.*
 - [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. **Open.** *Not reached.*
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.

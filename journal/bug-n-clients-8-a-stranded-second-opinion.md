@@ -11,3 +11,5 @@
 **What failed.** In 7d611b12 a stranded question kept the output that both halves gave, and forgot who had served them. One operator was then in both tokens' records, which breaks D7.
 
 **Test.** `tests/client/test_stranded_opinion.py` is expected to fail among eight operators.
+
+**Ended in 0.7.0,** which has [no second opinions](no-second-opinions.md).

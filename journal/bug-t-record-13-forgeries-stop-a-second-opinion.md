@@ -10,3 +10,5 @@
 Each would break a promise: of at most three committees, or of two that share no operator. `test_a_second_opinion_outlasts_two_forgeries` is expected to fail.
 
 **Narrowed.** One forgery could stop it too, if the spare shared an operator with the other half. The spare is now drawn clear of both, where the roster allows that. `test_either_opinion_can_use_the_spare` shows it.
+
+**Ended in 0.7.0,** which has [no second opinions](no-second-opinions.md).

@@ -348,7 +348,7 @@ class Player:
         whole = Burst(plan.FIRST_ASK_S, self._schedule.length_s - plan.FIRST_ASK_S)
         if not is_first:
             self._start_asker(2, whole, 0.15 * rate)
-            self._start_asker(3, whole, 0.05 * rate, "--twice")
+            self._start_asker(3, whole, 0.1 * rate)
             return
         for seed in (0, 1):
             self._start_asker(seed, whole, 0.4 * rate)

@@ -124,7 +124,7 @@ class Ask:
         self.lines, self.sent, self.name = lines, lines[0], f"ask {lines[0]['ask']}"
         self.end = self.first("end")
         self.outcome = self.end.get("outcome", "unended")
-        self.tokens = [line["token"] for line in self.every("token")]  # two for a second opinion
+        self.tokens = [line["token"] for line in self.every("token")]  # two if the first was bad
         self.accepted = self.first("accepted") or self._continued()
         self.was_served = self.outcome in ("answered", "left")
         self.is_thief = any(line.get("replay") for line in self.every("token"))
@@ -264,7 +264,7 @@ def endings(record: Record) -> Iterator[str]:
 
 
 def _longest_accepted_s(ask: Ask) -> float:
-    """Only an answer in parts has a deadline for each. A second opinion has one for both halves."""
+    """Only an answer in parts has a deadline for each."""
     spans = ask.parts() if ask.is_in_parts else [(ask.accepted, ask.end)]
     return max((end["at"] - start["at"] for start, end in spans if start and end), default=0.0)
 
@@ -380,7 +380,7 @@ def charges(record: Record) -> Iterator[str]:
     for prompt, tries in record.tries.items():
         first, last = tries[0], tries[-1]
         paid = {token for ask in tries for token in record.paid_by(ask)}
-        if len(paid) > (2 if first.sent.get("second_opinion") else 1):
+        if len(paid) > 1:
             yield f"charge: the question of {first.name} was charged {len(paid)} times"
         if any(line["token"] not in paid for ask in tries for line in ask.every("charged")):
             yield f"charge: the question of {first.name} was told of a charge, and never charged"
@@ -598,19 +598,6 @@ def restores(record: Record) -> Iterator[str]:
         for key, old in before.items():
             if old and key.startswith("group/") and (after[key] or [0])[0] < old[0]:
                 yield f"restore: {key} lost a grant"
-
-
-def opinions(record: Record) -> Iterator[str]:
-    for tries in record.tries.values():
-        halves = defaultdict[str, set[str]](set)  # by token, the operators that had the question
-        for ask in tries:
-            for line in ask.every("attempt"):
-                if ask.ticket(line) in record.saved[line["token"]]:
-                    operators = (record.listed.get(key, [key])[0] for key in line["committee"])
-                    halves[line["token"]].update(operators)
-        is_twice = tries[0].sent.get("second_opinion") and len(halves) > 1
-        if is_twice and set.intersection(*halves.values()):
-            yield f"opinion: the committees of {tries[0].name} share an operator"
 
 
 def rejections(record: Record) -> Iterator[str]:
@@ -924,10 +911,9 @@ def evicted_work(record: Record) -> Iterator[str]:
 
 
 def work_in_hand_s(record: Record) -> dict[str, float]:
-    """The record does not say which committee gave a piece of a second opinion."""
     lasted_s: dict[str, float] = {}
     evicted = evicted_at(record)
-    for ask in (each for each in record.asks if len(each.tokens) == 1):
+    for ask in record.asks:
         since = math.inf
         for line in ask.lines:
             if line["is"] == "attempt":
@@ -1055,7 +1041,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     accounts = (charges, continuations, bound, tickets, durability, credit, revocations, majority)
     exclusions = (cheaters, stallers, evicted_work, rosters, epochs, amendments, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
-    checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
+    checks = (substance, privacy, endings, survival, committees, payouts, earnings)
     checks += (wages, parts, rejections, forgers, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
     checks += (restores, backups)

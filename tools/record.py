@@ -18,7 +18,7 @@ import math
 import os
 import time
 import urllib.request
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -105,9 +105,9 @@ def options(trace: bool = False) -> None:
 class _Asker(Wallet):
     """The real wallet, which notes each token, and at times hands out a used one instead."""
 
-    def __init__(self, code: str, caller: Caller, path: Path, random: Random, twice: bool) -> None:
+    def __init__(self, code: str, caller: Caller, path: Path, random: Random) -> None:
         super().__init__(code, caller, path)
-        self._random, self._asks_twice = random, twice
+        self._random = random
         self.used: list[Credit] = []
         self.replay_share = _REPLAY_SHARE
         self._replays: dict[object, Credit] = {}
@@ -123,7 +123,7 @@ class _Asker(Wallet):
     async def ask(self, client: Client) -> None:
         """After a failure it tries once more, as the page's "Try again" does."""
         random, task = self._random, asyncio.current_task()
-        is_replay = bool(self.used) and not self._asks_twice and random.random() < self.replay_share
+        is_replay = bool(self.used) and random.random() < self.replay_share
         if is_replay:
             choices = random.choice([self.used, self.used[-_RECENT_TOKENS:]])
             self._replays[task] = random.choice(choices)
@@ -131,7 +131,6 @@ class _Asker(Wallet):
             "prompt": f"{MARK} {random.randbytes(random.randint(1, 290)).hex()}",
             "seed": random.randrange(1 << 30),
             "max_tokens": random.randint(1, _SHORT_TOKENS if is_replay else 300),
-            "second_opinion": self._asks_twice,
         }
         if client.mirror.config.rules.has_temperature:
             question["temperature"] = _TEMPERATURES[question["seed"] % len(_TEMPERATURES)]
@@ -187,10 +186,11 @@ def _note_credits(asker: _Asker) -> None:
     """A try carries the last one's token, or new ones, or none if none was on sale."""
     begin = Question.begin
 
-    def begin_and_note(question: Question, taken: Sequence[Credit], *others: Any) -> None:
-        begin(question, taken, *others)
+    def begin_and_note(question: Question, credit: Credit | None, *others: Any) -> None:
+        begin(question, credit, *others)
         carried = asker.carried.setdefault(asyncio.current_task(), [])
-        carried += [it.book.credit for it in question.requests if it.book.credit not in carried]
+        if question.request.book.credit not in carried:
+            carried.append(question.request.book.credit)
 
     mock.patch.object(Question, "begin", begin_and_note).start()
 
@@ -203,7 +203,7 @@ def _steal_on_replays(asker: _Asker) -> None:
 
 
 def _mark_events() -> None:
-    """An event does not say which half of a second opinion it is about."""
+    """An event does not say which credit token it is about."""
     take = Request.take_events
 
     def take_and_mark(request: Request) -> list[Event]:
@@ -270,20 +270,16 @@ def asks(
     rate: float = 1.0,
     seconds: float = 60.0,
     seed: int = 0,
-    # `twice` tests second opinions, and `hoard` a flood of spent tokens; there is no gain to
-    # measure. Off, asks are ordinary ones. The schedule turns them on for some clients. No journal
-    # entry treats them. For the flood, see journal/bug-g2-spent-tokens.md.
-    twice: bool = False,
+    # It tests a flood of spent tokens; there is no gain to measure. Off, asks are ordinary ones.
+    # The schedule turns it on for some clients. See journal/bug-g2-spent-tokens.md.
     hoard: int = 0,
 ) -> None:
-    """With --twice, each is for a second opinion. With --hoard, it first uses that many tokens, one
-    a second, and from then on shows only those.
-    """
+    """With --hoard, it first uses that many tokens, one a second, and then shows only those."""
     _after_reading(_note_reading)
     _mark_events()
     member = settings.load(folder / settings.SETTINGS_FILE)
     with replays.Worker(_REPLAY_PROCESSES) as replay_by:
-        asyncio.run(_ask_for(member, replay_by, rate, seconds, seed, twice, hoard))
+        asyncio.run(_ask_for(member, replay_by, rate, seconds, seed, hoard))
 
 
 async def _ask_for(
@@ -292,14 +288,13 @@ async def _ask_for(
     rate: float,
     seconds: float,
     seed: int,
-    twice: bool,
     hoard: int,
 ) -> None:
     config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
     async with Caller() as caller, follow(config, caller) as mirror:
         wallet_file = Path(member.dir) / f"{seed}-{settings.WALLET_FILE}"
-        asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
+        asker = _Asker(member.code, caller, wallet_file, Random(~seed))
         _note_credits(asker)
         _steal_on_replays(asker)
         client = Client(mirror, asker, caller, replay_by=replay_by)

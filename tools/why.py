@@ -45,7 +45,7 @@ class _Stories:
                 for line in self._story(ask)
                 if line["is"] in _CAUSES
             )
-            kinds = [kind for kind in ("again", "second_opinion") if sent[kind]]
+            kinds = ["again"] if sent["again"] else []
             times = f"sent {sent['at']:.0f} accepted {accepted} ended {end['at']:.0f}"
             _say(ask, *kinds, times, f"got {got}/{sent['max_tokens']}", end["said"], dict(causes))
 

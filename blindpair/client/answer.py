@@ -66,7 +66,7 @@ class Answer:
         """An earlier model's answer goes only to one who asks just as its first asker did."""
         first, wish = self.order, order.wish
         return (
-            (wish.question, wish.second_opinion) == (first.wish.question, first.wish.second_opinion)
+            wish.question == first.wish.question
             and (not any(self.last_words) if wish.seed is None else wish.seed == self.seed)
             and not self.has_failed
             and order.model in (None, self.rules.model_digest)
@@ -190,7 +190,7 @@ def offer_again(order: Order, client: Client, unread: Collection[Answer]) -> eve
     wish = order.wish
     if wish.in_parts or order.in_place_of or order.request:
         return None
-    paid = client.unanswered.paid(order.sent, wish.seed, 2 if wish.second_opinion else 1)
+    paid = client.unanswered.paid(order.sent, wish.seed)
     chosen = [paid.query.max_tokens] if paid else []
     for answer in (it for it in unread if it.order.sent == order.sent):
         shorter = replace(wish, max_tokens=answer.order.wish.max_tokens)

@@ -94,7 +94,6 @@ class Client:
         seed: int | None,
         max_tokens: int,
         on_progress: Listener = lambda _: None,
-        second_opinion: bool | None = None,
         temperature: float = 1,
         in_parts: bool = True,
         now: bool = True,
@@ -119,9 +118,9 @@ class Client:
         For the same reason, the last piece comes only with the last of the padding.
 
         Without a `seed` it takes that of a failed question that is otherwise the same, or else a
-        random one, and tells `on_seed`. A `second_opinion` takes two tokens. Unless it is to leave
-        `now`, the question waits until its session hides it. It also waits for `min_crowd` others,
-        for up to `patience_s`. Under a model that is too large to replay, it raises `ModelFault`.
+        random one, and tells `on_seed`. Unless it is to leave `now`, the question waits until its
+        session hides it. It also waits for `min_crowd` others, for up to `patience_s`. Under a
+        model that is too large to replay, it raises `ModelFault`.
 
         The answer is that of the model in the last rules that `on_rules` is told of. They can
         change during a wait. If it raises, the question does not leave.
@@ -129,7 +128,6 @@ class Client:
         With `canary`, its own replay, the question is opened to the judges if its answer is forged.
         """
         drawn_seed = secrets.randbits(SEED_BITS) if seed is None else seed
-        opinions = 2 if second_opinion else 1
         departure = Departure(
             self._sessions, self.wallet, on_progress, min_crowd, patience_s, hides=not now
         )
@@ -139,10 +137,10 @@ class Client:
         async def fresh_query() -> Query:
             with _as_refusal():
                 await self.mirror.require_fresh()
-            rules, paid = self.mirror.config.rules, self.unanswered.paid(sent, seed, opinions)
+            rules, paid = self.mirror.config.rules, self.unanswered.paid(sent, seed)
             if paid and paid.query.model.digest != rules.model_digest:
                 return asked.under_either(rules, self.mirror.recent_rules(paid.query.model.digest))
-            kept = self.keepsakes.paid(sent, seed, opinions)  # We lack its model, if that has gone.
+            kept = self.keepsakes.paid(sent, seed)  # We lack its model, if that has gone.
             return asked.under_either(rules, None) if kept else asked.under(rules)
 
         self.unanswered.forget_old(clock.now_s())
@@ -156,23 +154,23 @@ class Client:
             if not departure.is_hurried:
                 await departure.wait()
                 began_at_s, query = clock.now_s(), await fresh_query()
-            earlier = self.unanswered.take(query, opinions, any_seed=seed is None, sent=sent)
-            claim = self.keepsakes.claim(query, sent, seed, opinions)
+            earlier = self.unanswered.take(query, any_seed=seed is None, sent=sent)
+            claim = self.keepsakes.claim(query, sent, seed)
             if paid := None if earlier else stack.enter_context(claim):
                 query = replace(query, seed=int(paid.seed, 16))
             with _as_refusal():
-                question = await self._question_for(query, opinions, earlier, canary)
+                question = await self._question_for(query, earlier, canary)
             self.unanswered.add(question, sent)
             stack.callback(self._put_down, question)
             self.keepsakes.hand_over(paid, question)
             if seed is None:
                 on_seed(question.query.seed)
             # One that is paid for cannot be refused any more, so parts are the only way on.
-            in_parts, given = in_parts or question.credits_needed < question.opinions, 0
+            in_parts, given = in_parts or not question.needs_credit, 0
             while not question.is_answered:
                 async with departure.persisting():
-                    taken, began_at_s = await self._credits(question, began_at_s, departure)
-                    question.begin(taken, began_at_s, in_parts, given)
+                    credit, began_at_s = await self._credit(question, began_at_s, departure)
+                    question.begin(credit, began_at_s, in_parts, given)
                     # Only proof makes a token bad, so no gateway can empty the wallet.
                     with contextlib.suppress(BadToken):
                         pieces = contextlib.aclosing(self._follow(question, sent, departure))
@@ -182,7 +180,7 @@ class Client:
                 began_at_s = clock.now_s()
 
     async def _question_for(
-        self, query: Query, opinions: int, question: Question | None, canary: Replay | None
+        self, query: Query, question: Question | None, canary: Replay | None
     ) -> Question:
         """That unanswered one, or else a new one. The caller must put it down."""
         if question is None:
@@ -191,58 +189,56 @@ class Client:
             named = self.keepsakes.named(query.prompt)
             shortlist = known or Shortlist(self.mirror.roster, os.urandom(32), named)
             shortlist.follow(self.mirror.roster)
-            return Question(query, opinions, shortlist, os.urandom, replay)
+            return Question(query, shortlist, os.urandom, replay)
         if not (query := replace(query, seed=question.query.seed)).has_answer_of(question.query):
             try:
                 replay = canary or await self._replay(query)
             except BaseException:
                 self._put_down(question)
                 raise
-            question.opinions = max(question.opinions, opinions)
             question.shortlist.follow(self.mirror.roster)
             question.change_model(query, question.shortlist, replay)
         return question
 
     def _put_down(self, question: Question) -> None:
-        waits_s = (request.book.wait_s(clock.now_s()) for request in question.requests)
-        self.unanswered.put_down(question, clock.now_s(), max(waits_s, default=0))
+        wait_s = question.book.wait_s(clock.now_s()) if question.book else 0
+        self.unanswered.put_down(question, clock.now_s(), wait_s)
 
     async def _replay(self, query: Query) -> Replay:
         return await self._replay_by(await self.mirror.model_file(query.model.digest), query)
 
-    async def _credits(
+    async def _credit(
         self, question: Question, began_at_s: float, departure: Departure
-    ) -> tuple[list[Credit], float]:
-        """The credit tokens that it lacks, and when its try begins: a wait is no part of that."""
-        taken = list[Credit]()
+    ) -> tuple[Credit | None, float]:
+        """The credit token, if it lacks one, and when its try begins: a wait is no part of that."""
+        credit, book = None, question.book
         async with contextlib.AsyncExitStack() as undo:
-            while len(taken) < question.credits_needed:
+            if question.needs_credit:
                 with _as_refusal():
                     credit = await self.wallet.take(self.mirror.roster, clock.now_s() - began_at_s)
-                if any(it.book.is_void and it.book.credit == credit for it in question.requests):
+                if book and book.is_void and book.credit == credit:
                     raise BadToken("the wallet has only a credit token that is spent")
-                taken.append(credit)
                 self.keepsakes.hold(credit)
                 undo.push_async_callback(self.keepsakes.give_back, self.wallet, credit)
             if await departure.wait():
                 began_at_s = clock.now_s()
             undo.pop_all()
-        return taken, began_at_s
+        return credit, began_at_s
 
     async def _follow(
         self, question: Question, sent: Hashable, departure: Departure
     ) -> AsyncGenerator[Piece, None]:
-        """One try. The answer waits in its requests, so no reader can slow a poll."""
+        """One try. The answer waits in its request, so no reader can slow a poll."""
         changed = asyncio.Event()
         has_told_set = has_left = False
 
         def notice_change() -> None:
             nonlocal has_told_set, has_left
             self.keepsakes.keep(question, sent)
-            events = [event for request in question.requests for event in request.take_events()]
+            events = question.request.take_events()
             has_left |= any(isinstance(event, Attempting | Accepted) for event in events)
             if poller and not has_left and departure.is_exposed(poller):
-                _stop(question, Refused("the line went down as the question set off", _RETRY_S))
+                question.request.stop("the line went down as the question set off", _RETRY_S)
             if poller and poller.status and not has_told_set:
                 events.insert(0, AnonymitySet(poller.status.size))
                 has_told_set = True
@@ -264,35 +260,26 @@ class Client:
             raise
         finally:
             if poller and not question.is_answered:
-                for request in question.requests:
-                    poller.drop(request)
+                poller.drop(question.request)
             await self._end_try(question, is_resumable)
 
     async def _end_try(self, question: Question, is_resumable: bool) -> None:
-        unspent = question.stop(is_resumable=is_resumable)
-        for credit in reversed(unspent):  # so that the wallet keeps its order
-            await self.keepsakes.give_back(self.wallet, credit)
-        for request in question.requests:
-            if request.book.is_spent:
-                await self.wallet.note_spent(request.book.credit)
+        if unspent := question.stop(is_resumable=is_resumable):
+            await self.keepsakes.give_back(self.wallet, unspent)
+        if (book := question.request.book).is_spent:
+            await self.wallet.note_spent(book.credit)
 
     def _send(
         self, question: Question, departure: Departure, on_change: Callable[[], None]
     ) -> Poller | None:
-        """If there is no way to a gateway, each request ends with that news."""
+        """If there is no way to a gateway, its request ends with that news."""
         try:
             poller = departure.session()
         except Refused as refusal:
-            _stop(question, refusal)
+            question.request.stop(refusal.reason, refusal.retry_after_s)
             return None
-        for request in question.requests:
-            poller.carry(request, on_change, departure.is_hurried)
+        poller.carry(question.request, on_change, departure.is_hurried)
         return poller
-
-
-def _stop(question: Question, refusal: Refused) -> None:
-    for request in question.requests:
-        request.stop(refusal.reason, refusal.retry_after_s)
 
 
 @contextlib.contextmanager

@@ -28,7 +28,7 @@ class InParts(Message):
 
 
 class Accepted(Message):
-    """The deadline starts for the tokens from `start` up to `stop`. One for each opinion and part.
+    """The deadline starts for the tokens from `start` up to `stop`. One for each part.
 
     The first comes with the gateway's offer. From here on the ask ends in an answer or in `Failed`.
     """
@@ -104,10 +104,6 @@ Event = (
 
 class Failed(BlindpairError):
     """The ask is over, without its whole answer. The pieces already given are right."""
-
-
-class Disagreed(Failed):
-    """The two committees of a second opinion gave different output."""
 
 
 class BadToken(Failed):

@@ -36,21 +36,36 @@ class _Words(Message, tag="words"):
     named: tuple[Named, ...]
 
 
-class Paid(Message, tag="paid"):
+class Paid(Message, tag="book"):
     until_s: float
     sent: bytes
     seed: str  # It may have any number of digits.
-    opinions: int
-    books: tuple[tuple[KeptBook, frozenset[str]], ...]  # each with the operators who served it
-    model: bytes = b""
-    max_tokens: int = 0
+    book: KeptBook
+    model: bytes
+    max_tokens: int
 
     @property
     def name(self) -> str:
-        return _name(self.books[0][0].credit.token.id)
+        return _name(self.book.credit.token.id)
 
     def has(self, seed: int | None) -> bool:
         return seed in (None, int(self.seed, 16))
+
+
+class _PaidUnder060(Message, tag="paid"):
+    """As release 0.6.0 kept it. A second opinion has two books, and each now buys one answer."""
+
+    until_s: float
+    sent: bytes
+    seed: str
+    opinions: int
+    books: tuple[tuple[KeptBook, frozenset[str]], ...]
+    model: bytes = b""
+    max_tokens: int = 0
+
+    def entries(self) -> Iterator[Paid]:
+        for book, _ in self.books:
+            yield Paid(self.until_s, self.sent, self.seed, book, self.model, self.max_tokens)
 
 
 class _Unused(Message, tag="unused"):
@@ -61,7 +76,7 @@ class _Unused(Message, tag="unused"):
 
 
 _Entry = _Words | Paid | _Unused
-_decode: Decoder[_Entry] = Decoder(_Entry, BadInput)
+_decode: Decoder[_Entry | _PaidUnder060] = Decoder(_Entry | _PaidUnder060, BadInput)
 
 
 class Keepsakes:
@@ -71,11 +86,15 @@ class Keepsakes:
         self._vault = vault
         self._kept: dict[str, _Entry] = {}
         self._prompts: dict[str, str] = {}  # of inherited entries, once they are asked again
-        for name, data in vault.read().items() if vault else ():
+        found = vault.read() if vault else {}
+        for name, data in found.items():
             with contextlib.suppress(BadInput):  # It is of another release.
-                self._kept[name] = _decode(data)
+                if isinstance(entry := _decode(data), _PaidUnder060):
+                    self._kept = {it.name: it for it in entry.entries()} | self._kept
+                else:
+                    self._kept[name] = entry
         self._inherited = set(self._kept)  # which no question of ours has yet
-        self._stored = set(self._kept)  # The others have lost their room in the vault.
+        self._stored = self._kept.keys() & found  # The others have lost their room in the vault.
         self._refused = set[str]()  # The vault lacks these, or has an earlier form of them.
         self._claimed = set[str]()
         self._awaited: list[str] = []
@@ -107,64 +126,58 @@ class Keepsakes:
         """Call it before each of its polls leaves. It touches no disk, and so makes none late."""
         if not self._vault or question.is_answered:
             return
-        for book in (it.book for it in question.requests if not it.book.is_free):
+        book, query = question.request.book, question.query
+        if not book.is_free:
             self._erase(_name(book.credit))
         now_s = clock.now_s()
         if named := question.shortlist.counted_names(now_s):
             until_s = max(each.named_at_s for each in named) + MEMORY_S
-            self._put(_name(question.query.prompt), _Words(until_s, named))
-        if paid := [it for it in question.requests if it.book.has_signed and not it.book.is_void]:
-            books = tuple((_brief(it.book), frozenset(it.operators)) for it in paid)
-            until_s = (
-                now_s + max(it.book.wait_s(now_s) for it in paid) + PAID_KEPT_S + _RENEW_EVERY_S
-            )
-            entry = Paid(until_s, _digest(sent), hex(question.query.seed), question.opinions, books)
-            query = question.query
-            entry = replace(entry, model=query.model.digest, max_tokens=query.max_tokens)
+            self._put(_name(query.prompt), _Words(until_s, named))
+        if book.is_void:
+            self._erase(_name(book.credit.token.id))
+        elif book.has_signed:
+            until_s = now_s + book.wait_s(now_s) + PAID_KEPT_S + _RENEW_EVERY_S
+            seed, model = hex(query.seed), query.model.digest
+            entry = Paid(until_s, _digest(sent), seed, _brief(book), model, query.max_tokens)
             self._put(entry.name, entry)
-        for request in question.requests:
-            if request.book.is_void:
-                self._erase(_name(request.book.credit.token.id))
 
     def named(self, prompt: str) -> tuple[Named, ...]:
         """The committees that an earlier agent has named for these words."""
         entry = self._kept.get(name := _name(prompt))
         return entry.named if isinstance(entry, _Words) and name in self._inherited else ()
 
-    def paid(self, sent: Hashable, seed: int | None, opinions: int) -> Paid | None:
+    def paid(self, sent: Hashable, seed: int | None) -> Paid | None:
         """An earlier agent's try at just what was `sent`."""
-        found = self._unclaimed(seed, opinions).values()
+        found = self._unclaimed(seed).values()
         return next((it for it in found if it.sent == _digest(sent)), None)
 
     @contextlib.contextmanager
-    def claim(
-        self, query: Query, sent: Hashable, seed: int | None, opinions: int
-    ) -> Iterator[Paid | None]:
+    def claim(self, query: Query, sent: Hashable, seed: int | None) -> Iterator[Paid | None]:
         """That, or else one that was asked again in vain, and is now made to fit a new model.
 
         No like question is given the same, while this one gets ready for `hand_over`.
         """
         fitted = (
             it
-            for name, it in self._unclaimed(seed, opinions).items()
+            for name, it in self._unclaimed(seed).items()
             if name in self._prompts
             and it.model != query.model.digest
             and query.is_fitted_from(self._prompts[name], it.max_tokens)
         )
-        paid = self.paid(sent, seed, opinions) or next(fitted, None)
+        paid = self.paid(sent, seed) or next(fitted, None)
         self._claimed |= (names := {paid.name} if paid else set())
         try:
             yield paid
         finally:
             self._claimed -= names
 
-    def _unclaimed(self, seed: int | None, opinions: int) -> dict[str, Paid]:
+    def _unclaimed(self, seed: int | None) -> dict[str, Paid]:
         self.forget_old()
         free = self._inherited - self._claimed
         return {
             name: it
             for name, it in self._kept.items()
-            if name in free and isinstance(it, Paid) and it.has(seed) and it.opinions == opinions
+            if name in free and isinstance(it, Paid) and it.has(seed)
         }
 
     @contextlib.contextmanager
@@ -185,8 +198,8 @@ class Keepsakes:
         """Raises if no committee may be named yet."""
         if paid:
             self._inherited.discard(paid.name)
-            question.inherit([(Book.of(book), set(operators)) for book, operators in paid.books])
-        if wait_s := question.shortlist.wait_for_places_s(question.opinions, clock.now_s()):
+            question.inherit(Book.of(paid.book))
+        if wait_s := question.shortlist.wait_for_a_place_s(clock.now_s()):
             kind = Paused if question.can_continue else Refused
             raise kind("these words have been offered to enough volunteers for now", wait_s)
 

@@ -75,8 +75,8 @@ class Connection:
     def ask(self, prompt: str, *, seed: int | None = None, **options: Any) -> str:
         """The whole answer. Without a seed, a new one is drawn.
 
-        The options are `max_tokens`, `temperature`, `second_opinion`, `min_crowd`, `patience_s`,
-        `in_parts` and `now`, as in docs/guides/asking.md.
+        The options are `max_tokens`, `temperature`, `min_crowd`, `patience_s`, `in_parts` and
+        `now`, as in docs/guides/asking.md.
 
         Raises `BadInput` if it could never be asked, and `Refused`, with `retry_after_s`, if the
         network is busy. `TooLong` is a refusal that says how many tokens `fits`. All are free.

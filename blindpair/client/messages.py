@@ -22,7 +22,7 @@ from blindpair.model.reference import check_temperature
 from blindpair.protocol.config import Rules
 from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 
-RELEASE = f"{version('blindpair')}, messages 3"
+RELEASE = f"{version('blindpair')}, messages 4"
 
 BEAT_S = 5.0
 """An agent that owes a result sends an empty line so often, to show that it is not stuck."""
@@ -41,9 +41,6 @@ class Wish(Message):
     seed: int | None
     max_tokens: int = USUAL_MAX_TOKENS
     temperature: float = 1  # A lower one makes the answer more predictable, if the model has one.
-    # Two separate committees answer, for two credits. It is the default only for a model that is
-    # too large to replay, since it doubles the questions that colluders read.
-    second_opinion: bool | None = None
     min_crowd: int = 0  # Ask only once so many questions set off together.
     patience_s: float = 300  # for them
     in_parts: bool = False  # Without it, an answer that needs parts is refused, free, as `TooLong`.

@@ -77,7 +77,7 @@ class _Aboard(NamedTuple):
 
 
 class Poller:
-    """Requests take turns in its polls, so a relay cannot see a second opinion either.
+    """Requests take turns in its polls, so a relay cannot count them.
 
     One that `follows` another is begun by the clock, so its beginning says nothing.
     """

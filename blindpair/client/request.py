@@ -14,7 +14,7 @@ Nothing here depends on where the padding begins, so no poll can show the answer
 
 import contextlib
 import enum
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -88,12 +88,6 @@ class Sent(NamedTuple):
     draft: Draft | None
 
 
-class _Offered(NamedTuple):
-    offer: Offer
-    choice: Choice
-    acceptance: Acceptance | None
-
-
 class _Submission(NamedTuple):
     attempt: Attempt
     ticket: Ticket
@@ -102,8 +96,6 @@ class _Submission(NamedTuple):
 
 
 class Request:
-    """`opinions` lists every request for this answer, itself included. No operator serves two."""
-
     def __init__(
         self,
         query: Query,
@@ -111,14 +103,13 @@ class Request:
         shortlist: Shortlist,
         entropy: Callable[[int], bytes],
         replay: Replay,
-        opinions: Sequence["Request"] = (),
     ) -> None:
         self.book = book  # Between two tries it is replaced, if `needs_credit`.
         self.state = State.PAUSED
         self.output = ""  # with the padding
         self.error: BlindpairError | None = None  # why the last try stopped
         self.has_left = False  # for a committee, in this try
-        self._query, self._shortlist, self._opinions = query, shortlist, opinions
+        self._query, self._shortlist = query, shortlist
         self._entropy, self._replay = entropy, replay
         self._rules = shortlist.roster.config.rules
         self._events: list[Event] = []
@@ -127,13 +118,11 @@ class Request:
         self._place = 0  # on the shortlist, of the committee to ask for next
         self._asked: Choice | None = None
         self._draft: Draft | None = None  # of the next attempt
-        self._offered: _Offered | None = None  # until the other opinion has an offer too
         self._submission: _Submission | None = None
         self._attempt: Attempt | None = None  # the last that was saved, until its part ends
         self._last_failed: Attempt | None = None
         self._longest = query.length  # of a part
         self._attempts = 0
-        self._operators = set[str]()  # of every committee that it was sealed for
 
     @property
     def text(self) -> str:
@@ -147,15 +136,6 @@ class Request:
     def needs_credit(self) -> bool:
         """Between two tries, a token that is still free is back in the wallet."""
         return self.state is State.PAUSED and (self.book.is_free or self.book.is_void)
-
-    @property
-    def operators(self) -> set[str]:
-        """Those who have served it, or else those whom it is asking to."""
-        return self._operators or (self._asked.operators if self._asked else set())
-
-    def inherit(self, operators: set[str]) -> None:
-        """They have served its token under another model, or in another process."""
-        self._operators = operators
 
     def take_events(self) -> list[Event]:
         taken, self._events = self._events, []
@@ -181,7 +161,7 @@ class Request:
     def gives_up_at_s(self) -> float:
         """Call `check_time` then. The next poll could be too late."""
         period_s = self._rules.poll_period_s
-        if self._is_free:
+        if self.book.is_free:
             return self._began_at_s + _ADMISSION_POLLS * period_s
         ends_at_s = self._ends_at_s + (period_s if self._accepted_stop else 0)
         # A longer try would outlast its shortlist, and show the question to a fourth committee.
@@ -199,13 +179,8 @@ class Request:
         self.stop(reason, max(_RETRY_S, self.book.wait_s(now_s)))
 
     def stop(self, reason: str, retry_after_s: float = _RETRY_S) -> None:
-        kind = Refused if self._is_free else Paused
+        kind = Refused if self.book.is_free else Paused
         self._change(_Change.STOPPED, kind(reason, retry_after_s))
-
-    @property
-    def _is_free(self) -> bool:
-        """Whether a refusal would cost the asker nothing, for any opinion."""
-        return all(each.book.is_free for each in (self, *self._opinions))
 
     @property
     def _span_s(self) -> float:
@@ -229,8 +204,7 @@ class Request:
         if not self.is_over and not is_honoured and _is_retired(self.book, roster):
             self.book.is_void = True
             self._drop_token("the credit token has expired")
-        taken = set[str]().union(*(it._operators for it in self._opinions if it is not self))
-        wait_s = self._shortlist.wait_for_honest_s(taken, now_s)
+        wait_s = self._shortlist.wait_for_honest_s(now_s)
         if wait_s and not self._query.is_canary:  # A canary stays, to deliver its objection.
             self.stop("too many of this question's committees gave forged output", wait_s)
         if self.is_over:
@@ -291,10 +265,9 @@ class Request:
         return Poll(step=Rest.of(submit, draft.name, draft.held))
 
     def _choose(self, now_s: float) -> Choice | None:
-        others = (each.operators for each in self._opinions if each is not self)
-        choice = self._shortlist.choose(self._place, set[str]().union(*others), now_s)
+        choice = self._shortlist.choose(self._place, now_s)
         if choice is not self._asked:
-            self._asked, self._offered = choice, None
+            self._asked = choice
             self._turn += 1
         return choice
 
@@ -336,44 +309,30 @@ class Request:
         acceptance = Acceptance(self._gateway, offer.signature) if offer.signature else None
         if not (acceptance and acceptance.is_for(self.book.holder.public)):
             acceptance = self.book.acceptance
-        if acceptance or self.book.has_signed:
-            self._offered = _Offered(offer, choice, acceptance)
-            self._submit_together(
-                self._opinions if self._is_free and self._opinions else [self], now_s
-            )
+        if (acceptance or self.book.has_signed) and (attempt := self._seal(offer, choice, now_s)):
+            self.book.acceptance = acceptance
+            self._sign(offer, attempt, now_s)
 
-    @staticmethod
-    def _submit_together(requests: Sequence["Request"], now_s: float) -> None:
-        """All sign or none does, so a second opinion is accepted or refused whole."""
-        offers = [each._offered for each in requests if each._offered]
-        if len(offers) < len(requests):
-            return
-        attempts = [it._seal(offer, now_s) for it, offer in zip(requests, offers, strict=True)]
-        if len(sealed := [each for each in attempts if each]) == len(requests):
-            for each, offered, attempt in zip(requests, offers, sealed, strict=True):
-                each._sign(offered, attempt, now_s)
-
-    def _seal(self, offered: _Offered, now_s: float) -> Attempt | None:
+    def _seal(self, offer: Offer, choice: Choice, now_s: float) -> Attempt | None:
         draft = self._draft = self._usable_draft()
         try:
             return Attempt(
                 self._query,
                 self.output,
                 self._stop,
-                offered.choice,
-                offered.offer,
+                choice,
+                offer,
                 self.book.holder,
                 draft.master,
                 input_key=draft.input_key,
                 newest=self._shortlist.roster,
             )
         except PeerFault:
-            self._offered = None
-            self._shortlist.note_failure(offered.choice, now_s)
+            self._shortlist.note_failure(choice, now_s)
             return None
 
-    def _sign(self, offered: _Offered, attempt: Attempt, now_s: float) -> None:
-        offer, choice, self.book.acceptance = offered
+    def _sign(self, offer: Offer, attempt: Attempt, now_s: float) -> None:
+        choice = attempt.choice
         have, committee, draft = len(self.output), choice.committee, self._usable_draft()
         self._draft = None  # Its secrets serve this manifest and no other.
         # A gateway holds a later part back, and the ledger a ticket that has yet to open.
@@ -385,7 +344,6 @@ class Request:
         self._submission = _Submission(attempt, ticket, offer.booking, draft)
         self._place, self.has_left = choice.place, True
         self._attempts += 1
-        self._operators |= choice.operators
         self._events.append(
             events.Attempting(
                 self._attempts, committee, attempt.manifest, self._gateway, have, ticket.number
@@ -496,7 +454,7 @@ class Request:
 
     def _find_no_room(self, refusal: Refused) -> None:
         """A question that has been accepted goes on asking, until its time is up."""
-        if self._is_free:
+        if self.book.is_free:
             self._change(_Change.STOPPED, refusal)
 
     def _change(self, change: _Change, error: BlindpairError | None = None) -> None:
@@ -504,7 +462,7 @@ class Request:
         if change is _Change.STOPPED and not self.is_over:
             self.error = error
         self.state = _TRANSITIONS[self.state].get(change, self.state)
-        self._offered = self._submission = None
+        self._submission = None
         self._turn += 1
 
 

@@ -2,16 +2,15 @@
 
 Two colluders in a committee can read its question, and a gateway that is in league with them would
 like to see committee after committee. So a gateway only ever hears of three. The count belongs to
-the question: no refusal, credit token, gateway, epoch, model or second opinion starts it again.
+the question: no refusal, credit token, gateway, epoch or model starts it again.
 Only the registries can take a committee off it, by removing a member from the signed roster.
 
 The order follows from a secret that never leaves the client, so a gateway cannot see what it would
 get by refusing.
 """
 
-import contextlib
 import copy
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from blindpair.base.errors import Unavailable
@@ -43,10 +42,6 @@ class Choice:
     named_at_s: float
     epoch: int  # in which it was drawn
 
-    @property
-    def operators(self) -> set[str]:
-        return {self.roster[member].operator for member in self.committee.members}
-
 
 class Shortlist:
     """Those that were named `earlier` count. They can serve if `roster` lists their machines."""
@@ -72,10 +67,10 @@ class Shortlist:
         )
         return *(it for it in self._gone if now_s - it.named_at_s < MEMORY_S), *ours
 
-    def wait_for_places_s(self, places: int, now_s: float) -> float:
-        """Until those whose keys we lack leave so many."""
+    def wait_for_a_place_s(self, now_s: float) -> float:
+        """Until those whose keys we lack leave one."""
         times_s = sorted((it.named_at_s for it in self._gone), reverse=True)
-        return max([0, *(at_s + MEMORY_S - now_s for at_s in times_s[MAX_COMMITTEES - places :])])
+        return max([0, *(at_s + MEMORY_S - now_s for at_s in times_s[MAX_COMMITTEES - 1 :])])
 
     def follow(self, roster: Roster) -> None:
         """Take what is new in the client's own roster. Its pairs serve any recent model."""
@@ -84,19 +79,18 @@ class Shortlist:
         elif roster.epoch == self.roster.epoch:
             self.roster.amend(roster.signed.certificate)
 
-    def choose(self, place: int, avoided: Set[str], now_s: float) -> Choice | None:
-        """The first from `place` on that has none of the `avoided` operators, going round."""
+    def choose(self, place: int, now_s: float) -> Choice | None:
+        """The first from `place` on that can be used, going round."""
         counted = self._counted(now_s)
         usable = [
             choice
             for choice in counted
-            if avoided.isdisjoint(choice.operators)
-            and not self._has_forged(choice)
+            if not self._has_forged(choice)
             and now_s >= self._avoided_until_s.get(choice.place, now_s)
         ]
         chosen = next((choice for choice in usable if choice.place >= place), None)
         if chosen is None and len(self.counted_names(now_s)) < MAX_COMMITTEES:
-            chosen = self._draw(counted, avoided, now_s)
+            chosen = self._draw(counted, now_s)
         return chosen or next(iter(usable), None)
 
     def note_failure(self, choice: Choice, now_s: float) -> None:
@@ -107,12 +101,10 @@ class Shortlist:
         """It is never used again. It goes on counting, or colluders could leave to make room."""
         self._forgers.add(choice.committee.members)
 
-    def wait_for_honest_s(self, avoided: Set[str], now_s: float) -> float:
-        """If forgers have left none without `avoided` operators, the time until a draw. Or 0."""
+    def wait_for_honest_s(self, now_s: float) -> float:
+        """If all three have forged, the time until another may be drawn. Or else 0."""
         counted = self._counted(now_s)
-        honest = [choice for choice in counted if not self._has_forged(choice)]
-        is_one_left = any(avoided.isdisjoint(choice.operators) for choice in honest)
-        if is_one_left or len(counted) < MAX_COMMITTEES or honest == counted:
+        if len(counted) < MAX_COMMITTEES or not all(map(self._has_forged, counted)):
             return 0
         return counted[0].named_at_s + MEMORY_S - now_s
 
@@ -127,20 +119,16 @@ class Shortlist:
     def _has_forged(self, choice: Choice) -> bool:
         return choice.committee.members in self._forgers
 
-    def _draw(self, counted: list[Choice], avoided: Set[str], now_s: float) -> Choice | None:
+    def _draw(self, counted: list[Choice], now_s: float) -> Choice | None:
         place, roster = len(self.named), self.roster
         tried = {member for choice in counted for member in choice.committee.members}
         if all(tried.intersection(pair) for pair in roster.working_pairs()):
             # The network is so small that no pair is new. Take one that has at least not hosted.
             tried = {host for choice in counted for host in choice.committee.hosts}
         seed = self.secret + place.to_bytes(4, "little")
-        # Two opinions have one spare between them, so if it can be it is of use to either.
-        of_both = [set(avoided).union(*(choice.operators for choice in counted))] if avoided else []
-        for excluded in (*of_both, avoided):
-            with contextlib.suppress(Unavailable):
-                committee = draw_committee(roster, seed, tried, excluded)
-                break
-        else:
+        try:
+            committee = draw_committee(roster, seed, tried)
+        except Unavailable:
             return None
         self._replaced = set(range(place)) - {choice.place for choice in counted}
         self.named.append(Choice(place, committee, roster, now_s, roster.epoch))

@@ -53,32 +53,27 @@ class Unanswered:
                 self._kept_until_s[it] = max(self._kept_until_s[it], now_s + PAID_KEPT_S)
         self.forget_old(now_s)
 
-    def paid(self, sent: Hashable, seed: int | None, opinions: int) -> Question | None:
+    def paid(self, sent: Hashable, seed: int | None) -> Question | None:
         """An earlier try at just what was `sent`, which may have been charged."""
         for it in self._resting():
-            is_alike = it.opinions == opinions and seed in (None, it.query.seed)
+            is_alike = seed in (None, it.query.seed)
             if is_alike and sent in self._sent.get(it, ()) and _is_paid(it):
                 return it
         return None
 
-    def take(
-        self, query: Query, opinions: int, *, any_seed: bool, sent: Hashable = None
-    ) -> Question | None:
-        """An earlier try at the same question. Another model may call for other opinions."""
+    def take(self, query: Query, *, any_seed: bool, sent: Hashable = None) -> Question | None:
+        """An earlier try at the same question."""
 
         def fits(earlier: Question) -> bool:
             is_same_model = earlier.query.model.digest == query.model.digest
-            if is_same_model and (earlier.opinions, earlier.query.prompt) != (
-                opinions,
-                query.prompt,
-            ):
+            if is_same_model and earlier.query.prompt != query.prompt:
                 return False
             asked = replace(query, seed=earlier.query.seed) if any_seed else query
             return earlier.can_continue and asked.may_follow(earlier.query)
 
         found = list(filter(fits, self._resting()))
         question = max(found, key=lambda it: (_is_paid(it), it.query == query), default=None)
-        if question := self.paid(sent, None if any_seed else query.seed, opinions) or question:
+        if question := self.paid(sent, None if any_seed else query.seed) or question:
             self.add(question, sent)
         return question
 
@@ -120,7 +115,7 @@ class Unanswered:
 
 
 def _is_paid(question: Question) -> bool:
-    return question.can_continue and not all(each.needs_credit for each in question.requests)
+    return question.can_continue and not question.needs_credit
 
 
 def _worth_keeping_s(question: Question, ticket_wait_s: float) -> float:

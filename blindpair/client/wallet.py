@@ -41,7 +41,7 @@ from blindpair.protocol.privacy_pass import Credit, Draw, Keyring, keyring
 from blindpair.protocol.roster import Roster
 
 FIRST_BATCH = 2
-"""A person's: the least with which any first question, even a second opinion, needs no draw."""
+"""A person's: the first question and its follow-up need no further draw."""
 
 WAIT_AFTER_DRAW_MAX_S = 60.0
 _GROWTH = 4  # Each draw tells an issuer that the member has been asking, so there are few.

@@ -19,8 +19,8 @@ from blindpair.protocol.polls import BOOKING_BYTES, Ask, Offer, Refusal
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow
 
 MAX_HOLDERS = 100_000  # whose use of seats is remembered
-_SILENT_POLLS = 7  # A client bears five for a reply, and a second opinion has every other poll.
-_HELD_POLLS = 15  # The longest prompt of a second opinion takes ten.
+_SILENT_POLLS = 7  # A client bears five for a reply, and two questions may share its polls.
+_HELD_POLLS = 15  # The longest prompt takes ten, if it has every other poll.
 _LIFE_POLLS = 45  # or a relay could keep it up with old fragments
 
 

@@ -13,7 +13,7 @@ from blindpair.protocol.needs import Need
 
 MAX_HOLDERS = 100_000  # whose waiting is remembered
 IN_ALL_S = 180.0
-_SILENT_S = 8.0  # A second opinion takes six polls to go round its committees.
+_SILENT_S = 8.0  # With every other poll, a question takes six to go round its committees.
 
 
 class Waiting:

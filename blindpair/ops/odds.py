@@ -94,7 +94,7 @@ class Odds(msgspec.Struct):
 
     coalition: str
     reads: float
-    alters: float  # past the MACs. The asker's device, or a second opinion, still has to agree.
+    alters: float  # past the MACs. The asker's device still has to agree.
     reads_forcing_retries: float  # where one of its members quits, to have the next committee
     reads_with_gateway: float
     reads_for_a_machine: float  # further ones, each at the price of a host that is evicted for it
@@ -207,9 +207,7 @@ def as_percent(share: float) -> float:
 def full_list(roster: Roster, secret: bytes) -> list[Committee]:
     """Every committee that a client offers to a gateway that turns each one down."""
     shortlist, committees = Shortlist(roster, secret), list[Committee]()
-    while (choice := shortlist.choose(len(committees), set(), 0)) and choice.place == len(
-        committees
-    ):
+    while (choice := shortlist.choose(len(committees), 0)) and choice.place == len(committees):
         committees.append(choice.committee)
     return committees
 

@@ -66,13 +66,11 @@ class Committee(Message):
         return (self.hosts, *zip(self.hosts, self.dealers, strict=True))
 
 
-def draw_committee(
-    roster: Roster, seed: bytes, tried: Collection[bytes] = (), excluded: Collection[str] = ()
-) -> Committee:
+def draw_committee(roster: Roster, seed: bytes, tried: Collection[bytes] = ()) -> Committee:
     """Draw among the machines in service, by their weights. Raises `Unavailable`.
 
     Machines in `tried` come last, so that in a small network one bad machine does not spoil every
-    attempt. Those of `excluded` operators do not come at all.
+    attempt.
     """
     stream = expand("committee", roster.listing.randomness, seed, size=4 * 3 * _LOTS_PER_SEAT + 4)
     numbers = struct.unpack(f"<{len(stream) // 4}I", stream)
@@ -82,9 +80,9 @@ def draw_committee(
     def seat(lottery: Lottery, lots: Sequence[int], taken: list[bytes]) -> Iterator[list[bytes]]:
         for avoided in (tried, ()):
             for keys in lottery.winners(lots):
-                is_free = all(k not in avoided and roster[k].operator not in excluded for k in keys)
+                is_free = all(key not in avoided for key in keys)
                 members = [*taken, *keys]
-                if is_free and (taken or keys in working) and _may_serve(roster, members, excluded):
+                if is_free and (taken or keys in working) and _may_serve(roster, members):
                     yield members
 
     for hosts in seat(roster.pair_lottery, for_pair, []):
@@ -125,7 +123,7 @@ def impartial_judges(roster: Roster, members: Sequence[bytes]) -> list[Machine]:
     return [judge for group, judge in roster.judges_by_group.items() if group not in groups]
 
 
-def _may_serve(roster: Roster, members: Sequence[bytes], excluded: Collection[str]) -> bool:
+def _may_serve(roster: Roster, members: Sequence[bytes]) -> bool:
     """Whether they may serve together, and other groups have dealers for the seats that are left.
 
     Looking ahead by group spares a search that must fail from trying every couple of dealers.
@@ -136,8 +134,7 @@ def _may_serve(roster: Roster, members: Sequence[bytes], excluded: Collection[st
     for group, dealers in roster.dealers_by_group.items():
         if len(groups) == MEMBERS:
             break
-        free = (key for key in dealers if roster[key].operator not in excluded)
-        if group not in groups and any(roster.allows([*members, key]) for key in free):
+        if group not in groups and any(roster.allows([*members, key]) for key in dealers):
             groups.append(group)
     return _are_strangers(roster, groups)
 

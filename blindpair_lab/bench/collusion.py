@@ -13,13 +13,10 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.errors import BlindpairError
-from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.client import Client
 from blindpair.client.events import Attempting, Event
 from blindpair.client.mirror import Mirror, follow
-from blindpair.client.query import Query
-from blindpair.client.replay import Replay
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
@@ -30,7 +27,6 @@ from blindpair.protocol.config import decode_config
 from blindpair.protocol.roster import Roster
 from blindpair_lab import clock
 from blindpair_lab.cheating.colluders import Coalition, Ring
-from blindpair_lab.cheating.trusting import Trusting
 from blindpair_lab.local.network import MODEL, Network, launch
 from blindpair_lab.local.notes import CoverManifests, Notes
 from blindpair_lab.local.plan import Plan
@@ -79,13 +75,11 @@ class Scene:
             await asyncio.sleep(_UNDER_WAY_S)
         self._count()
 
-    async def until_forged(self, count: int, at_once: int, *, second_opinion: bool = True) -> None:
+    async def until_forged(self, count: int, at_once: int) -> None:
         self._recruit()
         ends_at_s = time.monotonic() + _LONGEST_S
         while self.outcome.forged < count and time.monotonic() < ends_at_s:
-            await asyncio.gather(
-                *(self._ask(second_opinion=second_opinion) for _ in range(at_once))
-            )
+            await asyncio.gather(*(self._ask() for _ in range(at_once)))
             self._count()
 
     def _recruit(self) -> None:
@@ -95,20 +89,16 @@ class Scene:
         async with asyncio.TaskGroup() as tasks:
             while asks_per_s:
                 await asyncio.sleep(self._random.expovariate(asks_per_s))
-                tasks.create_task(self._ask(second_opinion=False))
+                tasks.create_task(self._ask())
 
-    async def _ask(self, *, second_opinion: bool) -> None:
+    async def _ask(self) -> None:
         prompt, seed = make_prompt(self._random, PROMPT_BYTES), self._random.getrandbits(32)
         text = ""
         self.outcome.asked += 1
         try:
-            async with self._client(_no_replay if second_opinion else replays.here) as client:
+            async with self._client() as client:
                 async for piece in client.ask(
-                    prompt,
-                    seed=seed,
-                    max_tokens=ANSWER_TOKENS,
-                    on_progress=self._hear,
-                    second_opinion=second_opinion,
+                    prompt, seed=seed, max_tokens=ANSWER_TOKENS, on_progress=self._hear
                 ):
                     text += piece.text
         except BlindpairError:
@@ -118,10 +108,10 @@ class Scene:
             self.outcome.spoilt += not due.startswith(text)
 
     @contextlib.asynccontextmanager
-    async def _client(self, replay_by: replays.ReplayBy) -> AsyncIterator[Client]:
+    async def _client(self) -> AsyncIterator[Client]:
         async with Caller() as caller:
             wallet = Wallet(self._code, caller, batch=1)
-            async with Client(self._mirror, wallet, caller, replay_by=replay_by) as client:
+            async with Client(self._mirror, wallet, caller) as client:
                 try:
                     yield client
                 finally:
@@ -155,11 +145,6 @@ class Scene:
     def _forged_canaries(self) -> list[float]:
         covers = CoverManifests(self._network.layout)
         return [at for name, at in self._forgeries().items() if bytes.fromhex(name) in covers]
-
-
-async def _no_replay(_model_file: bytes, _query: Query) -> Replay:
-    """A second opinion must stand alone, or it would add nothing to the replay."""
-    return Trusting()
 
 
 async def _until(holds: Callable[[], object]) -> None:

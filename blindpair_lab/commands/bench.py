@@ -16,7 +16,6 @@ from blindpair_lab.commands.seeds import WorkloadSeed, announce_seed
 
 app = typer.Typer(no_args_is_help=True, help="Benchmarks.")
 
-_FORGERIES_AT_ONCE = 12
 _FEWEST_STAND_INS = 30
 
 
@@ -180,11 +179,6 @@ def bench_collusion(
     rate: Annotated[float, typer.Option(min=0, help="People's questions a second.")] = 6.0,
     cover_floor: float = 0.75,
     volunteers: int = 8,
-    # It tests second opinions: 0 of 97 forgeries were shown (docs/RESULTS.md). It is off because it
-    # replaces the test of canaries. Set it to repeat that figure. See journal/canaries.md.
-    second_opinions: Annotated[
-        int, typer.Option(min=0, help="Instead, with no cover: this many forged second opinions.")
-    ] = 0,
 ) -> None:
     """Set two colluders loose until a canary convicts them. Prints a line of JSON for each run."""
     from blindpair_lab.bench.collusion import stage
@@ -194,12 +188,8 @@ def bench_collusion(
         raise BadInput(f"a coalition is one of: {', '.join(names)}")
 
     async def run(folder: Path) -> None:
-        floor = 0 if second_opinions else cover_floor
-        async with stage(folder, Coalition(coalition), volunteers, floor) as scene:
-            if second_opinions:
-                await scene.until_forged(second_opinions, _FORGERIES_AT_ONCE)
-            else:
-                await scene.until_convicted(rate)
+        async with stage(folder, Coalition(coalition), volunteers, cover_floor) as scene:
+            await scene.until_convicted(rate)
             typer.echo(msgspec.json.encode(scene.outcome))
 
     for _ in range(runs):

@@ -41,7 +41,7 @@ def test_an_answer_leaves_a_gateway_that_is_cut_from_just_its_own_committees():
     person = midway(world)
     [own] = (it for it in vars(person.request).values() if isinstance(it, Shortlist))
     ahead, sick = Shortlist(world.roster, own.secret), world.core_of(person)
-    hosts = {ahead.choose(at, set(), 0).committee.hosts[0] for at in range(MAX_COMMITTEES)}
+    hosts = {ahead.choose(at, 0).committee.hosts[0] for at in range(MAX_COMMITTEES)}
     cut_off(world, [sick], hosts)
     world.finish()
     assert person.is_answered or world.core_of(person) is sick

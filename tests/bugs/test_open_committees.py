@@ -35,7 +35,7 @@ def test_members_that_leave_the_roster_buy_a_question_no_more_committees():
     world, offered = Rehearsal(volunteers=40), set()
     shortlist = Shortlist(world.roster, bytes(32))
     for place in range(2 * MAX_COMMITTEES):
-        if choice := shortlist.choose(place, set(), world.now_s):
+        if choice := shortlist.choose(place, world.now_s):
             offered.add(choice.committee)
             world.remove(world.volunteers[choice.committee.members[Seat.DEALER_A]])
             shortlist.follow(world.directory.newest)
@@ -88,7 +88,7 @@ def long_question_with_small_hosts(world, places):
     person.is_present = False
     [own] = (it for it in vars(person.request).values() if isinstance(it, Shortlist))
     ahead = Shortlist(world.roster, own.secret)
-    small = {ahead.choose(at, set(), 0).committee.hosts[0] for at in places}
+    small = {ahead.choose(at, 0).committee.hosts[0] for at in places}
     for key, volunteer in world.volunteers.items():
         volunteer.means = means(**SMALL) if key in small else means()
     world.run(1)

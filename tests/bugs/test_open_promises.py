@@ -11,11 +11,9 @@ from blindpair.protocol.roster import CROWDED, Certificate, sign_version
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair_lab.cheating.orders import Orders, Trick
-from tests.client.test_every_token_is_checked import on_a_large_model
 from tests.client.test_wallet import wallet_of
 from tests.judge.test_rulings import dossiers
 from tests.registry import test_timetable
-from tests.support.front import ANSWER, answer
 from tests.support.known_bugs import known_bug
 from tests.support.quarrels import Town
 from tests.support.rig import Rig
@@ -57,14 +55,6 @@ def test_a_later_version_of_a_roster_only_removes_or_separates():
     signatures = (sign_version(federation.config, each, version) for each in federation.registries)
     roster.amend(Certificate(version, tuple(enumerate(signatures))))
     assert roster.working_pairs() == before, "more pairs work"
-
-
-@known_bug("U-eased-4", "choose a smaller")
-async def test_a_large_model_gets_a_second_opinion_by_default(front):
-    front.federation.config = on_a_large_model(front.federation.config)
-    client = await front.client(tokens=2)
-    assert await answer(client, [], None) == ANSWER
-    assert front.honest.charges == 2
 
 
 @known_bug("U-eased-5", "it still rests")

@@ -11,31 +11,17 @@ from blindpair.client.events import Accepted, Event, Failed
 from blindpair.client.replay import Replay
 from blindpair.client.session import Route
 from blindpair.client.wallet import Wallet
-from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply, SignedPoll, Submit
+from blindpair.protocol.polls import GatewayStatus, Reply, SignedPoll
 from tests.support import paper_gateway
 from tests.support.fragments import Assembly
 from tests.support.paper import now_s, on_paper
-from tests.support.person import ANSWER, DEADLINE_S, Person
+from tests.support.person import ANSWER, DEADLINE_S
 from tests.support.tokens import mint
 from tests.web.world import NOW_S, World
 
 
 async def as_answered(*_: object) -> Replay:
     return Replay(ANSWER)
-
-
-def test_a_second_opinion_is_answered_or_refused_as_a_whole() -> None:
-    """The gateway has taken one half, and is busy for a single poll of the other."""
-    person = Person(World(volunteers=40, operators=40), opinions=2)
-    busy = [Reply(None, Refusal(Reason.BUSY, 5))]
-
-    def gateway(poll: Poll) -> Reply:
-        is_the_other_half = person.honest.accepted and isinstance(poll.step, Submit)
-        return busy.pop() if busy and is_the_other_half else person.honest.say(poll)
-
-    error, charged = person.ask(gateway), len(person.honest.accepted)
-    is_free = isinstance(error, Refused) and not charged
-    assert error is None or is_free, f"{charged} charged, and told: {error}"
 
 
 @pytest.mark.parametrize("is_accepted", [True, False])
@@ -92,12 +78,11 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
         on_paper(play(), poller, unix_s=NOW_S)
 
 
-@pytest.mark.parametrize(("roster_s", "opinions"), [(15, 1), (0, 2)])
-def test_so_do_the_wait_for_a_roster_and_a_second_draw(roster_s: int, opinions: int) -> None:
+def test_so_does_the_wait_for_a_roster() -> None:
     """Each draw takes 18 s, and gives one token, as it does for a group that is nearly out."""
     world, wallet = World(), Wallet("code", mock.Mock())
     mirror = mock.AsyncMock(roster=world.roster, config=world.config)
-    mirror.require_fresh = lambda: asyncio.sleep(roster_s)
+    mirror.require_fresh = lambda: asyncio.sleep(15)
 
     async def draw(*_: object) -> None:
         await asyncio.sleep(18)
@@ -106,7 +91,7 @@ def test_so_do_the_wait_for_a_roster_and_a_second_draw(roster_s: int, opinions: 
     async def play() -> None:
         async with client.Client(mirror, wallet, mock.Mock(), replay_by=as_answered) as asker:
             with pytest.raises(Refused):
-                await anext(asker.ask("why", seed=1, max_tokens=16, second_opinion=opinions > 1))
+                await anext(asker.ask("why", seed=1, max_tokens=16))
             refused_at_s = now_s()
         assert refused_at_s <= 26, f"it was refused {refused_at_s:.0f} s after it was asked"
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import Refused
-from blindpair.client.events import Attempting, BadToken, Paused
+from blindpair.client.events import BadToken, Paused
 from blindpair.client.query import Query
 from blindpair.client.shortlist import FAILED_REST_S
 from blindpair.protocol import tickets
@@ -16,7 +16,7 @@ from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication, Roster
 from blindpair.protocol.tickets import NotNow, Ticket
 from blindpair_lab.cheating.fisher import OFFER, TRICKS, Fisher
-from tests.support.person import Gateway, Person
+from tests.support.person import Person
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -213,48 +213,18 @@ def test_only_a_roster_that_has_retired_its_key_drops_a_token(
     assert not person.returned
 
 
-@pytest.mark.parametrize("opinions", [1, 2])
-def test_a_new_model_is_the_next_ticket_for_the_whole_length(world: World, opinions: int) -> None:
-    """With two opinions, the first has finished by then."""
-    person, polls = Person(world, opinions=opinions), itertools.count()
+def test_a_new_model_is_the_next_ticket_for_the_whole_length(world: World) -> None:
+    person, polls = Person(world), itertools.count()
 
-    def starve_one(poll: Poll) -> Reply:
-        is_starved = next(polls) > 6 and person.now_s % opinions == 0
+    def starve(poll: Poll) -> Reply:
+        is_starved = next(polls) > 6
         return Reply() if is_starved else person.honest.say(poll)
 
-    assert isinstance(person.ask(starve_one), Paused)
-    assert [len(each.output) == 300 for each in person.question.requests] == [False, True][
-        :opinions
-    ]
+    assert isinstance(person.ask(starve), Paused)
+    assert len(person.question.request.output) != 300
     person.query = Query(world.model, "why", 1, 300)
     person.question.change_model(person.query, person.shortlist, person.replay)
     assert person.ask() is None
-    assert person.drawn == person.honest.charges == opinions
+    assert person.drawn == person.honest.charges == 1
     for record in person.honest.records.values():
         assert [entry.ticket.length for entry in record.entries] == [300, 300]
-
-
-def room_for_one(person: Person, busy_s: int) -> Gateway:
-    def say(poll: Poll) -> Reply:
-        is_late = person.now_s % 2 == 0 and 2 < person.now_s < busy_s
-        return Reply(None, Refusal(Reason.BUSY, 5)) if is_late else person.honest.say(poll)
-
-    return say
-
-
-def test_a_second_opinion_is_answered_or_refused_whole(world: World) -> None:
-    person = Person(world, opinions=2)
-    error = person.ask(room_for_one(person, 60))
-    assert error is None or isinstance(error, Refused), repr(error)
-
-
-@pytest.mark.parametrize("busy_s", [20, 200])
-def test_a_second_opinion_that_finds_no_room_costs_no_third_credit(
-    world: World, busy_s: int
-) -> None:
-    person = Person(world, opinions=2)
-
-    while error := person.ask(room_for_one(person, busy_s)):
-        assert isinstance(error, Paused)
-    assert person.drawn == person.honest.charges == 2
-    assert {event.ticket for event in person.told(Attempting)} == {0}

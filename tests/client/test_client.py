@@ -119,20 +119,6 @@ async def test_idling_a_refusal_and_an_answer_share_one_session_that_outlasts_th
     assert (await front.wallet.count(), front.honest.charges) == (0, 1)
 
 
-async def test_a_second_opinion_takes_two_tokens_and_two_separate_committees(front: Front) -> None:
-    events: list[Event] = []
-    async with await front.client(tokens=3) as client:
-        assert await answer(client, events, second_opinion=True) == ANSWER
-        client.hang_up()
-    members = [
-        key for each in events if isinstance(each, Attempting) for key in each.committee.members
-    ]
-    assert len(set(members)) == len(members) == 8
-    assert await front.wallet.count() == 1
-    times = [at_s for at_s, *_ in front.seen]
-    assert (len(times) - 1) * PERIOD_S < 1.3 * (times[-1] - times[0]), "the relay could see it"
-
-
 async def test_a_client_idles_until_its_crowd_is_large_enough(front: Front) -> None:
     events: list[Event] = []
 
@@ -321,17 +307,6 @@ async def test_a_token_that_a_gateway_will_not_take_does_not_block_the_wallet(fr
     front.say = front.honest.say
     assert await answer(client, []) == ANSWER
     assert await front.wallet.count() == 1
-    client.hang_up()
-
-
-async def test_half_a_second_opinion_is_not_called_free(front: Front) -> None:
-    front.say = lambda poll: (
-        TRICKS["says BUSY"](poll) if front.honest.accepted else front.honest.say(poll)
-    )
-    client = await front.client(tokens=2)
-    with pytest.raises(Paused, match="on this credit"):
-        await answer(client, [], second_opinion=True)
-    assert await front.wallet.count() == 0
     client.hang_up()
 
 

@@ -28,21 +28,20 @@ def on_a_large_model(config):
     return replace(config, rules=with_model(config.rules, too_large()))
 
 
-@pytest.mark.parametrize("second_opinion", [None, False, True])
-async def test_no_forgery_is_shown_under_a_large_model(front, second_opinion, monkeypatch):
-    """Both committees of a second opinion would forge alike. An amendment is the cure."""
+async def test_no_forgery_is_shown_under_a_large_model(front, monkeypatch):
+    """An amendment is the cure."""
     monkeypatch.setattr("blindpair.client.mirror._LEAST_GAP_S", 0)
     front.federation.config, front.honest.forgeries = on_a_large_model(front.federation.config), 2
     client = await front.client(tokens=2)
     with pytest.raises(ModelFault, match="choose a smaller"):
-        assert await answer(client, [], second_opinion) == ANSWER
+        assert await answer(client, []) == ANSWER
     assert (front.honest.charges, await front.wallet.count()) == (0, 2)
 
     front.honest.forgeries = 0
     amend_to(front, TINY, monkeypatch)
     await client.mirror.refresh()
-    assert await answer(client, [], second_opinion) == ANSWER
-    assert front.honest.charges == 1 + bool(second_opinion)
+    assert await answer(client, []) == ANSWER
+    assert front.honest.charges == 1
     client.hang_up()
 
 

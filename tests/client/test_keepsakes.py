@@ -75,7 +75,7 @@ def test_so_does_one_whose_agent_is_killed_after_such_a_wait_but_not_for_ever(is
         async with background(Agent(client).stay()):
             async with background(ask_at(client, 400)):
                 await asyncio.sleep(500 + PAID_KEPT_S)
-                assert Keepsakes(keyring).paid(("why", 300, 1), 1, 1)
+                assert Keepsakes(keyring).paid(("why", 300, 1), 1)
             await asyncio.sleep(70 + PAID_KEPT_S)
             assert not keyring.read()
 
@@ -90,10 +90,10 @@ def test_a_write_that_the_keyring_refused_is_made_once_it_has_room(full_from_s):
         keyring.is_full = False
         async with background(Agent(client).stay()):
             await asyncio.sleep(2)
-        [request] = client.unanswered.paid(("why", 300, 1), 1, 1).requests
-        left = Keepsakes(keyring).paid(("why", 300, 1), 1, 1)
+        request = client.unanswered.paid(("why", 300, 1), 1).request
+        left = Keepsakes(keyring).paid(("why", 300, 1), 1)
         assert left
-        assert [book.taken for book, _ in left.books] == [{0: len(request.output)}]
+        assert left.book.taken == {0: len(request.output)}
 
     keyring = Keyring()
     Line(OUTAGE_S).play(scene)

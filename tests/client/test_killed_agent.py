@@ -55,9 +55,9 @@ def heal(front):
     front.say, front.honest.lost = front.honest.say, {*front.honest.accepted}
 
 
-async def cut_short(front, home, **options):
+async def cut_short(front, home):
     client, put_off = await next_client(front, home, 4), withhold(front, from_index=1)
-    asking = asyncio.create_task(answer(client, [], **options))
+    asking = asyncio.create_task(answer(client, []))
     await eventually(lambda: len(put_off) > 1)
     client.hang_up()
     with pytest.raises(Paused):
@@ -87,12 +87,22 @@ async def test_the_same_command_goes_on_with_its_credit(front, home, end):
     await eventually(lambda: not Vault(home).read())
 
 
-async def test_a_second_opinion_goes_on_with_both_of_its_credits(front, home):
-    await cut_short(front, home, second_opinion=True)
+@pytest.mark.parametrize("opinions", [1, 2])
+async def test_what_0_6_0_left_goes_on_with_its_credits(front, home, opinions):
+    """Each half of a second opinion now buys an answer."""
+    store, paid = Vault(home), []
+    for _ in range(opinions):
+        await cut_short(front, home)
+        paid.append(Keepsakes(store).paid(("why", 100, 1), 1))
+        store.erase(paid[-1].name)
+    first, books = paid[0], [[it.book, ["alder/ana"]] for it in paid]
+    old = ["paid", first.until_s, first.sent, first.seed, opinions, books, first.model, 100]
+    store.put(first.name, encode(old), 3600)
     client = await next_client(front, home)
-    assert await answer(client, [], second_opinion=True) == ANSWER
+    for _ in range(opinions):
+        assert await answer(client, []) == ANSWER
     client.hang_up()
-    assert (front.honest.charges, await front.wallet.count()) == (2, 2)
+    assert (front.honest.charges, await front.wallet.count()) == (opinions, 3 * opinions)
 
 
 async def test_nothing_goes_to_another_question_or_to_the_disk_and_stop_forgets(front, home):
@@ -102,8 +112,8 @@ async def test_nothing_goes_to_another_question_or_to_the_disk_and_stop_forgets(
     before, store = files(), Vault(home)
     await cut_short(front, home)
     kept, sent = Keepsakes(store), ("why", 100, 1)
-    assert kept.paid(sent, None, 1)
-    assert not any(kept.paid(*it) for it in [(("who", 100, 1), 1, 1), (sent, 2, 1), (sent, 1, 2)])
+    assert kept.paid(sent, None)
+    assert not any(kept.paid(*it) for it in [(("who", 100, 1), 1), (sent, 2)])
     assert files() == before
     stop_in(home)
     assert not store.read()
@@ -128,21 +138,21 @@ async def test_the_same_words_get_no_more_committees(front, home, monkeypatch):
 def test_committees_whose_machines_have_left_count_for_just_as_long_as_the_hint_says():
     before, after = (Federation().populate(40).roster() for _ in range(2))
     earlier = Shortlist(before, bytes(32))
-    assert all(earlier.choose(place, set(), 10 * place) for place in range(3))
+    assert all(earlier.choose(place, 10 * place) for place in range(3))
     later = Shortlist(after, bytes(32), earlier.counted_names(100))
-    due_at_s = 100 + later.wait_for_places_s(1, 100)
-    assert not later.choose(0, set(), due_at_s - 1)
-    assert later.choose(0, set(), due_at_s)
+    due_at_s = 100 + later.wait_for_a_place_s(100)
+    assert not later.choose(0, due_at_s - 1)
+    assert later.choose(0, due_at_s)
 
 
 @known_bug("U-tally-5", "it must wait")
 def test_a_question_goes_on_after_a_crash_though_each_of_its_committees_has_lost_a_machine():
     federation = Federation().populate(40)
     earlier = Shortlist(federation.roster(), bytes(32))
-    gone = {earlier.choose(place, set(), 0).committee.hosts[0] for place in range(3)}
+    gone = {earlier.choose(place, 0).committee.hosts[0] for place in range(3)}
     federation.machines = [each for each in federation.machines if each.key not in gone]
     later = Shortlist(federation.roster(2), bytes(32), earlier.counted_names(60))
-    assert later.choose(0, set(), 60), "it must wait"
+    assert later.choose(0, 60), "it must wait"
 
 
 async def test_credit_is_the_last_to_lose_its_room(front, home, monkeypatch):
@@ -184,9 +194,9 @@ async def test_a_token_that_had_yet_to_sign_goes_back_to_the_wallet(front, home,
     client, put_off = await next_client(front, home, 2), withhold(front, from_index=1)
     if not has_signed:
         front.say = lambda poll: put_off.append(poll) or Reply()
-    asking = asyncio.create_task(answer(client, [], second_opinion=True))
+    asking = asyncio.create_task(answer(client, []))
     await eventually(lambda: put_off)
-    for due in (0 if has_signed else 2, 0):
+    for due in (0 if has_signed else 1, 0):
         await Keepsakes.of_folder(home).refill(wallet := Wallet("code", front.caller))
         assert await wallet.count() == due
     client.hang_up()
@@ -212,16 +222,14 @@ async def test_words_that_are_cut_to_fit_a_new_model_go_on_with_their_credit(fro
     assert (front.honest.charges, "goes on with that credit" in str(told.value)) == (1, True)
 
 
-@pytest.mark.parametrize(("room_bytes", "count", "opinions"), [(None, 12, 2), (1700, 3, 1)])
+@pytest.mark.parametrize(("room_bytes", "count"), [(None, 12), (1700, 3)])
 async def test_like_questions_that_come_again_at_once_each_find_their_own(
-    front, home, monkeypatch, room_bytes, count, opinions
+    front, home, monkeypatch, room_bytes, count
 ):
     """If the vault has had to drop one of them, that costs no other."""
 
     async def ask(client):
-        pieces = client.ask(
-            "why", seed=None, max_tokens=16, second_opinion=opinions > 1, on_seed=seeds.add
-        )
+        pieces = client.ask("why", seed=None, max_tokens=16, on_seed=seeds.add)
         assert [piece async for piece in pieces]
 
     entries = {}  # in place of the keyring, whose room all tests share
@@ -236,7 +244,7 @@ async def test_like_questions_that_come_again_at_once_each_find_their_own(
         await asyncio.gather(*(ask(client) for _ in range(count)))
         client.hang_up()
         heal(front)
-    assert (len(seeds), front.honest.charges) == (count, opinions * (count + bool(room_bytes)))
+    assert (len(seeds), front.honest.charges) == (count, count + bool(room_bytes))
 
 
 async def slowly(replay_by, *arguments):
@@ -245,11 +253,11 @@ async def slowly(replay_by, *arguments):
 
 
 async def test_its_committees_serve_it_though_an_epoch_has_begun_since(front, home):
-    await cut_short(front, home, second_opinion=True)
+    await cut_short(front, home)
     front.epoch += 1
     client = await next_client(front, home)
-    assert await answer(client, [], second_opinion=True) == ANSWER
+    assert await answer(client, []) == ANSWER
     client.hang_up()
     epochs = [it.question.manifest.terms.epoch for it in front.honest.accepted.values()]
-    assert (client.mirror.roster.epoch, front.honest.charges) == (2, 2)
-    assert 1 in epochs[2:]
+    assert (client.mirror.roster.epoch, front.honest.charges) == (2, 1)
+    assert 1 in epochs[1:]

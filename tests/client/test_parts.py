@@ -2,7 +2,7 @@
 
 import pytest
 
-from blindpair.client.events import Accepted, Attempting, InParts, PartEnded, Paused, TooLong
+from blindpair.client.events import Accepted, InParts, PartEnded, Paused, TooLong
 from blindpair.protocol import lengths, tickets
 from blindpair.protocol.polls import Poll, Reply, Submit
 from tests.support.person import Person
@@ -14,10 +14,10 @@ def world() -> World:
     return World(volunteers=120, operators=120)
 
 
-def person_on(world: World, tokens: int, fits: int, opinions: int = 1) -> Person:
+def person_on(world: World, tokens: int, fits: int) -> Person:
     """Its committees take about 80 s for what fits."""
-    person = Person(world, tokens, opinions)
-    person.honest.fits, person.honest.pace = fits, opinions * (fits // 80 + 1)
+    person = Person(world, tokens)
+    person.honest.fits, person.honest.pace = fits, fits // 80 + 1
     return person
 
 
@@ -124,10 +124,3 @@ def test_parts_do_not_show_where_the_padding_begins(world: World) -> None:
         return [(it.ticket.length, it.question.manifest.terms.job) for it in submits], person.now_s
 
     assert seen(951) == seen(1000)
-
-
-def test_a_second_opinion_comes_in_parts_too(world: World) -> None:
-    person = person_on(world, 700, 330, opinions=2)
-    assert person.ask() is None
-    assert person.honest.charges == 2
-    assert len(person.told(Attempting)) == 6

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput, Refused
-from blindpair.client.events import Accepted, Disagreed, Failed, Paused, Stopped
+from blindpair.client.events import Accepted, Failed, Paused, Stopped
 from blindpair.client.query import Query
 from blindpair.client.request import Sent
 from blindpair.client.shortlist import MEMORY_S, Shortlist
@@ -29,7 +29,6 @@ from blindpair.protocol.polls import (
 )
 from blindpair.protocol.roster import Removal, Roster
 from blindpair_lab.cheating.fisher import OFFER, TRICKS, Fisher
-from tests.support import paper_gateway
 from tests.support.person import ANSWER, Gateway, Person
 from tests.web.world import World
 
@@ -148,7 +147,7 @@ def test_a_decision_that_was_overtaken_is_ignored(world: World) -> None:
     person = Person(world)
 
     def late(poll: Poll) -> Reply:
-        [request] = person.question.requests
+        request = person.question.request
         signed = SignedPoll.signed(request.book.holder, person.gateway, Poll())
         for turn in range(request._turn):
             for decision in (OFFER, Refusal(Reason.BUSY)):
@@ -280,13 +279,10 @@ def test_another_try_continues_the_answer_on_the_same_token(world: World, trick:
     assert last.question.manifest.terms.job.answer_length == 240
 
 
-@pytest.mark.parametrize("opinions", [1, 2])
 @pytest.mark.parametrize("seed", range(8))
-def test_whatever_a_gateway_does_it_hears_of_three_committees(
-    world: World, seed: int, opinions: int
-) -> None:
+def test_whatever_a_gateway_does_it_hears_of_three_committees(world: World, seed: int) -> None:
     """The asker tries again and again, with new tokens, seeds, gateways and epochs."""
-    person, fisher, dice = Person(world, opinions=opinions), Fisher(seed), Random(seed)
+    person, fisher, dice = Person(world), Fisher(seed), Random(seed)
     while person.now_s < MEMORY_S:
         assert person.ask(lambda poll: fisher.say(poll) if person.now_s <= MEMORY_S else Reply())
         person.gateway = dice.choice(world.gateways)
@@ -328,13 +324,13 @@ def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_questio
 
 def test_a_committee_that_was_replaced_stays_off_though_its_member_returns(world: World) -> None:
     shortlist = Shortlist(world.roster, bytes(32))
-    first, *_ = (shortlist.choose(place, set(), 0) for place in range(3))
+    first, *_ = (shortlist.choose(place, 0) for place in range(3))
     assert first
     gone = {first.committee.hosts[0]: Removal.GONE}
     for epoch, removals in ((4, gone), (5, {})):
         signed = world.federation.sign(replace(world.listing, epoch=epoch), removals)
         shortlist.follow(Roster(world.config, signed))
-        chosen = [shortlist.choose(place, set(), 0) for place in range(6)]
+        chosen = [shortlist.choose(place, 0) for place in range(6)]
         assert {choice.place for choice in chosen if choice} == {1, 2, 3}
 
 
@@ -343,7 +339,7 @@ def test_a_pair_may_be_drawn_again_but_never_with_the_dealer_it_is_separated_fro
     world, returns = World(volunteers=14, operators=14), 0
     for number in range(40):
         shortlist = Shortlist(world.roster, bytes([number]))
-        first, second = (shortlist.choose(place, set(), 0) for place in (0, 1))
+        first, second = (shortlist.choose(place, 0) for place in (0, 1))
         assert first
         assert second
         assert second.committee.hosts != first.committee.hosts
@@ -351,7 +347,7 @@ def test_a_pair_may_be_drawn_again_but_never_with_the_dealer_it_is_separated_fro
         signed = world.federation.sign(world.listing, separated=[couple])
         shortlist.follow(Roster(world.config, signed))
         for place in (2, 3, 4):  # the last goes round
-            later = shortlist.choose(place, set(), 0)
+            later = shortlist.choose(place, 0)
             assert later
             assert not set(couple) <= set(later.committee.members)
             returns += later.committee.hosts == first.committee.hosts
@@ -374,42 +370,6 @@ def test_nothing_is_sealed_for_a_committee_that_the_client_knows_to_be_removed(
     assert all(person.committees[0].hosts[0] not in each.hosts for each in person.committees[1:])
 
 
-def test_the_committees_of_a_second_opinion_share_no_operator() -> None:
-    world, dice = World(volunteers=24, operators=20), Random(1)
-    for _ in range(10):
-        person = Person(world, opinions=2)
-
-        def lossy(poll: Poll, honest: paper_gateway.Gateway = person.honest) -> Reply:
-            if poll.fetch and dice.random() < 0.2:
-                honest.lost.add(poll.fetch.manifest)
-            return honest.say(poll)
-
-        while error := person.ask(lossy):  # It may have to wait for a ticket.
-            assert isinstance(error, Paused)
-            assert person.now_s < MEMORY_S
-        assert person.honest.charges == 2
-        operators: dict[bytes, set[str]] = {}
-        for submit in person.honest.accepted.values():
-            members = submit.question.manifest.terms.committee.members
-            ours = operators.setdefault(submit.token.id, set())
-            ours.update(world.roster[member].operator for member in members)
-        first, second = operators.values()
-        assert first.isdisjoint(second)
-
-
-def test_eight_volunteers_are_nearly_always_enough_for_a_second_opinion() -> None:
-    world = World(volunteers=8)
-    assert sum(Person(world, 5, opinions=2).ask() is None for _ in range(20)) >= 17
-
-
-def test_a_second_opinion_shows_only_what_both_committees_have_said(world: World) -> None:
-    person = Person(world, opinions=2, is_replayed=False)
-    liar = person.gateway_of(ANSWER[:70] + ANSWER[70:300].upper(), pace=90)
-    error = person.ask(lambda poll: (liar if person.now_s % 2 else person.honest).say(poll))
-    assert isinstance(error, Disagreed)
-    assert person.text == ANSWER[:70]
-
-
 @pytest.mark.parametrize(("prompt", "max_tokens"), [("", 5), ("x" * 6145, 25), ("x", 0)])
 def test_a_bad_query_is_rejected_before_anything_is_sent(prompt: str, max_tokens: int) -> None:
     with pytest.raises(BadInput):
@@ -429,21 +389,18 @@ def test_the_network_sees_a_round_length_and_the_client_fetches_all_of_it(world:
     assert len({tuple(map(looks, person.said)) for person in people}) == 1
 
 
-@pytest.mark.parametrize(("opinions", "is_replayed"), [(1, True), (2, True), (2, False)])
 @pytest.mark.parametrize("trouble", ["lost host", "lost gateway", "refusal", "silence", "lie"])
-def test_trouble_in_the_padding_is_met_as_it_is_in_the_answer(
-    world: World, trouble: str, opinions: int, is_replayed: bool
-) -> None:
+def test_trouble_in_the_padding_is_met_as_it_is_in_the_answer(world: World, trouble: str) -> None:
     """It comes after 280 of 300 tokens. The gateway sees the same, and so does the clock."""
 
     def seen(max_tokens: int) -> object:
-        person = Person(world, max_tokens, opinions, is_replayed)
+        person = Person(world, max_tokens)
         person.shortlist = Shortlist(world.roster, bytes(32))
         liar = person.gateway_of(ANSWER[:280] + "!" * 20)
 
         def gateway(poll: Poll) -> Reply:
             if trouble == "lie":
-                return (liar if opinions == 1 or person.now_s % 2 else person.honest).say(poll)
+                return liar.say(poll)
             if not poll.fetch or poll.fetch.index < 280:
                 return person.honest.say(poll)
             if trouble == "lost gateway":
@@ -467,7 +424,7 @@ def test_trouble_in_the_padding_is_met_as_it_is_in_the_answer(
 def test_a_second_try_that_is_cancelled_before_it_leaves_keeps_its_token(world: World) -> None:
     person = Person(world)
     assert isinstance(person.ask(person.midway(TRICKS["stalls"])), Failed)
-    person.question.begin([], person.now_s)
+    person.question.begin(None, person.now_s)
     person.question.stop()
     person.honest.lost |= person.honest.accepted.keys()
     assert person.ask() is None

@@ -82,30 +82,16 @@ def test_the_device_supplies_nothing_and_names_no_fourth_committee(world: World)
     assert person.honest.charges == 1
 
 
-def test_a_second_opinion_that_forgers_leave_no_committee_says_so_and_when_to_go_on(
-    world: World,
-) -> None:
-    """Two of the three have forged, and the third cannot give both opinions."""
-    person = Person(world, opinions=2)
-    error = person.ask(forging(person, 2, 70))
-    assert isinstance(error, Paused)
-    assert ("forged" in error.reason, person.now_s < 45) == (True, True)
-    person.now_s += int(error.retry_after_s) + 1
-    person.honest.answer = ANSWER[:300]
-    assert person.ask() is None
-    assert person.honest.charges == 2
-
-
 @pytest.mark.parametrize("secret", range(8))
 def test_forgers_are_not_asked_again_when_a_small_network_draws_them_twice(secret: int) -> None:
     shortlist = Shortlist(World(volunteers=4, operators=4).roster, bytes([secret]))
     asked = []
     for place in range(6):
-        if choice := shortlist.choose(place, set(), 0):
+        if choice := shortlist.choose(place, 0):
             asked.append(choice.committee.members)
             shortlist.note_forgery(choice)
     assert len(set(asked)) == len(asked) > 0
-    assert shortlist.wait_for_honest_s(set(), 0) == MEMORY_S
+    assert shortlist.wait_for_honest_s(0) == MEMORY_S
 
 
 def test_only_a_canary_exposes_its_forgers_and_it_exposes_the_third_too(world: World) -> None:

@@ -37,9 +37,7 @@ async def amend(front: Front, client: Client, model: Model = OTHER) -> None:
 
 
 async def answer_at(client: Client, temperature: float) -> str:
-    pieces = client.ask(
-        "why", seed=1, max_tokens=100, temperature=temperature, second_opinion=False
-    )
+    pieces = client.ask("why", seed=1, max_tokens=100, temperature=temperature)
     return "".join([piece.text async for piece in pieces])
 
 
@@ -63,7 +61,7 @@ async def fail_once(front: Front, temperature: float = 1) -> Any:
 async def test_after_a_change_of_model(front: Front) -> None:
     async with await fail_once(front) as client:
         await amend(front, client)
-        await answer(client, [], second_opinion=False)
+        await answer(client, [])
         client.hang_up()
     assert front.honest.charges == 1
 
@@ -75,7 +73,7 @@ async def test_a_change_of_model_buys_a_gateway_no_more_committees(front: Front)
             if is_amended:
                 await amend(front, client)
             with pytest.raises(Refused):
-                await answer(client, [], second_opinion=False)
+                await answer(client, [])
         client.hang_up()
     assert len(fisher.offered) == 3
 
@@ -114,10 +112,10 @@ async def test_after_a_try_that_found_no_gateway_on_the_roster(front: Front) -> 
         front.epoch = 2
         await client.mirror._fetch_from(relay_url)
         with pytest.raises(BlindpairError, match="no gateway is online") as told:
-            await answer(client, [], second_opinion=False)
+            await answer(client, [])
         front.epoch = 3
         await client.mirror._fetch_from(relay_url)
-        assert await answer(client, [], second_opinion=False) == ANSWER
+        assert await answer(client, []) == ANSWER
         client.hang_up()
     assert (front.honest.charges, isinstance(told.value, Refused)) == (1, False)
 

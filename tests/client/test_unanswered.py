@@ -42,7 +42,7 @@ def test_a_paid_question_is_kept_for_an_hour_after_its_next_ticket_opens(world: 
 def test_no_gateways_word_keeps_it_for_longer_than_its_own_book_could(world: World) -> None:
     person = Person(world)
     assert isinstance(person.ask(TRICKS["says the book is empty"]), Paused)
-    [request] = person.question.requests
+    request = person.question.request
     assert 0 < request.book.wait_s(person.now_s) <= tickets.opens_after_s(6)
 
 
@@ -75,10 +75,9 @@ def test_only_the_same_query_goes_on_with_it_and_only_one_at_a_time(world: World
         replace(query, max_tokens=99),
         replace(query, prompt="x"),
     ):
-        assert memory.take(other, 1, any_seed=False) is None
-    assert memory.take(query, 2, any_seed=False) is None
-    assert memory.take(replace(query, seed=2), 1, any_seed=True) is question
-    assert memory.take(query, 1, any_seed=False) is None
+        assert memory.take(other, any_seed=False) is None
+    assert memory.take(replace(query, seed=2), any_seed=True) is question
+    assert memory.take(query, any_seed=False) is None
 
 
 @pytest.mark.parametrize("is_paid", [False, True])
@@ -100,7 +99,7 @@ def test_a_flood_of_refusals_pushes_out_no_paid_question(world: World) -> None:
     for number in range(1100):
         query = replace(person.query, prompt=str(number))
         memory.put_down(
-            Question(query, 1, person.shortlist, os.urandom, person.replay), number / 10, 0
+            Question(query, person.shortlist, os.urandom, person.replay), number / 10, 0
         )
     assert memory.holds_credit
     assert memory.shortlist("0") is None

@@ -8,32 +8,28 @@ from tests.support.rehearsal import Rehearsal
 
 
 def fail_after(world: Rehearsal, question: Question, tokens: int) -> None:
-    """Only the first opinion is cut off."""
-    people = begin(world, question, 0)
-    world.run_until(lambda: len(people[0].text) >= tokens)
-    people[0].is_cut_off = True
-    world.run_until(lambda: all(each.request.is_over for each in people))
+    person = begin(world, question, 0)
+    world.run_until(lambda: len(person.text) >= tokens)
+    person.is_cut_off = True
+    world.run_until(lambda: person.request.is_over)
     question.stop()
 
 
-@pytest.mark.parametrize("opinions", [1, 2])
 @pytest.mark.parametrize("read_between", [0, 20])
-def test_it_is_answered_by_the_first_model_on_its_first_credit(
-    opinions: int, read_between: int
-) -> None:
+def test_it_is_answered_by_the_first_model_on_its_first_credit(read_between: int) -> None:
     world = Rehearsal(volunteers=40)
-    question, first_model = question_of(world, opinions), world.model
+    question, first_model = question_of(world), world.model
     fail_after(world, question, 150)
 
     change_the_model(world)
     question.change_model(*afresh(world))
-    assert not any(request.output for request in question.requests)
+    assert not question.request.output
     fail_after(world, question, read_between)
 
     world.model = first_model
     amend(world, model_name=first_model.name, model_digest=first_model.digest)
     question.change_model(*afresh(world))
-    people = begin(world, question, 0)
+    person = begin(world, question, 0)
     world.finish()
-    assert all(each.is_answered for each in people), people[0].request.error
-    assert len(world.ledger.records) == opinions
+    assert person.is_answered, person.request.error
+    assert len(world.ledger.records) == 1

@@ -185,7 +185,7 @@ class Model:
         is_well = job and job.is_running and not self._is_behind(job)
         if is_well and not asker.submit and asker.polls % 4:
             return
-        choice = asker.shortlist.choose(asker.place, set(), self._now_s)
+        choice = asker.shortlist.choose(asker.place, self._now_s)
         assert choice
         asker.first = asker.first or choice.committee
         manifest = asker.submit.question.manifest if asker.submit else asker.reading

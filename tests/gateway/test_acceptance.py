@@ -1,4 +1,4 @@
-"""Between asking and being accepted: lost decisions, second opinions, and unfit gateways."""
+"""Between asking and being accepted: lost decisions and unfit gateways."""
 
 from unittest import mock
 
@@ -6,7 +6,6 @@ import pytest
 
 from blindpair.base.errors import Refused
 from blindpair.client.events import Paused
-from blindpair.client.question import Question
 from blindpair.client.session import Session
 from blindpair.gateway.core import Core
 from blindpair.ledger.charging import Void
@@ -140,7 +139,7 @@ def test_a_submission_that_a_relay_has_kept_cannot_displace_the_next_question(
     """The relay either keeps it from the gateway, or lets it be refused and keeps a copy."""
     world, kept = Rehearsal(gateways=2), list[Poll]()
     question = question_of(world)
-    [person] = begin(world, question, 0)
+    person = begin(world, question, 0)
     first = world.core_of(person)
 
     def keep(poll: Poll) -> Poll:
@@ -157,7 +156,7 @@ def test_a_submission_that_a_relay_has_kept_cannot_displace_the_next_question(
     world.finish()
     world.unreachable = set(world.cores.values()) - {first}
     reopen(first)
-    assert question.stop() == []
+    assert question.stop() is None
     again = world.ask()
     world.run_until(lambda: again.text)
     again.is_present = False
@@ -177,7 +176,7 @@ def test_a_token_that_the_ledger_saw_at_a_forced_move_pays_for_no_other_question
     """A relay drops one client's polls, and a replica sees which token is then tried elsewhere."""
     world = Rehearsal(gateways=2)
     question = question_of(world)
-    [person] = begin(world, question, 0)
+    person = begin(world, question, 0)
 
     def drop(poll: Poll) -> Poll:
         if not isinstance(poll.step, Submit) or world.unreachable:
@@ -193,7 +192,7 @@ def test_a_token_that_the_ledger_saw_at_a_forced_move_pays_for_no_other_question
     person.alter_poll = drop
     world.finish()
     assert not world.ledger.records
-    assert question.stop() == [], "a marked token pays for the next question"
+    assert question.stop() is None, "a marked token pays for the next question"
 
 
 @pytest.mark.parametrize("is_charged", [False, True])
@@ -246,44 +245,6 @@ def test_an_answer_that_is_accepted_late_is_remembered_and_polled_for_to_its_dea
     assert person.asked_at_s + person.took_s < person.session.ends_at_s == idle.ends_at_s
 
 
-def ask_twice(world: Rehearsal) -> tuple[Question, list[Person]]:
-    question = question_of(world, opinions=2)
-    return question, begin(world, question, 0)
-
-
-@pytest.mark.parametrize(
-    "then", ["nothing", "the first retries", "the gateway dies", "it dies after the first"]
-)
-def test_a_second_opinion_whose_gateway_has_filled_is_whole_on_two_charges(then: str) -> None:
-    """Its second half was accepted with the first, so it needs no room for newcomers."""
-    world = Rehearsal(volunteers=40, gateways=2)
-    question, (first, second) = ask_twice(world)
-    ours, other = world.cores.values()
-    second.alter_poll = lambda poll: Poll() if poll.fetch else poll
-    world.run_until(lambda: world.sent)
-    close_to_newcomers(ours)
-    close_to_newcomers(other)
-    if then == "the first retries":
-        ours.lose(world.committee_of(first)[0].key, world.now_s)
-    world.run_until(lambda: first.is_answered if then == "it dies after the first" else first.text)
-    if "dies" in then:
-        world.down.add(ours)
-    second.alter_poll = lambda poll: poll
-    world.finish()
-    assert (first.is_answered, second.is_answered) == (True, True)
-    assert (world.ledger.charges, question.stop()) == (2, [])
-
-
-def test_without_a_second_committee_nothing_is_shown_and_the_credit_is_kept() -> None:
-    world = Rehearsal(volunteers=6)
-    question, people = ask_twice(world)
-    world.finish()
-    with pytest.raises(Refused):
-        question.next_piece()
-    assert all(person.is_punctual(world.rules) for person in people)
-    assert (world.ledger.charges, len(question.stop())) == (0, 2)
-
-
 def test_an_answer_leaves_a_gateway_whose_links_are_cut_and_not_closed() -> None:
     world = Rehearsal(gateways=2)
     person = midway(world)
@@ -322,27 +283,6 @@ def test_a_relay_that_is_first_with_a_roster_moves_nobody_and_has_nobody_refused
     world.finish()
     assert person.is_answered, person.request.error
     assert world.core_of(person) is ours
-
-
-def test_a_second_opinion_is_whole_though_its_second_half_finds_no_committee() -> None:
-    """Between its offer and its submission, all are lost who may serve it, for a whole try."""
-    world = Rehearsal(volunteers=40)
-    question, (first, second) = ask_twice(world)
-    second.alter_poll = lambda poll: Poll() if poll.fetch else poll
-    world.run_until(lambda: first.text)
-    for volunteer in world.volunteers.values():
-        if volunteer not in world.committee_of(first):
-            world.kill(volunteer)
-    second.alter_poll = lambda poll: poll
-    world.finish()
-    assert second.is_paused
-    assert (world.ledger.charges, question.stop()) == (1, [])
-    for volunteer in world.volunteers.values():
-        volunteer.is_awake = True
-    people = begin(world, question, 0)
-    world.finish()
-    assert all(person.is_answered for person in people)
-    assert world.ledger.charges == world.ledger.writes == 2
 
 
 def test_a_token_that_was_refused_as_unknown_is_not_charged_once_its_key_is_known() -> None:

@@ -24,10 +24,8 @@ from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.protocol.polls import Poll, Reply
 from blindpair_lab.cheating.cheaters import flipped
 from tests.support.mishaps import (
-    begin,
     go_on_until,
     persist,
-    question_of,
     restart,
     sign_junk_and_quit,
     wrong_tags,
@@ -245,16 +243,6 @@ def test_altered_output_is_not_held_against_the_hosts(tokens: int, then: str) ->
         world.ask_again(person)
     world.finish()
     assert person.is_answered, person.request.error
-
-
-@pytest.mark.parametrize("lies", [2, 3])
-def test_half_of_a_second_opinion_outlasts_altered_output(lies: int) -> None:
-    world = Rehearsal(volunteers=40)
-    one, other = begin(world, question_of(world, opinions=2, tokens=100), 0)
-    alter_output(other, lies)
-    world.finish()
-    assert one.is_answered
-    assert other.is_answered, other.request.error
 
 
 def test_a_committee_that_takes_no_work_does_not_keep_a_token_from_the_altered_ones() -> None:

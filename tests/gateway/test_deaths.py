@@ -67,7 +67,7 @@ def test_an_answer_outlives_the_worst_death_and_then_a_wrong_tag(
     assert is_answered_on_one_charge(world, person)
 
 
-def test_half_a_second_opinion_does_not_crawl_after_a_death() -> None:
+def test_a_question_that_shares_its_polls_does_not_crawl_after_a_death() -> None:
     """It has every other poll."""
     world, turns = Rehearsal(), cycle((True, False))
     person = suffer_the_worst_death(world)

@@ -17,7 +17,7 @@ def test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment(change: 
     """After a change of model the shortlist hears of no removal, so it is never drawn again."""
     world = Rehearsal(volunteers=40, min_operators=4)
     person = midway(world)
-    choices = [person.request._shortlist.choose(at, set(), world.now_s) for at in range(3)]
+    choices = [person.request._shortlist.choose(at, world.now_s) for at in range(3)]
     gone = {choice.committee.dealers[0] for choice in choices}  # type: ignore[union-attr]
     small = {"model_name": "small", "model_digest": catalogue.load("small").digest}
     amend(world, frozenset(gone), **(small if change == "the model" else {"min_operators": 5}))
@@ -35,7 +35,7 @@ def test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee(
     world = Rehearsal(volunteers=40, min_operators=4)
     person, federation = midway(world), world.federation
     shortlist = person.request._shortlist
-    choices = [shortlist.choose(at, set(), world.now_s) for at in range(3)]
+    choices = [shortlist.choose(at, world.now_s) for at in range(3)]
     hosts = {choice.committee.hosts[0] for choice in choices}  # type: ignore[union-attr]
     others = tuple(each for each in federation.machines if each.key not in world.volunteers)
     last = replace(
@@ -118,7 +118,7 @@ def test_attempts_that_members_decline_do_not_use_up_the_credit_token() -> None:
     """As a volunteer does that lacks the roster of their epoch."""
     world = Rehearsal(volunteers=40)
     person = world.ask()
-    choices = [person.request._shortlist.choose(at, set(), world.now_s) for at in range(3)]
+    choices = [person.request._shortlist.choose(at, world.now_s) for at in range(3)]
     decliners = [world.volunteers[choice.committee.dealers[0]] for choice in choices]  # type: ignore[union-attr]
     for each in decliners:
         each.excuse = Outcome.DECLINED

@@ -3,24 +3,23 @@
 import pytest
 
 from blindpair.client.events import Paused
-from blindpair.client.question import Question
 from blindpair.model import catalogue
 from tests.support.mishaps import afresh, amend, begin, change_the_model, question_of, restart
 from tests.support.rehearsal import Rehearsal, midway
 
 
 @pytest.mark.parametrize("then", ["same gateway", "another", "it restarts", "it dies"])
-@pytest.mark.parametrize("cut", ["unheard of", "midway", "one opinion is whole"])
+@pytest.mark.parametrize("cut", ["unheard of", "midway"])
 @pytest.mark.parametrize("tokens", [16, 300])
 def test_it_is_answered_on_its_first_token(then: str, cut: str, tokens: int) -> None:
     world = Rehearsal(volunteers=40, gateways=2)
     world.set_pace(2 / tokens)
-    question = question_of(world, 2 if cut.startswith("one") else 1, tokens)
-    person = begin(world, question, 0)[0]
+    question = question_of(world, tokens)
+    person = begin(world, question, 0)
     world.run_until(lambda: world.core_of(person).in_flight if cut == "unheard of" else person.text)
     person.is_cut_off = True
     world.run_until(lambda: person.request.is_over)
-    assert (type(person.request.error), question.stop()) == (Paused, [])
+    assert (type(person.request.error), question.stop()) == (Paused, None)
 
     change_the_model(world)
     if then == "it restarts":
@@ -28,18 +27,18 @@ def test_it_is_answered_on_its_first_token(then: str, cut: str, tokens: int) -> 
     elif then == "it dies":
         world.down.add(world.core_of(person))
     question.change_model(*afresh(world, tokens))
-    people = begin(world, question, int(then in ("another", "it dies")))
+    person = begin(world, question, int(then in ("another", "it dies")))
     world.finish()
-    assert all(each.is_answered for each in people), person.request.error
-    assert world.ledger.charges == len(people)
+    assert person.is_answered, person.request.error
+    assert world.ledger.charges == 1
 
 
 def test_the_three_committees_of_an_earlier_epoch_run_the_new_model() -> None:
     world = Rehearsal(volunteers=40)
     question = question_of(world)
     shortlist = question.shortlist
-    named = [shortlist.choose(place, set(), world.now_s) for place in range(3)]
-    [person] = begin(world, question, 0)
+    named = [shortlist.choose(place, world.now_s) for place in range(3)]
+    person = begin(world, question, 0)
     world.run_until(lambda: person.text)
     person.is_cut_off = True
     world.run_until(lambda: person.request.is_over)
@@ -48,39 +47,11 @@ def test_the_three_committees_of_an_earlier_epoch_run_the_new_model() -> None:
     change_the_model(world)
     query, _, replay = afresh(world)
     question.change_model(query, shortlist, replay)
-    [person] = begin(world, question, 0)
+    person = begin(world, question, 0)
     world.finish()
     assert person.is_answered, person.request.error
     assert shortlist.named == named
     assert world.ledger.charges == 1
-
-
-def fail_after(world: Rehearsal, question: Question, tokens: int) -> None:
-    """Only the first opinion is cut off. Then the gateway forgets both."""
-    people = begin(world, question, 0)
-    world.run_until(lambda: len(people[0].text) >= tokens)
-    people[0].is_cut_off = True
-    world.close()
-    assert people[1].is_answered
-    question.stop()
-
-
-@pytest.mark.parametrize("model", ["the same", "a new one", "a new one, and back"])
-def test_a_second_try_is_free_once_the_finished_halfs_record_has_closed(model: str) -> None:
-    world = Rehearsal(volunteers=40)
-    question, first_model = question_of(world, opinions=2), world.model
-    fail_after(world, question, 30)
-    if model != "the same":
-        change_the_model(world)
-        question.change_model(*afresh(world))
-    if model.endswith("back"):
-        fail_after(world, question, 1)
-        world.model = first_model
-        question.change_model(*afresh(world))
-    people = begin(world, question, 0)
-    world.finish()
-    assert all(each.is_answered for each in people)
-    assert world.ledger.charges == 2
 
 
 @pytest.mark.parametrize("change", ["a rule", "the model"])

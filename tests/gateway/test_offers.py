@@ -12,7 +12,6 @@ from tests.support.known_bugs import known_bug
 from tests.support.mishaps import (
     ask_for,
     begin,
-    close_to,
     close_to_newcomers,
     persist,
     question_of,
@@ -42,18 +41,17 @@ def test_a_crowd_gets_no_more_offers_than_there_are_seats_and_each_is_answered()
     assert all(it.is_refused and it.request.book.is_free for it in people if it not in offered)
 
 
-@pytest.mark.parametrize("opinions", [1, 2])
 @pytest.mark.parametrize("steps", range(1, 12, 2))
-def test_a_full_gateway_honours_the_offer_of_one_that_has_died(steps, opinions):
+def test_a_full_gateway_honours_the_offer_of_one_that_has_died(steps):
     world = Rehearsal(volunteers=40, gateways=2)
-    people = begin(world, question_of(world, opinions, 16), 0)
+    person = begin(world, question_of(world, 16), 0)
     first, other = world.cores.values()
     close_to_newcomers(other)
     world.run(steps * STEP_S)
     world.down.add(first)
     world.finish()
-    assert all(each.is_answered for each in people)
-    assert world.ledger.charges == opinions
+    assert person.is_answered
+    assert world.ledger.charges == 1
 
 
 @pytest.mark.parametrize("hears", [False, True])
@@ -76,17 +74,6 @@ def test_an_ask_is_decided_though_no_gateway_is_left_to_ask(steps, hears):
     person.alter_reply = lambda reply: reply
     persist(world, person)
     assert person.is_answered == world.ledger.charges == person.is_accepted
-
-
-@pytest.mark.parametrize("seats", [0, 1])
-def test_a_second_opinion_signs_nothing_unless_both_halves_have_an_offer(seats):
-    world = Rehearsal(volunteers=40)
-    people = begin(world, question := question_of(world, 2, 16), 0)
-    lucky = [each.credit.token for each in people[:seats]]
-    close_to(world.core, lambda ask: ask.token not in lucky)
-    world.finish()
-    assert all(each.is_refused and not each.attempts for each in people)
-    assert (world.ledger.charges, len(question.stop())) == (0, 2)
 
 
 @pytest.mark.parametrize("signature", [None, bytes(64)])

@@ -32,14 +32,14 @@ def test_a_gateway_with_a_slow_clock_takes_a_ticket_that_has_opened():
 
 def test_a_change_of_model_takes_no_pay_back():
     world = Rehearsal()
-    [person] = begin(world, question := question_of(world, tokens=100), 0)
+    person = begin(world, question := question_of(world, tokens=100), 0)
     world.run_until(lambda: len(person.text) > 50)
     person.is_cut_off = True
     world.finish()
     given = len(person.text)
     change_the_model(world)
     question.change_model(*afresh(world, 100))
-    [person] = begin(world, question, 0)
+    person = begin(world, question, 0)
     world.finish()
     assert person.is_answered
     assert world.ledger.pay.total() >= 4 * (given + 100), "earned pay was taken back"

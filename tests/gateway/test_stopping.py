@@ -37,7 +37,7 @@ def test_it_is_needed_until_what_it_accepted_is_answered(after_s, gateways):
 @pytest.mark.parametrize("gateways", [1, 2])
 def test_a_newcomer_goes_to_another_gateway_or_is_refused(gateways):
     world = Rehearsal(gateways=gateways)
-    [person] = begin(world, question_of(world, tokens=16), 0)
+    person = begin(world, question_of(world, tokens=16), 0)
     (core := world.core_of(person)).is_draining = True
     world.run(2)
     assert not core.is_needed(world.now_s)

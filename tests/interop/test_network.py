@@ -101,7 +101,7 @@ async def submit_by_ohttp_ts(mirror: Mirror, relay_url: str, credit: Credit) -> 
         while True:
             await mirror.refresh()
             roster = mirror.roster
-            choice = Shortlist(roster, os.urandom(32)).choose(0, set(), 0)
+            choice = Shortlist(roster, os.urandom(32)).choose(0, 0)
             assert choice
             ask = polls.Ask(
                 roster.epoch, roster.version, choice.committee, 16, 80, 0, 64, token=credit.token

@@ -23,16 +23,9 @@ async def test_a_canary_convicts_colluders_and_nobody_else(
     assert scene.outcome.conviction_s < EXCLUSION_S
 
 
-async def test_a_forged_answer_never_passes_a_second_opinion(tmp_path: Path) -> None:
-    async with stage(tmp_path, Coalition.HOSTS, volunteers=8, cover_floor=0) as scene:
-        await scene.until_forged(count=3, at_once=4)
-    assert scene.outcome.failed >= scene.outcome.forged >= 3
-    assert scene.outcome.spoilt == 0
-
-
 async def test_two_colluders_cannot_alter_an_answer(tmp_path: Path) -> None:
     async with stage(tmp_path, Coalition.HOSTS, volunteers=4, cover_floor=0) as scene:
-        await scene.until_forged(count=3, at_once=4, second_opinion=False)
+        await scene.until_forged(count=3, at_once=4)
     outcome = scene.outcome
     assert outcome.forged >= 3
     assert outcome.spoilt == 0, f"{outcome.spoilt} of {outcome.asked} answers were wrong"

@@ -158,7 +158,7 @@ def test_a_session_takes_the_new_key_with_the_roster_and_still_hears_of_earlier_
 
 def test_a_committee_of_a_past_epoch_is_sealed_to_under_its_newest_keys():
     person = Person(world := World())
-    chosen = person.shortlist.choose(0, set(), 0)
+    chosen = person.shortlist.choose(0, 0)
     person.roster = with_new_keys(world)
     assert person.ask() is None
     assert chosen

@@ -297,8 +297,8 @@ def test_an_earlier_epoch_gives_no_committee_from_the_survivors_of_a_flood() -> 
     lend(federation, LENDERS[4:8], 1, address="x:1")
     shortlist = Shortlist(federation.roster(), bytes(32))
     shortlist.follow(federation.roster(2))
-    assert shortlist.choose(0, set(), 0)
+    assert shortlist.choose(0, 0)
     shortlist = Shortlist(federation.roster(), bytes(32))
     federation.machines = survivors
     shortlist.follow(federation.roster(2))
-    assert not shortlist.choose(0, set(), 0)
+    assert not shortlist.choose(0, 0)

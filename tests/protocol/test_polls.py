@@ -44,7 +44,7 @@ KEY = ohttp.GatewayKey(bytes(32))
 def test_every_poll_has_one_size_even_with_the_longest_question() -> None:
     world = World()
     credit = mint(world.issuer_key)
-    choice = Shortlist(world.roster, bytes(32)).choose(0, set(), 0)
+    choice = Shortlist(world.roster, bytes(32)).choose(0, 0)
     assert choice
     query, fetch = Query(world.model, "x", 1, 1023), Fetch(bytes(32), LARGEST)
     attempt = Attempt(query, "", 1023, choice, OFFER, credit.holder, os.urandom(32))

@@ -185,10 +185,8 @@ async def front(monkeypatch: pytest.MonkeyPatch) -> AsyncIterator[Front]:
             yield front
 
 
-async def answer(client: Client, events: list[Event], second_opinion: bool | None = None) -> str:
-    pieces = client.ask(
-        "why", seed=1, max_tokens=100, on_progress=events.append, second_opinion=second_opinion
-    )
+async def answer(client: Client, events: list[Event]) -> str:
+    pieces = client.ask("why", seed=1, max_tokens=100, on_progress=events.append)
     return "".join([piece.text async for piece in pieces])
 
 

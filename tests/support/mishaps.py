@@ -116,21 +116,19 @@ def afresh(world: Rehearsal, tokens: int = 300) -> tuple[Query, Shortlist, Repla
     return query, Shortlist(world.roster, world.random.randbytes(32)), Replay(_answer_to(query))
 
 
-def question_of(world: Rehearsal, opinions: int = 1, tokens: int = 300) -> Question:
+def question_of(world: Rehearsal, tokens: int = 300) -> Question:
     query, shortlist, replay = afresh(world, tokens)
-    return Question(query, opinions, shortlist, os.urandom, replay)
+    return Question(query, shortlist, os.urandom, replay)
 
 
-def begin(world: Rehearsal, question: Question, gateway: int) -> list[Person]:
-    """A try at that question, with a person for each opinion. Nobody else is left in the world."""
-    question.begin([mint(issuer_key()) for _ in range(question.credits_needed)], world.now_s)
+def begin(world: Rehearsal, question: Question, gateway: int) -> Person:
+    """A try at that question. Nobody else is left in the world."""
+    question.begin(mint(issuer_key()) if question.needs_credit else None, world.now_s)
     expected = _answer_to(question.query)[: question.query.max_tokens]
-    world.people = []
-    for request in question.requests:
-        session = Session(world.roster, world.random, world.now_s)
-        session.route = Route(session.route.relay, world.gateways[gateway])
-        world.people.append(Person(request, session, expected, world.now_s))
-    return world.people
+    session = Session(world.roster, world.random, world.now_s)
+    session.route = Route(session.route.relay, world.gateways[gateway])
+    world.people = [Person(question.request, session, expected, world.now_s)]
+    return world.people[0]
 
 
 def _answer_to(query: Query) -> str:

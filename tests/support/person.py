@@ -32,16 +32,14 @@ ACCEPTANCE_S, DEADLINE_S = 45, 90
 class Person:
     """Polls once a second. After each poll, its text is right and no deadline has passed."""
 
-    def __init__(
-        self, world: World, max_tokens: int = 300, opinions: int = 1, is_replayed: bool = True
-    ) -> None:
-        self._world, self._opinions = world, opinions
+    def __init__(self, world: World, max_tokens: int = 300, is_replayed: bool = True) -> None:
+        self._world = world
         self.roster, self.gateway, self.now_s = world.roster, world.gateways[0], 0
         self.query = Query(world.model, "why", 1, max_tokens)
         self.honest = self.gateway_of(ANSWER[: self.query.length])
         self.shortlist = Shortlist(self.roster, os.urandom(32))
         self.replay = Replay(ANSWER) if is_replayed else Trusting()
-        self.question = Question(self.query, opinions, self.shortlist, os.urandom, self.replay)
+        self.question = Question(self.query, self.shortlist, os.urandom, self.replay)
         self.events: list[Event] = []
         self.said: list[Poll] = []
         self.signed: dict[Ticket, int] = {}  # each with the time at which it first left
@@ -63,15 +61,13 @@ class Person:
     def ask(self, gateway: Gateway | None = None, in_parts: bool = True) -> BlindpairError | None:
         """One try, to its end, which must come in time."""
         if self.query != self.question.query or not self.question.can_continue:
-            self.question = Question(
-                self.query, self._opinions, self.shortlist, os.urandom, self.replay
-            )
-        taken = [self._credit() for _ in range(self.question.credits_needed)]
-        self.question.begin(taken, self.now_s, in_parts)
+            self.question = Question(self.query, self.shortlist, os.urandom, self.replay)
+        credit = self._credit() if self.question.needs_credit else None
+        self.question.begin(credit, self.now_s, in_parts)
         self.text = ""
-        self._ends_by_s = dict.fromkeys(self.question.requests, self.now_s + ACCEPTANCE_S)
+        self._ends_by_s = self.now_s + ACCEPTANCE_S
         try:
-            while not all(request.is_over for request in self.question.requests):
+            while not self.question.request.is_over:
                 self._poll(gateway or self.honest.say)
                 while not self.question.is_answered and (piece := self.question.next_piece()):
                     assert piece.index == len(self.text)
@@ -80,7 +76,7 @@ class Person:
         except BlindpairError as error:
             return error
         finally:
-            self.returned += self.question.stop()
+            self.returned += filter(None, [self.question.stop()])
         assert self.text == ANSWER[: self.query.max_tokens]
         return None
 
@@ -93,10 +89,9 @@ class Person:
 
     def _poll(self, gateway: Gateway) -> None:
         self.now_s += 1
-        for request in self.question.requests:
-            assert request.is_over or self.now_s <= self._ends_by_s[request]
-            request.check_time(self.now_s)
-        request, key = self.question.requests[self.now_s % self._opinions], self.gateway
+        request, key = self.question.request, self.gateway
+        assert request.is_over or self.now_s <= self._ends_by_s
+        request.check_time(self.now_s)
 
         def say(poll: Poll) -> Reply:
             self.said.append(poll)
@@ -108,4 +103,4 @@ class Person:
             request.hear(sent, self.assembly.answer(sent.poll, key, say), self.now_s)
         self.events += (news := request.take_events())
         if any(isinstance(event, Accepted | PartEnded) for event in news):
-            self._ends_by_s[request] = self.now_s + DEADLINE_S - 1
+            self._ends_by_s = self.now_s + DEADLINE_S - 1

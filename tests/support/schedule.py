@@ -89,7 +89,6 @@ LONG = (
     "tests/ledger/test_model.py",
     "tests/gateway/test_workers.py",
     "tests/lab/test_cover.py",
-    "tests/client/test_stranded_opinion.py",
     "tests/ops/test_deploy.py",
     "tests/client/test_endpoint.py",
     "tests/anonymity/test_relay_view.py",

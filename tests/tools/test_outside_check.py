@@ -202,8 +202,7 @@ def colluding(*ring: str) -> dict[str, Any]:
 
 
 CANARY = {"is": "canary", "at": 112, "committee": COMMITTEE}
-OPINION: dict[str, Any] = {
-    "sent": {"second_opinion": True},
+TWO_TOKENS: dict[str, Any] = {
     "second": SECOND,
     "its committee": ATTEMPT | {"token": "t3", "committee": OTHERS[1], "manifest": "n"},
     "read": {"changed": ACCOUNTS | {"group/g": [9, 3], "token/0/t3": book((0, 16, OTHERS[1]))}},
@@ -319,7 +318,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("before the ledger had ticket 1", {"r": MOVED, "more": SOUND["fetched"] | {"manifest": "r"}}),
     ("ask 2 was told of a charge, and never charged", HALF),
     ("ask 1 was told of a charge, and never charged", {"other half": CHARGED | {"token": "t3"}}),
-    ("ask 1 was charged 2 times", OPINION | {"sent": {"second_opinion": False}}),
+    ("ask 1 was charged 2 times", TWO_TOKENS),
     ("refused, and charged", {"end": {"outcome": "failed", "said": "nothing was charged"}}),
     ("2 honest questions", stealing(2, by=120) | {"token 2": {"token": "t1"}}),
     ("never signed", {"attempt": {"committee": ["a", "b", "c", "e"]}}),
@@ -334,7 +333,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("90.1 s after it was accepted", in_parts() | {"part": in_parts()["part"] | {"at": 191.1}}),
     (
         "90.1 s after it was accepted",
-        OPINION | {"half": ACCEPTED | {"at": 140, "token": "t3"}, "end": {"at": 191.1}},
+        TWO_TOKENS | {"half": ACCEPTED | {"at": 140, "token": "t3"}, "end": {"at": 191.1}},
     ),
     ("waited over 90 s for its next", in_parts(second_at=200.1)),
     ("was not told", in_parts() | {"told": None}),
@@ -375,10 +374,6 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
-    (
-        "share an operator",
-        OPINION | listing(a=["thorn/1", "volunteer"], a1=["thorn/1", "volunteer"]),
-    ),
     ("code was revoked", {"revoked": REVOKED, "reread": {"changed": {"group/g": [9, 3]}}}),
     ("10.1 s after its eviction", {"rest": {"at": 120.1}}),
     ("charged while the ledger had none", {"outage": {"at": 99}}),
@@ -419,9 +414,8 @@ def test_a_record_at_the_very_limits_passes() -> None:
     assert judged({}) == []
 
 
-def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or_eviction() -> None:
+def test_so_does_what_only_just_follows_a_revocation_or_eviction() -> None:
     drawn = {"group/g": [9, 3]}
-    assert judged(OPINION) == []
     assert judged({"revoked": REVOKED | {"at": 144}, "reread": {"changed": drawn}}) == []
     assert judged({"rest": {"at": 120}}) == []
 

@@ -43,7 +43,7 @@ async def test_a_try_lists_every_token_that_it_carried(
 
     monkeypatch.setattr(Wallet, "take", sell)
     monkeypatch.setattr(Question, "begin", Question.begin)  # so that it is put back afterwards
-    asker = record._Asker("code", front.caller, tmp_path / "wallet", Random(0), twice=False)
+    asker = record._Asker("code", front.caller, tmp_path / "wallet", Random(0))
     record._note_credits(asker)
     client = Client((await front.client(tokens=0)).mirror, asker, front.caller)
     front.say = offer_and_then_prove_it_spent

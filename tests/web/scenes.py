@@ -58,7 +58,7 @@ class Scene:
         self._unanswered: list[tuple[int, Sent]] = []  # this try's polls, and their steps' places
         self._assembly, self._held = Assembly(), dict[int, int | None]()  # by a poll's place
         self._returned: list[Credit] = []
-        self.question = Question(self._query(SEED), 0, self._shortlist, self._entropy, Replay(""))
+        self.question = Question(self._query(SEED), self._shortlist, self._entropy, Replay(""))
         self.ask()
 
     def ask(
@@ -69,19 +69,19 @@ class Scene:
         in_parts: bool = True,
     ) -> None:
         """The tokens that the last try gave back are used first."""
-        self._returned += (returned := self.question.stop())
+        self._returned += (returned := [*filter(None, [self.question.stop()])])
         query = self._query(seed)
         replay = Replay(self.due)
         continues = self.question.query == query and self.question.can_continue
         if not continues:
-            self.question = Question(query, 1, self._shortlist, self._entropy, replay)
+            self.question = Question(query, self._shortlist, self._entropy, replay)
         elif is_afresh:
             self.question.change_model(query, self._shortlist, replay)
         taken = [
             self._returned.pop() if self._returned else mint(self._world.issuer_key)
-            for _ in range(self.question.credits_needed)
+            for _ in range(self.question.needs_credit)
         ]
-        self.question.begin(taken, self.now_s, in_parts)
+        self.question.begin(next(iter(taken), None), self.now_s, in_parts)
         self._unanswered = []
         begins = {"seed": str(seed), "maxTokens": query.max_tokens}
         begins |= {"due": self.due, "returned": len(returned), "continues": continues}
@@ -95,7 +95,7 @@ class Scene:
     def turn(self, reply: Callable[[], Reply] | None = None, is_stale: bool = False) -> None:
         """One poll, and the gateway's reply to it. A stale reply is to the oldest that has none."""
         self.now_s += 1
-        gateway, request = self._world.gateways[self.gateway], self.question.requests[0]
+        gateway, request = self._world.gateways[self.gateway], self.question.request
         with mock.patch("os.urandom", self._entropy):
             sent = request.poll(gateway, self._roster, self.now_s)
         if sent:
@@ -151,7 +151,7 @@ class Scene:
 
     def find_charged(self, by: str) -> None:
         """The ledger has a ticket 0: "ours", "a copy's" with the same key, or "a forged" one."""
-        holder = self.question.requests[0].book.holder
+        holder = self.question.request.book.holder
         other = Ticket.signed(holder, 0, 77, self._named[0].members)
         ours = [each.ticket for each in self._submitted] or [other]
         first = {"ours": ours[0], "a copy's": other, "a forged": replace(other, length=78)}[by]
@@ -297,7 +297,7 @@ def _wait(scene: Scene) -> None:
 
 
 def _silence(scene: Scene) -> None:
-    while not scene.question.requests[0].is_over:
+    while not scene.question.request.is_over:
         scene.now_s += 11
         scene.turn()
 
@@ -450,7 +450,7 @@ def rambling(world: World, seed: int) -> dict[str, Any]:
         scene.stream(first, last, lie, text, said, rng.choice([-1, -1, -1, -2]))
 
     def step(scene: Scene) -> None:
-        if any(request.error for request in scene.question.requests) or scene.question.is_answered:
+        if scene.question.request.error or scene.question.is_answered:
             ask(scene)
         weights: dict[Play, int] = {stream: 6, Scene.turn: 1, _move: 1, _wait: 1}
         weights[lambda s: s.decide(decision(), is_stale=rng.random() < 0.2)] = 8

@@ -146,7 +146,7 @@ async def test_under_a_model_too_large_to_replay_nothing_is_drawn(stage: Stage, 
 
 
 async def test_after_a_change_to_such_a_model_no_forgery_is_shown(stage: Stage, tab: Page) -> None:
-    """Every committee forges alike, so a second opinion would agree."""
+    """Every committee forges alike."""
     stage.honest.forges = lambda _: 42
     await enter(tab, stage.launcher())
     await prepare_to_ask(tab, PROMPT, seed=str(SEED))

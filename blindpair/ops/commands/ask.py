@@ -54,9 +54,6 @@ def ask(
     ] = None,
     max_tokens: MaxTokens = 300,
     temperature: Temperature = 1,
-    second_opinion: Annotated[
-        bool | None, typer.Option(help="Have two separate committees answer, for two credits.")
-    ] = None,
     min_crowd: Annotated[
         int, typer.Option(min=0, help="Ask only once this many questions set off together.")
     ] = 0,
@@ -88,7 +85,6 @@ def ask(
             prompt,
             seed=seed,
             temperature=temperature,
-            second_opinion=second_opinion,
             min_crowd=min_crowd,
             patience_s=patience_s,
             now=now,

@@ -28,7 +28,7 @@ def test_an_answer_under_the_old_model_gets_past_machines_that_the_roster_has_dr
     world.set_pace(0.1)
     federation, person = world.federation, midway(world)
     shortlist = person.request._shortlist
-    lost = {shortlist.choose(place, set(), world.now_s).committee.hosts[0] for place in range(3)}  # type: ignore[union-attr]
+    lost = {shortlist.choose(place, world.now_s).committee.hosts[0] for place in range(3)}  # type: ignore[union-attr]
     federation.machines = [each for each in federation.machines if each.key not in lost]
     rules = replace(world.rules, model_digest=bytes(32))
     config, chain = amended(federation.config, federation.groups.values(), rules=rules)

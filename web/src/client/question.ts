@@ -1,5 +1,5 @@
 /**
- * One answer, for all the times that it is asked for. The page offers no second opinion.
+ * One answer, for all the times that it is asked for.
  *
  * There is no I/O here. Each try calls `begin`, `nextPiece` as replies come, and `stop`.
  */
