@@ -153,8 +153,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 104 | 5 | 5 | 18 |
-| Of 0.5.0 | 237 | 167 | 4 | 2 | 64 |
+| New | 132 | 105 | 5 | 5 | 17 |
+| Of 0.5.0 | 237 | 169 | 3 | 2 | 63 |
 
 ### Wrong answers, and who can read
 

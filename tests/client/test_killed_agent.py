@@ -159,7 +159,7 @@ async def test_credit_is_the_last_to_lose_its_room(front, home, monkeypatch):
     monkeypatch.setattr(keepsakes, "_ROOM_BYTES", 1000)
     await cut_short(front, home)
     kept = Keepsakes.of_folder(home)
-    assert (bool(kept.paid(("why", 100, 1), 1, 1)), kept.named("why")) == (True, ())
+    assert (bool(kept.paid(("why", 100, 1), 1)), kept.named("why")) == (True, ())
 
 
 async def test_the_kernel_erases_an_entry_by_itself(home):
@@ -175,7 +175,7 @@ async def test_signing_in_again_forgets_no_credit(front, home, tmp_path, monkeyp
     monkeypatch.setattr(sign_in, "_try_code", mock.AsyncMock())
     monkeypatch.setattr(sign_in, "_is_signed_in", lambda *_: False)  # as after an amendment
     await sign_in.sign_in(card, "code", home)
-    assert Keepsakes.of_folder(home).paid(("why", 100, 1), 1, 1)
+    assert Keepsakes.of_folder(home).paid(("why", 100, 1), 1)
 
 
 async def test_a_try_that_fails_early_renews_what_an_earlier_agent_left(front, home, monkeypatch):
@@ -186,7 +186,7 @@ async def test_a_try_that_fails_early_renews_what_an_earlier_agent_left(front, h
         offline = mock.patch.object(client.mirror, "require_fresh", side_effect=Unavailable)
         with offline, pytest.raises(Refused):
             await answer(client, [])
-    assert client.keepsakes.paid(("why", 100, 1), 1, 1)
+    assert client.keepsakes.paid(("why", 100, 1), 1)
 
 
 @pytest.mark.parametrize("has_signed", [False, True])
