@@ -52,13 +52,17 @@ class Dealing:
     def summoners(self) -> list[Channel]:
         """One registry's word is not enough, or it could have all volunteers flood any one."""
         words = Counter(host for host, _ in self._summoned_until_s)
-        enough = witnesses(self._context.directory.config)
-        return [Channel(Peer.FED_HOST, host) for host, count in words.items() if count >= enough]
+        directory = self._context.directory
+        return [
+            Channel(Peer.FED_HOST, host)
+            for host, count in words.items()
+            if count >= witnesses(directory.config)
+            and any(roster.partner(host) for roster in directory.rosters.values())
+        ]
 
     def take_summons(self, host: bytes, registry: bytes) -> None:
         """That host has an envelope that names us. A link shows it that we are not at fault."""
-        if any(roster.partner(host) for roster in self._context.directory.rosters.values()):
-            self._summoned_until_s[host, registry] = self._context.clock.now_s() + SUMMONS_S
+        self._summoned_until_s[host, registry] = self._context.clock.now_s() + SUMMONS_S
 
     def start(self, request: Request, master: bytes) -> None:
         context, host = self._context, request.feed

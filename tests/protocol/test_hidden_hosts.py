@@ -151,7 +151,7 @@ def test_gateways_go_by_the_forwarder_that_is_still_in_service() -> None:
     named = roster.topology.forwarders[host]
     for lost, forwarder in enumerate([*named, None]):
         directory.add_roster(federation.sign(listing, dict.fromkeys(named[:lost], Removal.GONE)))
-        assert directory.forwarder(host, 1) == forwarder
+        assert roster.topology.forwarder(host, directory.newest) == forwarder
         free = [key for key in roster.dealers if key not in (*pair, *named)]
         for dealers in product(free, free):
             groups = {roster[key].group for key in dealers}

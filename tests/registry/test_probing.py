@@ -85,7 +85,8 @@ class Street:
 
     async def address_of(self, node: Node) -> str:
         place = self.roster.topology.place(node.member.signer.public)
-        await self.until(lambda: node.member.follower.directory.newest.epoch >= self.roster.epoch)
+        epoch = self.roster.epoch
+        await self.until(lambda: max(node.member.follower.directory.rosters, default=0) >= epoch)
         return await node.whereabouts.addresses.look_up(place)
 
 

@@ -206,7 +206,8 @@ def test_colluders_that_hide_their_addresses_from_the_draw_are_not_paired_up() -
     assert not any(map(colluders.issuperset, town.roster.pairs))
 
 
-def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out() -> None:
+@pytest.mark.parametrize("partners", ["leave", "hide"])
+def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out(partners: str) -> None:
     """Few others can be dialled, so most of their seated machines only deal."""
     federation, groups = four(16), ("lender30", "lender31")
     for number in range(16, 400):
@@ -217,7 +218,9 @@ def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out() -> None:
     drawn, vote = town.roster, town.outlook.vote(town.now_s)
     theirs = {each.key for each in drawn.listed(Role.VOLUNTEER) if each.group in groups}
     lost = {*filter(drawn.partner, theirs), *(key for pair in drawn.pairs[:3] for key in pair)}
-    town.sign_votes([replace(vote, reachable=tuple(set(vote.reachable) - lost))] * 3)
+    left = tuple(each for each in vote.enrolments if each.machine.key not in lost)
+    hidden = replace(vote, reachable=tuple(set(vote.reachable) - lost))
+    town.sign_votes([replace(vote, enrolments=left) if partners == "leave" else hidden] * 3)
     assert town.roster.listing.randomness == drawn.listing.randomness
     assert len([key for key in theirs if town.roster.partner(key)]) <= 1
 

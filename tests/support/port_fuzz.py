@@ -206,7 +206,8 @@ class Fuzzer:
                 await self._beside_an_answer(partial(self._write_accounts, caller), *_IN_ACCOUNTS)
         async with self._impostor(self._of("registry")[-1], self._as_registry):
             self._prepare(heartbeat.Reply)
-            await self._beside_an_answer(self._as_colleague, heartbeat.Reply, *_IN_REGISTRIES)
+            to_members = (heartbeat.Reply, heartbeat.PunchAt)
+            await self._beside_an_answer(self._as_colleague, *to_members, *_IN_REGISTRIES)
 
     async def restart_a_registry(self) -> None:
         """It then follows the others afresh, and believes that its disk may be old."""
@@ -879,11 +880,15 @@ class Fuzzer:
     async def _as_registry(self, link: Link) -> None:
         request = heartbeat.decode_request(await link.receive())
         self.reached[f"registry's impostor, asked {request!r}"] += 1
+        if isinstance(request, heartbeat.Punch):  # It dials that port, so we name only our own.
+            link.post(self._noted(self._forger.encoded(heartbeat.PunchAt(link.near_end[1]))))
         if not isinstance(request, heartbeat.Join):
             self._tell(link, heartbeat.Update if isinstance(request, heartbeat.Follow) else bytes)
             await asyncio.sleep(_REPLY_S)
             return
         link.post(encode(heartbeat.Ruling()))
+        if heartbeat.PunchAt not in self.sent:
+            link.post(encode(heartbeat.CallFrom(0)))
         if self._to_tell[heartbeat.Reply]:
             self._tell(link, heartbeat.Reply)
         for _ in range(self._rounds):

@@ -129,8 +129,12 @@ def test_the_four_channels_of_two_machines_never_share_both_ports() -> None:
     assert len(set(ours)) == 4
 
 
-async def test_two_holes_meet_again_and_again_whichever_is_first(world: Internet) -> None:
-    homes = [world.add_home(PUNCHABLE, Line(round_trip_ms=10)) for _ in range(2)]
+@pytest.mark.parametrize("routers", [(PUNCHABLE, PUNCHABLE), (PUNCHABLE, OPEN), (OPEN, OPEN)])
+async def test_two_holes_meet_again_and_again_whichever_is_first(
+    world: Internet, routers: tuple[Router, Router]
+) -> None:
+    """An open router lets the earlier call in, as RFC 5382 allows any to."""
+    homes = [world.add_home(kind, Line(round_trip_ms=10)) for kind in routers]
     links = [Links(Signer.generate()) for _ in homes]
 
     async def meet(us: int, late_s: float) -> bytes:
