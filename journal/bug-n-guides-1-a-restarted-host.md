@@ -9,6 +9,6 @@ The volunteer now said that it would only deal, and asked for its port to be for
 
 **Fix.** It also counts as reached while the roster lists it at its address. Only the message changes.
 
-**Test.** `bugs/federation/test_restarted_volunteer.py`.
+**Test.** `registry/test_probing.py::test_a_restarted_volunteer_is_told_its_class_at_once`. Since hosts can be behind routers, the registries tell a volunteer what they have found.
 
 **Cost.** None.

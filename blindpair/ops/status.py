@@ -257,7 +257,7 @@ def assess_roster(status: Status, roster: Roster) -> None:
 def _assess_odds(status: Status, roster: Roster) -> None:
     machines, groups = odds.of_roster(roster)
     for name, who, found in (
-        ("machines", f"{machines.coalition} that can be dialled", machines),
+        ("machines", machines.coalition, machines),
         ("two_groups", "the two groups with the most seats", groups),
     ):
         reads, helped = map(odds.as_percent, (found.reads, found.reads_with_gateway))

@@ -78,7 +78,8 @@ class Presence:
         """But for its keys. Other registries may reach a volunteer that we cannot."""
         machine = self.enrolment.machine
         if listed and machine.role is Role.VOLUNTEER:
-            if self.reachable and not self.address_for(listed.address):
+            door = (self.mapped or machine.address) if self.reachable else ""
+            if door and not self.address_for(listed.address):
                 return False
             machine = replace(machine, address=listed.address)
         return is_same_but_for_keys(machine, listed)

@@ -39,8 +39,9 @@ class Complaints:
 
     @property
     def awaited(self) -> Collection[Channel]:
-        """The dealers that we will complain of unless they link, so we must let them."""
-        return self._summoned.keys()
+        """The dealers and hosts that we will complain of unless they link, so we must let them."""
+        hosts = (link for link in self._unlinked.values() if link.peer is Peer.FED_HOST)
+        return {*self._summoned, *hosts}
 
     def has_caught(self, members: tuple[bytes, ...]) -> bool:
         """We refuse such a machine at once, whatever the gateways and registries do."""

@@ -41,6 +41,7 @@ from blindpair_lab.local.taps import Taps, noting_deals
 from blindpair_lab.local.waits import watch_waits
 
 _LOOK_EVERY_S = 0.1
+_COUNT_EVERY_S = 1.0
 
 for _role in PORTS:
     module_of(_role)  # Imported once in the fork server, and not again by each node that it forks.
@@ -113,7 +114,8 @@ class Program:
         colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_forgery, cheater)
         node = volunteer.Node(settings, noting_deals(colluder.engine, notes.note_dealing))
         notes.note_key(node.member.signer.public)
-        async with background(_watch(node, notes, CoverManifests(Layout(self.root)))):
+        covers = CoverManifests(Layout(self.root))
+        async with background(_watch(node, notes, covers), _count_forwarding(node, notes)):
             with cheater.delivering():
                 await node.run()
 
@@ -150,6 +152,15 @@ class Program:
             meddler = Meddler(one_in, self._notes.note_corruption, random)
             meddler.corrupt_gateway()
             Swindler(meddler.strikes, self._notes.note_swindle, random).corrupt()
+
+
+async def _count_forwarding(node: volunteer.Node, notes: Notes) -> None:
+    counted = 0
+    while True:
+        await asyncio.sleep(_COUNT_EVERY_S)
+        if more := node.forwarded_bytes - counted:
+            notes.forwarded_bytes += more
+            counted += more
 
 
 async def _watch(node: volunteer.Node, notes: Notes, covers: CoverManifests) -> None:

@@ -267,6 +267,8 @@ class Scenario:
             )
         tally["evictions"] = sum(each.evicted_at is not None for each in history.volunteers)
         tally["suspensions"] = sum(each.rests_from is not None for each in history.volunteers)
+        nodes = (machine.node for machine in self._world.machines.values())
+        tally["forwarders"] = sum(bool(node and node.forwarded_bytes) for node in nodes)
         tally["on the real engine"] = int(self._schedule.is_engine_real)
         tally["simulated seconds"] = round(self._ended_at_s)
         return tally

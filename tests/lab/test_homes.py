@@ -46,4 +46,5 @@ def test_homes_answer_through_loss_and_faults(tmp_path: Path) -> None:
     counts = {kind: each["volunteers"] for kind, each in by_router.items()}
     assert counts == {"open": 6, "punchable": 5, "strict": 2}
     assert sum(each["hosted"] for each in by_router.values()) == 2 * report["finished"] > 0
+    assert report["answers_hosted_behind_routers"] > 0
     assert report["mb_per_answer"] > 1  # The preprocessing alone is more.

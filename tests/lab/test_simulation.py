@@ -211,3 +211,10 @@ def test_the_command_replays_one_seed_with_its_timeline() -> None:
     done = blindpair("simulate", "--seeds", "2")
     assert json.loads(done.stdout)["failed_seeds"] == []
     assert "client-0 ends" in done.stderr
+
+
+def test_every_promise_holds_with_half_of_the_volunteers_behind_routers() -> None:
+    alteration = "blindpair_lab.simulation.routers:behind_routers"
+    results = list(simulate(range(1, 13), WORKERS, alteration))
+    assert {result.seed: result.violations for result in results if result.violations} == {}
+    assert sum(result.tally["forwarders"] for result in results) > len(results) / 2

@@ -185,13 +185,13 @@ def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
 
 
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
-    assert "so this machine will host and deal" in apart.said("ana")
-    assert "so this machine will only deal" in apart.said(BEHIND_NAT)
+    assert "can call it, so this machine will host and deal" in apart.said("ana")
+    assert "through your router, so this machine will host and deal" in apart.said(BEHIND_NAT)
     assert re.search(r"with \d volunteers, expect about \d+ GB a month", apart.said("ana"))
     assert not apart.status(BEHIND_NAT).problems
     apart.stop(BEHIND_NAT)
     assert "not running" in apart.status(BEHIND_NAT).problems["volunteer"]
-    assert apart.said(BEHIND_NAT).endswith(" Hosted 0, dealt for 1.\n")
+    assert apart.said(BEHIND_NAT).endswith((" Hosted 0, dealt for 1.\n", " Hosted 1, dealt for 0.\n"))
     apart.join(BEHIND_NAT)
 
 

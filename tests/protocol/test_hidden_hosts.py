@@ -165,7 +165,7 @@ def test_a_client_replaces_a_committee_only_once_no_stranger_forwards_for_it() -
     roster = federation.roster()
     for number in range(256):
         shortlist = Shortlist(roster, bytes([number]))
-        choice = shortlist.choose(0, set(), 0)
+        choice = shortlist.choose(0, 0)
         assert choice
         hosts = forwarded_hosts(roster, choice.committee)
         if hosts and set(named := roster.topology.forwarders[hosts[0]]).isdisjoint(
@@ -175,7 +175,7 @@ def test_a_client_replaces_a_committee_only_once_no_stranger_forwards_for_it() -
     for lost in (1, 2, 3):
         gone = federation.sign(roster.listing, dict.fromkeys(named[:lost], Removal.GONE))
         shortlist.follow(Roster(federation.config, gone))
-        assert (shortlist.choose(0, set(), 0) is choice) == (lost < 3)
+        assert (shortlist.choose(0, 0) is choice) == (lost < 3)
 
 
 def test_a_renewal_parts_a_pair_that_can_no_longer_link() -> None:

@@ -182,4 +182,5 @@ def unlisted_after_rival_complaints(accused: tuple[int, ...]) -> set[int]:
     lie = replace(votes[0], resting=tuple((key, it.operator, 1) for key, it in rests.items()))
     call = Signed(0, Call(2, 0, bytes(32), bytes(32), Publication()), b"")
     listing = derive_listing(town.federation.config, Agenda(Opening(2, (call,) * 4)), [*votes, lie])
-    return {at for at, it in enumerate(town.volunteers) if it not in listing.machines}
+    listed = {each.key for each in listing.machines}
+    return {at for at, it in enumerate(town.volunteers) if it.key not in listed}

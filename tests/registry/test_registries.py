@@ -160,7 +160,7 @@ async def world(ledger: LocalLedger, tmp_path: Path, startup: None) -> AsyncIter
         yield world
 
 
-async def test_the_first_rosters_give_committees_and_keep_the_unreachable_from_hosting(
+async def test_the_first_rosters_give_committees_and_list_no_address_that_was_not_reached(
     world: World,
 ) -> None:
     hidden = world.registries.join(Role.VOLUNTEER, "gate/hidden", listening=False)

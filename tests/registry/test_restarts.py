@@ -38,7 +38,8 @@ def is_listed(town: Town, holders: int, after_s: float = 0) -> bool:
     votes = [restarted(town, after_s).vote(due_s)] * holders + [everyone] * (3 - holders)
     call = Call(2, 0, bytes(32), bytes(32), Publication())
     agenda = Agenda(Opening(2, tuple(Signed(at, call, bytes(64)) for at in range(3))))
-    return town.volunteers[CHEATER] in derive_listing(federation.config, agenda, votes).machines
+    listed = derive_listing(federation.config, agenda, votes).machines
+    return town.volunteers[CHEATER].key in {each.key for each in listed}
 
 
 @pytest.mark.parametrize("holders", [2, 3])

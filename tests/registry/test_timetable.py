@@ -320,7 +320,8 @@ def test_one_registrys_vote_neither_shrinks_a_groups_seats_nor_restores_them() -
 def test_no_listing_is_begun_while_too_few_volunteers_are_back(early: int) -> None:
     """Its votes would be cast without the rest, who would then have to wait for a second one."""
     town = Town(four(8))
-    drawn, volunteers = town.roster, town.roster.listed(Role.VOLUNTEER)
+    drawn = town.roster
+    volunteers = [each for each in town.federation.machines if each.role is Role.VOLUNTEER]
     town.remove([each.key for each in volunteers], for_good=True)
     town.join(*volunteers[:early])
     assert town.run(8) == []
