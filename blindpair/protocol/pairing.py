@@ -14,19 +14,19 @@ from blindpair.protocol.routes import Reach, Spot
 Pair = tuple[Machine, Machine]
 Suit = Callable[[Machine, Machine], bool]
 
-# How many times likelier than among equals two given machines are to be paired, at most. At most
-# half of a coalition's couples can span two classes, so those may be twice as likely as the rest.
-_LIKELIER_WITHIN, _LIKELIER_ACROSS = 2, 4
+# How many times likelier than among equals two given machines are to be paired, at most. That holds
+# across classes too: if two groups pass for one each, all of their couples span the two.
+_LIKELIER = 2
 
 
 def pair_up(shuffled: list[Machine], spots: Mapping[bytes, Spot], suit: Suit) -> list[Pair]:
     """Hidden machines take the open ones. Those left over pair within their own class."""
     opened, punchable, closed = ([m for m in shuffled if spots[m.key].reach is it] for it in Reach)
-    first = _LIKELIER_ACROSS * len(opened) * len(closed) // len(shuffled)
+    first = _LIKELIER * len(opened) * len(closed) // len(shuffled)
     hidden = [*closed[:first], *punchable, *closed[first:]]
     pairs: list[Pair] = []
     left = [machine for machine in opened if not _take_partner(pairs, hidden, machine, suit)]
-    most = _LIKELIER_WITHIN * len(punchable) ** 2 // len(shuffled)
+    most = _LIKELIER * len(punchable) ** 2 // len(shuffled)
     left += [machine for machine in hidden if spots[machine.key].reach is Reach.PUNCHABLE][:most]
     single: list[Machine] = []
     for machine in left:

@@ -18,10 +18,13 @@ from blindpair.net.follower import Follower
 from blindpair.net.links import Link
 from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import Run, decode_from_gateway
+from blindpair.protocol.roster import Machine
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.core import Volunteer
 from blindpair_lab import clock
+from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.saved import saved_addresses
 from blindpair_lab.local.taps import after
 
 _HEARD, _KNOCKS = "heard", "knocks"
@@ -53,7 +56,7 @@ def read_knocks(notes: Notes) -> list[str]:
     return notes.lines(_KNOCKS)
 
 
-async def look_on(notes: Notes, role: str) -> None:
+async def look_on(layout: Layout, notes: Notes, role: str) -> None:
     """In the node's own process. Start it before the node."""
     followers: asyncio.Queue[Follower] = asyncio.Queue()
     after(Follower, "__init__", lambda follower, *_: followers.put_nowait(follower))
@@ -65,7 +68,7 @@ async def look_on(notes: Notes, role: str) -> None:
     while True:
         await asyncio.sleep(_KNOCK_EVERY_S)
         with contextlib.suppress(BlindpairError):
-            await _knock(notes, follower, _STRANGERS[role])
+            await _knock(layout, notes, follower, _STRANGERS[role])
 
 
 def _listen_as_dealer(notes: Notes) -> None:
@@ -83,15 +86,23 @@ def _listen_as_dealer(notes: Notes) -> None:
     after(Volunteer, "receive", received)
 
 
-async def _knock(notes: Notes, follower: Follower, roles: tuple[Role, ...]) -> None:
+async def _knock(layout: Layout, notes: Notes, follower: Follower, roles: tuple[Role, ...]) -> None:
     machines = [each for role in roles for each in follower.roster.serving(role) if each.address]
     if not machines:
         return
     machine = random.choice(machines)
-    with await follower._links.dial(machine.address, machine.key) as link:
+    with await follower._links.dial(_address_of(layout, machine), machine.key) as link:
         notes.append(_KNOCKS, machine.role.value)
         while True:
             _note_names(notes, await link.receive(_KNOCK_EVERY_S))
+
+
+def _address_of(layout: Layout, machine: Machine) -> str:
+    """The roster veils a volunteer's, but any other volunteer could tell us."""
+    for node in layout.census().nodes if machine.role is Role.VOLUNTEER else ():
+        if machine.key.hex() in Notes(layout, node.name).known_keys():
+            return saved_addresses(layout, node).get("links", "")
+    return machine.address
 
 
 def _note_names(notes: Notes, frame: bytes) -> None:

@@ -88,7 +88,7 @@ class Program:
                 curious.watch_gate(self._notes)
             prying = [curious.pry_into_ledger(self._notes, store)] if store else []
             if self.role in onlookers.ROLES:
-                prying.append(onlookers.look_on(self._notes, self.role))
+                prying.append(onlookers.look_on(Layout(self.root), self._notes, self.role))
             async with background(*prying):
                 await asyncio.sleep(0)  # for the taps to be put on
                 await run(settings)

@@ -191,7 +191,9 @@ def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> 
     assert not apart.status(BEHIND_NAT).problems
     apart.stop(BEHIND_NAT)
     assert "not running" in apart.status(BEHIND_NAT).problems["volunteer"]
-    assert apart.said(BEHIND_NAT).endswith((" Hosted 0, dealt for 1.\n", " Hosted 1, dealt for 0.\n"))
+    assert apart.said(BEHIND_NAT).endswith(
+        (" Hosted 0, dealt for 1.\n", " Hosted 1, dealt for 0.\n")
+    )
     apart.join(BEHIND_NAT)
 
 
