@@ -62,6 +62,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The page replays](the-page-replays.md): the reference in a browser, and polls that leave from a thread of their own.
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
+- [`serve`, for real programs](serve.md): keep-alives that leave errors as errors, and what four libraries made of them.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).

@@ -10,5 +10,14 @@
 
 **Test.** `test_so_does_one_that_comes_before_the_hang_up`, in `tests/client/test_serve_again.py`, fails without it.
 
-**What remains.** Two requests with no seed that both stay open until both have left are two samples, for two credits. With `--now` that takes a second or two. Nothing tells them from a retry, so a rule that spared the retry would give two callers one sample.
+**What remains.** Two requests with no seed that both stay open until both have left are two samples, for two credits. With `--now` that takes a second or two.
+
+**No rule ends that.** Take two programs. Each sends a request with no seed, sends the same on a second connection, and reads only the second until its answer has come. One wanted two samples, and then reads the first.
+The other was retrying, and then closes the first. Until the second answer is whole, `serve` has had the same bytes from both, at the same times. So it must treat them alike:
+
+- If it asks again, the retry has paid twice.
+- If it shares the first answer, the other program gets one sample twice, which is a wrong answer. To break the first connection instead fails a request that was accepted and sound.
+- If it waits for the first to be read or closed, neither program is ever answered. Any limit on that wait leads to one of the other two.
+
+We chose the first, since it loses nothing: the unread answer is kept for an hour, and the next like request gets it for free. A program that sends a seed pays once in every case.
 `test_a_retry_with_no_seed_pays_nothing_though_the_first_caller_lingers`, in `tests/bugs/test_open_second_tries.py`, is expected to fail.

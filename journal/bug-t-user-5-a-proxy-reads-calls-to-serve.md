@@ -12,4 +12,4 @@
 
 **Cost.** Whoever has a proxy must add `127.0.0.1,localhost` to `no_proxy`, or use the socket.
 
-**What remains.** The port is still the default, since many programs can use no socket. `serve` cannot see a proxy that only the calling program is given, and cannot guard its port while it is not running.
+**What remains.** Since 0.7.0 the socket is the default, so only whoever gives `--port` is open to this. Many programs can use no socket. `serve` cannot see a proxy that only the calling program is given, and cannot guard its port while it is not running.

@@ -1,7 +1,8 @@
 """The asker's side: the only code that ever holds a prompt or an answer.
 
 `import blindpair`      library.py, which `blindpair ask` uses too
-`blindpair serve`       endpoint.py, completions.py, and loopback.py to tell who is calling
+`blindpair serve`       endpoint.py, keeping_alive.py, and loopback.py to tell who is calling
+OpenAI's forms          inquiry.py, with parameters.py and chats.py; completions.py, responses.py
 the way to the agent    agent_socket.py, with messages.py and notes.py
 a folder's one agent    agent.py, which agent_process.py runs
 the client itself       client.py keeps what is unanswered.py; events.py, settings.py

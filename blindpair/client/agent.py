@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from msgspec.structs import replace
 
-from blindpair.base.errors import Refused
+from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client import agent_socket, messages
 from blindpair.client.answer import Answer, Reader, offer_again
 from blindpair.client.client import Client
@@ -131,7 +131,10 @@ class Agent:
         return ready
 
     async def _obey(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        order = messages.decode_order(await reader.readline())
+        if (line := await reader.readline()) == messages.CHECK:
+            writer.write(await self._check())
+            return
+        order = messages.decode_order(line)
         self._forget_old()
         if offer := offer_again(order, self._client, self._unread):
             writer.write(as_line(Result.of(offer)))
@@ -148,6 +151,13 @@ class Agent:
             caller.leave(last_word)
             if last_word != messages.RECEIPT:
                 self._leave_unread(caller.answer)
+
+    async def _check(self) -> bytes:
+        try:
+            await self._client.check()
+        except BlindpairError as error:
+            return as_line(Result.of(error))
+        return messages.CHECK if len(self._fetching) < ASKS_AT_ONCE else as_line(BUSY)
 
     def _kept_for(self, order: Order) -> Answer | None:
         """With a seed there is only one answer, so a retry shares it with a reader that lingers."""

@@ -17,7 +17,7 @@ from collections.abc import AsyncGenerator, Callable, Hashable, Iterator
 from dataclasses import replace
 from typing import Self
 
-from blindpair.base.errors import Refused, Unavailable
+from blindpair.base.errors import ModelFault, Refused, Unavailable
 from blindpair.client import replays
 from blindpair.client.departure import Departure, Sessions
 from blindpair.client.events import Accepted, AnonymitySet, Attempting, BadToken, Event, Piece
@@ -34,7 +34,8 @@ from blindpair.client.wallet import Wallet
 from blindpair.model.reference import SEED_BITS
 from blindpair.net import clock
 from blindpair.net.calls import Caller
-from blindpair.protocol.config import Rules
+from blindpair.protocol.assignment import has_committee
+from blindpair.protocol.config import TOO_LARGE_TO_CHECK, Rules
 from blindpair.protocol.privacy_pass import Credit
 
 Listener = Callable[[Event], None]
@@ -84,6 +85,22 @@ class Client:
     def hides_in_s(self) -> float:
         """For how long a question would wait now, in a session that has no other."""
         return next((each.presence.wait_s() for each in self._sessions.pollers), 0)
+
+    async def check(self) -> None:
+        """Raises what we know would stop any question now. It asks no gateway and no issuer."""
+        await self.mirror.require_fresh()
+        roster, rules = self.mirror.roster, self.mirror.config.rules
+        if not rules.is_replayed:
+            raise ModelFault(TOO_LARGE_TO_CHECK)
+        await self.mirror.model_file(rules.model_digest)
+        statuses = [it.status for it in self._sessions.pollers if it.is_answered and it.status]
+        if not statuses:
+            raise Unavailable("no gateway is answering")
+        if not any(status.can_serve(roster.epoch) for status in statuses):
+            raise Unavailable("the gateway is cut off from the ledger, volunteers or registries")
+        if not has_committee(roster):
+            raise Unavailable("too few volunteers are online")
+        await self.wallet.require_credit(roster)
 
     # Its questions
 

@@ -21,12 +21,14 @@ from aiohttp import web
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.base.hashing import digest
-from blindpair.client import agent_socket, loopback, settings
+from blindpair.client import agent_socket, keeping_alive, loopback, settings
 from blindpair.client.agent import ASKS_AT_ONCE, BUSY
-from blindpair.client.completions import BadParameter, Completion, Json, TooMuchText, UnknownModel
+from blindpair.client.completions import ChatCompletion, Completion
 from blindpair.client.events import Paused, TooLong
+from blindpair.client.inquiry import Inquiry
 from blindpair.client.line import LOOKS, Line
 from blindpair.client.messages import (
+    CHECK,
     RECEIPT,
     STUCK,
     TAKEN,
@@ -36,10 +38,14 @@ from blindpair.client.messages import (
     OtherModel,
     Ready,
     as_line,
+    hear_check,
 )
+from blindpair.client.parameters import BadParameter, Json, TooMuchText, UnknownModel
+from blindpair.client.responses import Response
 from blindpair.client.wallet import OutOfCredit
 from blindpair.net.links import BACKLOG, listen_on
 from blindpair.net.logs import log_bug
+from blindpair.net.member import background
 
 SOCKET_FILE = "serve.socket"
 
@@ -47,14 +53,17 @@ _LOOPBACK = "127.0.0.1"
 _BODY_MAX_BYTES = 2**20  # A program sends the whole of a long chat, and may have it trimmed.
 _CROWDED = 256  # connections. A process may usually have only 1,024 files open.
 _FIRST_LOOK_S, _LAST_LOOK_S = 0.01, 1.0
-_PATHS = {"/v1/completions": False, "/v1/chat/completions": True}  # whether it is chat
+_MODELS, _HEALTH = "/v1/models", "/health"
+_INQUIRIES: dict[str, type[Inquiry]] = {
+    "/v1/completions": Completion,
+    "/v1/chat/completions": ChatCompletion,
+    "/v1/responses": Response,
+}
 _SILENCE = logging.Logger("aiohttp", logging.CRITICAL + 1)  # its messages quote the request
-# An error gets the first entry that fits it.
+# An error gets the first entry that fits it. A `BadParameter` brings a code of its own.
 _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
     (UnknownModel, HTTPStatus.NOT_FOUND, "model_not_found"),
     (OtherModel, HTTPStatus.NOT_FOUND, "model_not_found"),
-    (TooMuchText, HTTPStatus.BAD_REQUEST, "context_length_exceeded"),
-    (BadParameter, HTTPStatus.BAD_REQUEST, "unsupported_parameter"),
     (BadInput, HTTPStatus.BAD_REQUEST, "invalid_request"),
     (TooLong, HTTPStatus.BAD_REQUEST, "max_tokens_too_large"),  # even on an idle network
     (Refused, HTTPStatus.TOO_MANY_REQUESTS, "rate_limit_exceeded"),
@@ -62,6 +71,10 @@ _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
     (Unavailable, HTTPStatus.SERVICE_UNAVAILABLE, "unavailable"),
     (BlindpairError, HTTPStatus.BAD_GATEWAY, "failed"),
 )
+_ERROR_TYPES = {
+    HTTPStatus.PAYMENT_REQUIRED: "insufficient_quota",
+    HTTPStatus.TOO_MANY_REQUESTS: "rate_limit_error",
+}
 
 
 class Endpoint:
@@ -140,52 +153,81 @@ class Endpoint:
             return _reply(HTTPStatus.FORBIDDEN, "forbidden", "web pages may not use this endpoint")
         if not await _is_from_our_user(request):
             return _reply(HTTPStatus.FORBIDDEN, "forbidden", "this endpoint is another user's")
-        if request.method == "GET":
-            name = (await self.hold_agent()).rules.model_name
-            model = {"id": name, "object": "model", "created": 0, "owned_by": "blindpair"}
-            pages = {"/v1/models": {"object": "list", "data": [model]}, f"/v1/models/{name}": model}
-            if request.path in pages:
-                return web.json_response(pages[request.path])
-        if request.method != "POST" or request.path not in _PATHS:
-            return _reply(HTTPStatus.NOT_FOUND, "not_found", "there is no such resource")
-        if self._room.locked():
-            raise BUSY.error()
+        path = request.path
+        is_of_models = f"{path}/".startswith(f"{_MODELS}/")
+        if not (is_of_models or path in (_HEALTH, *_INQUIRIES)):
+            offer = f"this endpoint has only {', '.join([*_INQUIRIES, _MODELS])} and {_HEALTH}"
+            return _reply(HTTPStatus.NOT_FOUND, "not_found", offer)
+        if request.method not in (methods := ("POST",) if path in _INQUIRIES else ("GET", "HEAD")):
+            refusal = _reply(HTTPStatus.METHOD_NOT_ALLOWED, "wrong_method", f"use {methods[0]}")
+            refusal.headers["Allow"] = ", ".join(methods)
+            return refusal
+        if is_of_models:
+            return await self._describe(path.removeprefix(_MODELS).removeprefix("/"))
+        if path == _HEALTH:
+            return await self._health()
+        self._require_room()
         async with self._room:
             return await self._complete(request)
 
+    def _require_room(self) -> None:
+        if self._room.locked():
+            raise BUSY.error()
+
+    async def _describe(self, wanted: str) -> web.Response:
+        name = (await self.hold_agent()).rules.model_name
+        if wanted not in ("", name):
+            raise UnknownModel(name)
+        model = {"id": name, "object": "model", "created": 0, "owned_by": "blindpair"}
+        return web.json_response(model if wanted else {"object": "list", "data": [model]})
+
+    async def _health(self) -> web.Response:
+        try:
+            self._require_room()
+            ready = await self.hold_agent()
+            async with self._telling_agent(CHECK) as (_, reader):
+                hear_check(await _read(reader))
+        except BlindpairError as error:
+            return _reply(HTTPStatus.SERVICE_UNAVAILABLE, "unavailable", str(error))
+        return web.json_response({"status": "ok", "model": ready.rules.model_name})
+
     async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
+        kind = _INQUIRIES[request.path]
         body, ready = await _read_body(request), await self.hold_agent()
+        if body is None:
+            raise TooMuchText(kind.source, ready.rules, "the request is far longer")
         name = digest("a request to serve", request.path.encode(), body)
-        read = partial(
-            Completion,
-            body,
-            is_chat=_PATHS[request.path],
-            trims=self._trims,
-            in_parts=self._in_parts,
-        )
+        read = partial(kind, body, trims=self._trims, in_parts=self._in_parts)
         # One that is paid for and is sent again must not be lost to a change of model.
         try:
-            completion = read(rules := ready.kept.get(name, ready.rules), time.time())
+            inquiry = read(rules := ready.kept.get(name, ready.rules), time.time())
         except BadInput:
             if name not in ready.failed:
                 raise
-            completion = read(rules := ready.failed[name], time.time())
-        order = Order(completion.wish(self._now), model=rules.model_digest, request=name)
-        line, _ = await asyncio.to_thread(agent_socket.open_line, self._folder)
-        reader, writer = await asyncio.open_unix_connection(sock=line.socket.dup())
-        with line, contextlib.closing(writer):
-            line.send(as_line(order))
-            reply = _stream if completion.is_streamed else _whole
-            async with contextlib.aclosing(_texts(reader, order, completion)) as texts:
-                response, ending = await reply(request, completion, texts)
+            inquiry = read(rules := ready.failed[name], time.time())
+        order = Order(inquiry.wish(self._now), model=rules.model_digest, request=name)
+        async with self._telling_agent(as_line(order)) as (line, reader):
+            reply = _stream if inquiry.is_streamed else _whole
+            async with contextlib.aclosing(_texts(reader, order, inquiry)) as texts:
+                response, ending = await reply(request, inquiry, texts)
             if ending:
                 await response.prepare(request)
                 await response.write_eof(ending)
                 # A program may drop what its library has read ahead. With a seed it could only
                 # ever want this same answer, so the agent keeps that for its hour.
-                word = RECEIPT if completion.seed is None else TAKEN
+                word = RECEIPT if inquiry.seed is None else TAKEN
                 await _once_read(request, lambda: line.send(word))
             return response
+
+    @contextlib.asynccontextmanager
+    async def _telling_agent(
+        self, message: bytes
+    ) -> AsyncIterator[tuple[Line, asyncio.StreamReader]]:
+        line, _ = await asyncio.to_thread(agent_socket.open_line, self._folder)
+        reader, writer = await asyncio.open_unix_connection(sock=line.socket.dup())
+        with line, contextlib.closing(writer):
+            line.send(message)
+            yield line, reader
 
 
 async def serve(
@@ -199,7 +241,7 @@ async def serve(
 
 
 async def _texts(
-    reader: asyncio.StreamReader, order: Order, completion: Completion
+    reader: asyncio.StreamReader, order: Order, inquiry: Inquiry
 ) -> AsyncGenerator[str, None]:
     """What follows a stop is waited for, or the next question would tell where the stop was.
 
@@ -208,9 +250,9 @@ async def _texts(
     hearing = Hearing(order)
     while said := hearing.hear(await _read(reader)):
         if isinstance(said, Note):
-            completion.note(said)
+            inquiry.note(said)
         else:
-            yield completion.read(said)
+            yield inquiry.read(said)
 
 
 async def _read(reader: asyncio.StreamReader) -> bytes:
@@ -272,7 +314,8 @@ async def _is_from_our_user(request: web.BaseRequest) -> bool:
     return await asyncio.to_thread(loopback.user_at, theirs, ours) == os.geteuid()
 
 
-async def _read_body(request: web.BaseRequest) -> bytes:
+async def _read_body(request: web.BaseRequest) -> bytes | None:
+    """None if it is too long."""
     if request.content_type != "application/json":  # which no form can send
         raise BadInput("the Content-Type must be application/json")
     try:
@@ -280,59 +323,72 @@ async def _read_body(request: web.BaseRequest) -> bytes:
             await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
         return await request.clone(client_max_size=_BODY_MAX_BYTES).read()
     except web.HTTPRequestEntityTooLarge:
-        raise TooMuchText("the request is far too long for this model") from None
+        return None
     except ConnectionError:
         raise BadInput("the request was cut short") from None
 
 
 async def _whole(
-    _: web.BaseRequest, completion: Completion, texts: AsyncIterator[str]
+    request: web.BaseRequest, inquiry: Inquiry, texts: AsyncIterator[str]
 ) -> tuple[web.StreamResponse, bytes]:
     """The response, and the ending that is left to write to it. Only a whole answer has one."""
-    body = msgspec.json.encode(completion.whole("".join([text async for text in texts])))
+    async with background(keeping_alive.send_interim_responses(request)):
+        async for _ in texts:
+            pass
+    body = msgspec.json.encode(inquiry.whole())
     headers = {"Content-Type": "application/json; charset=utf-8", "Content-Length": str(len(body))}
     return web.StreamResponse(headers=headers), body
 
 
 async def _stream(
-    request: web.BaseRequest, completion: Completion, texts: AsyncIterator[str]
+    request: web.BaseRequest, inquiry: Inquiry, texts: AsyncIterator[str]
 ) -> tuple[web.StreamResponse, bytes]:
     """As `_whole`. The ending is one write, since programs stop reading at various parts of it."""
-    first = await anext(texts)  # before the status goes out, so that a refusal can be a 429
-    response = web.StreamResponse(headers={"Content-Type": "text/event-stream; charset=utf-8"})
-    await response.prepare(request)
-    await response.write(_event(completion.piece(first, is_first=True)))
+    headers = {"Content-Type": "text/event-stream; charset=utf-8", "Cache-Control": "no-store"}
+    response = web.StreamResponse(headers=headers)
     try:
-        async for text in texts:
-            await response.write(_event(completion.piece(text, is_first=False)))
+        async with background(keeping_alive.send_comments(request, response)):
+            first = await anext(texts)  # before the status, so that a quick refusal can be a 429
+            await response.prepare(request)
+            await response.write(inquiry.opening(first))
+            async for text in texts:
+                await response.write(inquiry.piece(text))
     except BlindpairError as error:
-        await response.write_eof(_event(_error(HTTPStatus.BAD_GATEWAY, "failed", str(error))))
+        if not response.prepared:
+            raise
+        await response.write_eof(inquiry.failure(_explain(error)[1]))
         return response, b""
-    return response, b"".join(map(_event, completion.endings())) + b"data: [DONE]\n\n"
-
-
-def _event(data: Json) -> bytes:
-    return b"data: " + msgspec.json.encode(data) + b"\n\n"
+    return response, inquiry.ending()
 
 
 def _failure(error: BlindpairError) -> web.Response:
-    status, code = next((s, code) for kind, s, code in _ERRORS if isinstance(error, kind))
-    name = error.name if isinstance(error, BadParameter) else None
-    message = error.reason if isinstance(error, TooLong) else str(error)
-    if isinstance(error, TooLong) and error.parts:
-        message += '; for the whole, which takes longer, send "in_parts": true'
-    response = web.json_response(_error(status, code, message, name), status=status)
-    if isinstance(error, Refused | Paused) and not isinstance(error, TooLong):
-        response.headers["Retry-After"] = str(max(1, math.ceil(error.retry_after_s)))
+    status, explanation = _explain(error)
+    response = web.json_response({"error": explanation}, status=status)
+    if "retry_after_s" in explanation:
+        response.headers["Retry-After"] = str(explanation["retry_after_s"])
     if status is HTTPStatus.BAD_GATEWAY:
         response.headers["X-Should-Retry"] = "false"  # It may have been charged for.
     return response
 
 
+def _explain(error: BlindpairError) -> tuple[HTTPStatus, Json]:
+    status, code = next((s, code) for kind, s, code in _ERRORS if isinstance(error, kind))
+    if isinstance(error, BadParameter):
+        return status, _error(status, error.code, str(error), error.name)
+    if isinstance(error, TooLong):
+        remedy = '; for the whole, which takes longer, send "in_parts": true' if error.parts else ""
+        return status, _error(status, code, error.reason + remedy)
+    explanation = _error(status, code, str(error))
+    if isinstance(error, Refused | Paused):  # A stream that has begun has no header for it.
+        explanation["retry_after_s"] = max(1, math.ceil(error.retry_after_s))
+    return status, explanation
+
+
 def _reply(status: HTTPStatus, code: str, message: str) -> web.Response:
-    return web.json_response(_error(status, code, message), status=status)
+    return web.json_response({"error": _error(status, code, message)}, status=status)
 
 
 def _error(status: HTTPStatus, code: str, message: str, parameter: str | None = None) -> Json:
-    kind = "server_error" if status >= HTTPStatus.INTERNAL_SERVER_ERROR else "invalid_request_error"
-    return {"error": {"message": message, "type": kind, "param": parameter, "code": code}}
+    is_ours = status >= HTTPStatus.INTERNAL_SERVER_ERROR
+    kind = _ERROR_TYPES.get(status, "server_error" if is_ours else "invalid_request_error")
+    return {"message": message, "type": kind, "param": parameter, "code": code}

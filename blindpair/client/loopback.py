@@ -35,7 +35,7 @@ def require_no_proxy() -> None:
     if (kinds := proxies.keys() & {"http", "all"}) and not is_exempt:
         raise BadInput(
             f"{max(kinds)}_proxy is set, so your programs would send their questions to a proxy. "
-            "Use --socket, or add 127.0.0.1,localhost to no_proxy, both here and for those programs"
+            "Leave out --port, or add 127.0.0.1,localhost to no_proxy, here and for those programs"
         )
 
 

@@ -174,6 +174,9 @@ TAKEN = b'"taken"\n'
 ENOUGH = b'"enough"\n'
 """The caller wants no more of the answer. It is kept only for one who asks for it by its seed."""
 
+CHECK = b'"check"\n'
+"""In place of an `Order`: could a question be asked? The agent says this back, or a `Result`."""
+
 decode_greeting = msgspec.json.Decoder(Ready | Result).decode
 decode_order = msgspec.json.Decoder(Order).decode
 _decode_said = msgspec.json.Decoder(Said).decode
@@ -181,6 +184,12 @@ _decode_said = msgspec.json.Decoder(Said).decode
 
 def as_line(message: object) -> bytes:
     return msgspec.json.encode(message) + b"\n"
+
+
+def hear_check(line: bytes) -> None:
+    """Raises what a question would meet."""
+    if line != CHECK:
+        raise (msgspec.json.decode(line, type=Result) if line else GONE).error()
 
 
 class Hearing:

@@ -122,6 +122,14 @@ class Poller:
         """The anonymity set that our present gateway announces, once it has answered."""
         return self._statuses.get(self.gateway)
 
+    @property
+    def is_answered(self) -> bool:
+        return clock.now_s() - self._heard_at_s <= self._reply_timeout_s
+
+    @property
+    def _reply_timeout_s(self) -> float:
+        return _REPLY_TIMEOUT_POLLS * self._rules.poll_period_s
+
     def prolong(self, by_s: float = 0.0) -> None:
         """Go on for long enough to answer a question that is asked `by_s` from now."""
         self._session.prolong(self._now_s() + by_s)
@@ -180,8 +188,7 @@ class Poller:
 
         If no second relay vouches for our epoch, the gateway must, in a recent reply.
         """
-        recent_s = _REPLY_TIMEOUT_POLLS * self._rules.poll_period_s
-        is_recent = clock.now_s() - self._heard_at_s <= recent_s
+        is_recent = clock.now_s() - self._heard_at_s <= self._reply_timeout_s
         is_newest = is_recent and self._gateway_epoch <= self._mirror.roster.epoch
         return is_newest or self._mirror.is_confirmed
 
@@ -235,7 +242,7 @@ class Poller:
             route.relay.url + ohttp.relay_path(route.gateway.key),
             ohttp.REQUEST_TYPE,
             request,
-            timeout_s=_REPLY_TIMEOUT_POLLS * self._rules.poll_period_s,
+            timeout_s=self._reply_timeout_s,
             max_bytes=self._rules.poll_response_bytes,
         )
 

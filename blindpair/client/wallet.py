@@ -92,6 +92,7 @@ class Wallet:
         self.held_back_until_s = -math.inf  # by `clock.now_s`
         self._collected_at_s = -math.inf
         self._purse = Purse(path)
+        self._failed_draw: BlindpairError | None = None
         self._taken_from = deque[tuple[Credit, Contents]](maxlen=_TAKEN_KEPT)
 
     @property
@@ -233,7 +234,17 @@ class Wallet:
         if await is_lacking():
             async with self._purse.lock("draw"):
                 if await is_lacking():
-                    await self._draw(roster)
+                    try:
+                        await self._draw(roster)
+                    except BlindpairError as error:
+                        self._failed_draw = error
+                        raise
+                    self._failed_draw = None
+
+    async def require_credit(self, roster: Roster) -> None:
+        """With no token left, it raises what the last draw did. To try one would tell an issuer."""
+        if self._failed_draw and not _usable(await self._purse.look(), roster):
+            raise self._failed_draw.with_traceback(None)
 
     async def _draw(self, roster: Roster) -> None:
         """Finish an earlier draw, or make a new one. Needs the "draw" lock."""

@@ -53,7 +53,7 @@ async def test_the_endpoint_draws_a_seed_unless_it_is_given_one() -> None:
     client = Client(mirror, wallet, mock.Mock(), replay_by=replay_by)
 
     async def seed_of(body: bytes) -> int:
-        wish = Completion(body, Rules("tiny", bytes(32)), 0, is_chat=False).wish(now=True)
+        wish = Completion(body, Rules("tiny", bytes(32)), 0).wish(now=True)
         with pytest.raises(wallets.OutOfCredit):
             await anext(client.ask(wish.prompt, seed=wish.seed, max_tokens=wish.max_tokens))
         return int(replay_by.call_args.args[1].seed)

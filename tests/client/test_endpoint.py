@@ -24,11 +24,13 @@ from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import loopback
 from blindpair.client.agent import ASKS_AT_ONCE
 from blindpair.client.client import Client, Listener
-from blindpair.client.completions import Completion
+from blindpair.client.completions import ChatCompletion, Completion
 from blindpair.client.endpoint import Endpoint
 from blindpair.client.events import Failed, InParts, Paused, Piece, TooLong
+from blindpair.client.inquiry import Inquiry
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.notes import PILOT
+from blindpair.client.responses import Response
 from blindpair.client.unanswered import Unanswered
 from blindpair.client.wallet import OutOfCredit
 from blindpair.model import catalogue, reference
@@ -154,7 +156,7 @@ class Script:
                 elif isinstance(step, InParts):
                     on_progress(step)
                 else:
-                    yield Piece(0, len(step), step)
+                    yield Piece(0, len(step), step, tokens=step)
         except (asyncio.CancelledError, GeneratorExit):
             self.ends.append("dropped")
             raise
@@ -197,11 +199,11 @@ async def test_a_chat_that_does_not_fit_is_refused_and_loses_no_message(
 
 def test_an_endpoint_that_trims_does_so_unless_a_request_forbids_it() -> None:
     chat = {"messages": [{"role": "user", "content": "x" * 600}] * 2}
-    trimmed = Completion(msgspec.json.encode(chat), RULES, 0, is_chat=True, trims=True)
+    trimmed = ChatCompletion(msgspec.json.encode(chat), RULES, 0, trims=True)
     assert trimmed.prompt == "x" * 600
     body = msgspec.json.encode({**chat, "truncation": "disabled"})
     with pytest.raises(BadInput, match="context length"):
-        Completion(body, RULES, 0, is_chat=True, trims=True)
+        ChatCompletion(body, RULES, 0, trims=True)
 
 
 async def test_a_long_chat_loses_its_oldest_messages_and_says_so(script: Script) -> None:
@@ -269,8 +271,10 @@ _TEXTS = st.text("ab", max_size=4)
 @given(st.lists(_TEXTS), st.lists(_TEXTS, max_size=3))
 def test_a_stop_is_found_however_the_answer_is_cut_up(pieces: list[str], stops: list[str]) -> None:
     body = msgspec.json.encode({"prompt": "Hi", "stop": stops})
-    completion = Completion(body, RULES, 0, is_chat=False)
-    [choice] = completion.whole("".join(map(completion.take, pieces)))["choices"]
+    completion = Completion(body, RULES, 0)
+    given = "".join(map(completion.take, pieces))
+    [choice] = completion.whole()["choices"]
+    assert choice["text"].startswith(given)
     text = "".join(pieces)
     found = [(text.index(s) + len(s), text.index(s)) for s in stops if s and s in text]
     wanted = (text[: min(found)[1]], "stop") if found else (text, "length")
@@ -460,17 +464,20 @@ async def test_a_port_in_use_is_explained(script: Script, tmp_path: Path) -> Non
         await Endpoint(tmp_path).listen(port).__aenter__()
 
 
-_NAMES = st.sampled_from(["prompt", "messages", "role", "content", "max_tokens", "stream_options"])
+_KINDS = st.sampled_from([Completion, ChatCompletion, Response])
+_NAMES = st.sampled_from(
+    ["prompt", "input", "messages", "role", "content", "max_tokens", "stream_options"]
+)
 _VALUES = st.recursive(
     st.none() | st.integers() | st.text(max_size=5),
     lambda inner: st.lists(inner, max_size=2) | st.dictionaries(_NAMES, inner),
 )
 
 
-@given(st.dictionaries(_NAMES, _VALUES).map(msgspec.json.encode) | st.binary(), st.booleans())
-def test_any_body_is_an_order_or_bad_input(body: bytes, is_chat: bool) -> None:
+@given(st.dictionaries(_NAMES, _VALUES).map(msgspec.json.encode) | st.binary(), _KINDS)
+def test_any_body_is_an_order_or_bad_input(body: bytes, kind: type[Inquiry]) -> None:
     with contextlib.suppress(BadInput):
-        assert Completion(body, RULES, 0, is_chat=is_chat).max_tokens > 0
+        assert kind(body, RULES, 0).max_tokens > 0
 
 
 async def test_a_request_without_a_seed_takes_that_of_a_failed_one(script: Script) -> None:

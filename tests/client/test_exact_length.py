@@ -29,7 +29,7 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
     """The padded lengths, and how many tokens the client took before it fell silent."""
     world = World(volunteers=40, operators=40)
     roster, body = world.federation.roster(), msgspec.json.encode({"prompt": "x" * prompt_bytes})
-    it = Completion(body, roster.config.rules, 0, is_chat=False)
+    it = Completion(body, roster.config.rules, 0)
     query = Query(model_card(roster.config.rules), it.prompt, 1, it.max_tokens)
     book, replay = Book(mint(world.issuer_key), bytes(8)), Replay("y" * query.length)
     request = Request(query, book, Shortlist(roster, bytes(32)), os.urandom, replay)
@@ -65,6 +65,6 @@ def test_a_gateway_cannot_tell_two_prompts_of_one_padded_length_apart(other: int
 def test_the_usual_length_of_an_answer_follows_from_the_padded_prompt_alone() -> None:
     rules, seen = World().config.rules, dict[int, int]()
     for size in range(1, tokenizer.CONTEXT_TOKENS):
-        it = Completion(msgspec.json.encode({"prompt": "x" * size}), rules, 0, is_chat=False)
+        it = Completion(msgspec.json.encode({"prompt": "x" * size}), rules, 0)
         padded, length = len(tokenizer.encode(it.prompt, 1)), lengths.round_up(it.max_tokens)
         assert seen.setdefault(padded, length) == length, size

@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from blindpair.client.completions import Completion, TooMuchText
+from blindpair.client.completions import Completion
+from blindpair.client.parameters import TooMuchText
 from tests.support.front import expected
 from tests.support.network import LocalNetwork, blindpair
 
@@ -25,7 +26,7 @@ def test_the_command_takes_the_longest_prompt_and_says_how_much_to_cut(
 def test_the_endpoint_does_likewise(network: LocalNetwork) -> None:
     def read(prompt: str) -> Completion:
         body = json.dumps({"prompt": prompt}).encode()
-        return Completion(body, network.config().rules, 0, is_chat=False)
+        return Completion(body, network.config().rules, 0)
 
     assert (read(PROMPT).prompt, read(PROMPT).max_tokens) == (PROMPT, 300)
     with pytest.raises(TooMuchText, match="cut at least 3"):

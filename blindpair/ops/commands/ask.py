@@ -159,7 +159,10 @@ class _Screen:
 
 def serve(
     folder: Folder,
-    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free one.")] = 8741,
+    port: Annotated[
+        int | None,
+        typer.Option(min=0, max=65535, help="Listen here, on loopback. 0 picks a free port."),
+    ] = None,
     now: Now = None,
     trim: Annotated[
         bool, typer.Option(help="Drop the oldest messages of a chat that is too long.")
@@ -168,7 +171,7 @@ def serve(
         bool, typer.Option(help="Let a long answer come in parts, which takes over 90 s.")
     ] = False,
     socket: Annotated[
-        bool, typer.Option(help="Listen on serve.socket in the folder, which is safer than a port.")
+        bool, typer.Option(help="Listen on serve.socket in the folder. The default, and safer.")
     ] = False,
 ) -> None:
     """Offer an OpenAI-compatible endpoint at /v1, to your own programs on this machine."""
@@ -183,6 +186,8 @@ def serve(
     def say_ready(url: str, ready: Ready) -> None:
         typer.echo(f"Serving at {url}. Any API key will do.", err=True)
         typer.echo(LOG_WARNING, err=True)
+        if port is None:
+            typer.echo("For a program that cannot use a socket, add --port 8741.", err=True)
         if ready.rules.is_pilot:
             typer.echo(notes.PILOT.words, err=True)
         if ready.wait_s and not (is_local if now is None else now):
