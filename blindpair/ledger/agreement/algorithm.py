@@ -6,7 +6,6 @@ show to it alone and that matter: a quorum's prevotes and a quorum's precommits,
 """
 
 from collections import defaultdict
-from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -27,6 +26,8 @@ from blindpair.ledger.agreement.interface import (
 from blindpair.ledger.agreement.messages import (
     MAX_SEATS,
     NO_ROUND,
+    STATUS,
+    VOTE,
     Certificate,
     Certified,
     Packet,
@@ -36,8 +37,10 @@ from blindpair.ledger.agreement.messages import (
     Status,
     Step,
     Vote,
+    ballot,
     decode_packet,
     decode_status,
+    is_certified,
     quorum,
 )
 
@@ -45,10 +48,9 @@ from blindpair.ledger.agreement.messages import (
 TIMEOUTS_S = {Step.PROPOSE: 0.25, Step.PREVOTE: 0.1, Step.PRECOMMIT: 0.1}
 RESEND_S = 0.2
 
-STATUS, VOTE = "ledger status", "ledger vote"
 
-# A vote comes again in each status and certificate.
-_is_signed = lru_cache(maxsize=1024)(is_signed)
+def _prevotes_of(certified: Certified | None) -> Certificate | None:
+    return certified.prevotes if certified else None
 
 
 def _round_of(certified: Certified | None) -> int:
@@ -61,6 +63,10 @@ class Agreement:
     `ledger` names the ledger in every signature. `nonce` is 32 random bytes, new at each start.
     `saved` is the last `Save` on the disk, or None if the disk is new, empty or damaged.
     """
+
+    _step: Step
+    _locked: Certified | None
+    _valid: Certified | None
 
     def __init__(
         self,
@@ -191,8 +197,7 @@ class Agreement:
     def _begin_height(self, head: Head) -> None:
         """Lines 52-54, but round 0 waits until there is work."""
         self.head, self._height, self._quorum = head, head.height + 1, quorum(len(head.seats))
-        self._locked: Certified | None = None
-        self._valid: Certified | None = None
+        self._locked = self._valid = None
         self._voted_round = NO_ROUND
         self._votes: dict[Step, tuple[int, bytes]] = {}  # our last of each kind: round and name
         self._progress = Progress()  # what the others are shown
@@ -252,7 +257,7 @@ class Agreement:
         if self._proposer(self._round) == self._me and not self._proposal:
             block = self._valid.block if self._valid else self._application.propose(self.head)
             name = self._application.name(block)
-            self._proposal = Proposal(self._round, name, self._valid and self._valid.prevotes)
+            self._proposal = Proposal(self._round, name, _prevotes_of(self._valid))
             self._blocks[self._me] = self._height, name, block
             self._send(self.head.seats, block=block)
 
@@ -367,7 +372,7 @@ class Agreement:
             Vote(*self._votes[step], b"") if step in self._votes else None
             for step in (Step.PREVOTE, Step.PRECOMMIT)
         )
-        valid = self._valid and self._valid.prevotes
+        valid = _prevotes_of(self._valid)
         return Progress(self._round, self._step, prevote, precommit, valid)
 
     def _save_or_show(self) -> None:
@@ -385,7 +390,9 @@ class Agreement:
         def signed(step: Step, vote: Vote | None, before: Vote | None) -> Vote | None:
             if not vote or (before and before.round == vote.round):
                 return before
-            content = self._content(step, self._height, self.head.name, vote.round, vote.name)
+            content = ballot(
+                self._ledger, step, self._height, self.head.name, vote.round, vote.name
+            )
             return replace(vote, signature=self._signer.sign(VOTE, content))
 
         self._progress = replace(
@@ -460,16 +467,8 @@ class Agreement:
         )
         return [it for it in found if self._is_certified(step, it)]
 
-    def _is_certified(self, step: Step, it: Certificate) -> bool:
-        content = self._content(step, it.height, it.previous, it.round, it.name)
-        signed = (
-            seat in self.head.seats and _is_signed(seat, signature, VOTE, content)
-            for seat, signature in it.signatures.items()
-        )
-        return sum(signed) >= self._quorum
-
-    def _content(self, step: Step, height: int, previous: bytes, number: int, name: bytes) -> bytes:
-        return encode((self._ledger, step, height, previous, number, name))
+    def _is_certified(self, step: Step, certificate: Certificate) -> bool:
+        return is_certified(self._ledger, self.head.seats, certificate, step)
 
     def _held(self) -> dict[bytes, bytes]:
         held = {name: block for _, name, block in self._blocks.values()}
@@ -506,7 +505,7 @@ class Agreement:
         self._send(self.head.seats, wants_reply=True)
         heard, self._lacking = self._lacking, set()
         for seat in (it for it in self.head.seats if it in heard and it in self._peers):
-            shown = (self._proposal, self._valid and self._valid.prevotes)
+            shown = (self._proposal, _prevotes_of(self._valid))
             if lacked := [it.name for it in shown if it and it.name not in self._heard[seat].held]:
                 self._send((seat,), block=self._block(lacked[0]))
 

@@ -1,17 +1,21 @@
 """What seats send each other, and what each keeps on its disk. All of it is bounded."""
 
+from collections.abc import Collection
 from enum import IntEnum
+from functools import lru_cache
 from typing import Annotated
 
 from msgspec import Meta
 
-from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message
+from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
+from blindpair.base.signing import is_signed
 
 MAX_SEATS = 16
-MAX_BLOCK_BYTES = 16 << 20
+MAX_BLOCK_BYTES = 8 << 20
 MAX_STATUS_BYTES = 8 << 10
 MAX_PACKET_BYTES = MAX_BLOCK_BYTES + MAX_STATUS_BYTES + 128
 NO_ROUND = -1
+STATUS, VOTE = "ledger status", "ledger vote"  # what a signature is for
 
 Height = Annotated[int, Meta(ge=0, lt=2**62)]
 Round = Annotated[int, Meta(ge=NO_ROUND, lt=2**32)]
@@ -45,6 +49,26 @@ class Certificate(Message):
     round: Count
     name: Bytes32
     signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=MAX_SEATS)]
+
+
+def ballot(ledger: bytes, step: Step, height: int, previous: bytes, at: int, name: bytes) -> bytes:
+    """What a vote in round `at` signs. It names the block before, so it counts on one chain only."""
+    return encode((ledger, step, height, previous, at, name))
+
+
+_is_signed = lru_cache(maxsize=1024)(is_signed)  # A vote comes again in each status.
+
+
+def is_certified(
+    ledger: bytes, seats: Collection[bytes], it: Certificate, step: Step = Step.PRECOMMIT
+) -> bool:
+    """Whether a quorum of `seats` signed it. They must be the seats of its height."""
+    content = ballot(ledger, step, it.height, it.previous, it.round, it.name)
+    signed = (
+        seat in seats and _is_signed(seat, signature, VOTE, content)
+        for seat, signature in it.signatures.items()
+    )
+    return sum(signed) >= quorum(len(seats))
 
 
 class Proposal(Message):
