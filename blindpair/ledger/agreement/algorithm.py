@@ -41,6 +41,7 @@ from blindpair.ledger.agreement.messages import (
     decode_packet,
     decode_status,
     is_certified,
+    is_vote,
     quorum,
 )
 
@@ -167,13 +168,14 @@ class Agreement:
         """A checkpoint that a quorum signed is on the disk, in place of the blocks up to `head`."""
         if head.height > self.head.height:
             self._begin_height(head)
+            if self._confirmed[0] == head.height:
+                self._compare(*self._confirmed)
         return self._run()
 
     def confirmed(self, height: int, name: bytes) -> list[Effect]:
-        """A caller has proved that a quorum confirmed this block, so no rival gets our vote.
-
-        Whoever holds the journal compares a block before the head.
-        """
+        """A caller has proved that a quorum confirmed this block, so no rival gets our vote."""
+        if height == self._confirmed[0] > 0 and name != self._confirmed[1]:
+            self._stop(Forked(height, self._confirmed[1], name))
         self._confirmed = max(self._confirmed, (height, name))
         self._compare(height, name)
         return self._run()
@@ -210,8 +212,6 @@ class Agreement:
             if seat in head.seats and it[0] >= self._height
         }
         self._peers = {seat: it.progress for seat, it in self._heard.items() if self._is_sound(it)}
-        if self._confirmed[1]:
-            self._compare(*self._confirmed)
 
     def _start_round(self, number: int) -> None:
         """Lines 11-13."""
@@ -220,10 +220,10 @@ class Agreement:
         self._timers: set[Step] = set()
 
     def _apply_rules(self) -> None:
-        for precommits in self._certificates(Step.PRECOMMIT):  # line 49
-            if (block := self._block(precommits.name)) is not None:
-                self._decide(block, precommits)
-                return
+        precommits = self._certificate(Step.PRECOMMIT)
+        if precommits and (block := self._block(precommits.name)) is not None:  # line 49
+            self._decide(block, precommits)
+            return
         self._update_valid()
         if not self._is_caught_up:
             self._catch_up()
@@ -295,8 +295,8 @@ class Agreement:
 
     def _update_valid(self) -> None:
         """Lines 42-43. Prevotes that come after their round change this too, but never the lock."""
-        shown = [it.valid for it in self._peers.values() if it.valid]
-        for prevotes in (*self._certificates(Step.PREVOTE), *shown):
+        shown = [self._certificate(Step.PREVOTE), *(it.valid for it in self._peers.values())]
+        for prevotes in filter(None, shown):
             is_later = prevotes.round > _round_of(self._valid)
             if is_later and (block := self._block(prevotes.name)) is not None:
                 self._valid = Certified(block, prevotes)
@@ -334,10 +334,17 @@ class Agreement:
                 self._effects.append(Timer(step, self._height, self._round, seconds))
 
     def _is_vain(self, step: Step) -> bool:
-        """Whether it would wait for a proposer that is away, or for a block that cannot win."""
+        """Whether it would wait for a block that cannot win, or for a proposer that is away: one
+        that took no part in the height before or, after round 0, in this one.
+
+        Once every seat has had a turn, nothing is hurried, as in the paper.
+        """
+        if self._round >= len(self.head.seats):
+            return False
         if step == Step.PROPOSE:
             status = self._heard.get(self._proposer(self._round))
-            return not status or status.height < self.head.height
+            since = self._height if self._round else self.head.height
+            return not status or (status.height, status.progress.round) < (since, 0)
         return self._has_nil_quorum()
 
     def _decide(self, block: bytes, precommits: Certificate) -> None:
@@ -405,8 +412,13 @@ class Agreement:
 
     def _compare(self, height: int, name: bytes) -> None:
         """A quorum has decided `name` at `height`."""
-        if height == self.head.height and name != self.head.name:
-            self._stop(Forked(height, self.head.name, name))
+        if (ours := self._head_at(height)) and name != ours.name:
+            self._stop(Forked(height, ours.name, name))
+
+    def _head_at(self, height: int) -> Head | None:
+        if height >= self.head.height:
+            return self.head if height == self.head.height else None
+        return self._application.head_at(height)
 
     def _stop(self, forked: Forked) -> None:
         if not self._is_forked:
@@ -432,9 +444,10 @@ class Agreement:
             self._effects.append(Behind(seat, self._height))
 
     def _hear_decision(self, last: Certificate) -> None:
-        is_rival = last.height == self.head.height and last.name != self.head.name
-        if is_rival and self._is_certified(Step.PRECOMMIT, last):
-            self._compare(last.height, last.name)
+        if ours := self._head_at(last.height):
+            # The seats after that block are within one of those before, which is proof enough.
+            if last.name != ours.name and is_certified(self._ledger, ours.seats, last):
+                self._stop(Forked(last.height, ours.name, last.name))
         elif last.height == self._height and self._is_certified(Step.PRECOMMIT, last):
             self._compare(self.head.height, last.previous)
             if (block := self._block(last.name)) is not None:
@@ -454,18 +467,19 @@ class Agreement:
             if it
         )
 
-    def _certificates(self, step: Step) -> list[Certificate]:
+    def _certificate(self, step: Step) -> Certificate | None:
         """The quorum, if there is one, among the seats' last votes of that kind."""
         camps: defaultdict[tuple[int, bytes], dict[bytes, bytes]] = defaultdict(dict)
         for seat, progress in self._peers.items():
             if vote := progress.prevote if step == Step.PREVOTE else progress.precommit:
                 camps[vote.round, vote.name][seat] = vote.signature
-        found = (
-            Certificate(self._height, self.head.name, *subject, signatures)
-            for subject, signatures in camps.items()
-            if len(signatures) >= self._quorum
-        )
-        return [it for it in found if self._is_certified(step, it)]
+        for subject, camp in camps.items():
+            if len(camp) >= self._quorum:
+                content = ballot(self._ledger, step, self._height, self.head.name, *subject)
+                votes = dict(vote for vote in camp.items() if is_vote(*vote, content))
+                if len(votes) >= self._quorum:
+                    return Certificate(self._height, self.head.name, *subject, votes)
+        return None
 
     def _is_certified(self, step: Step, certificate: Certificate) -> bool:
         return is_certified(self._ledger, self.head.seats, certificate, step)
@@ -495,8 +509,9 @@ class Agreement:
         """Whether it has cause to speak unasked. Liars alone are too few to give it one."""
         idle = self._height, NO_ROUND
         ahead = sum((it.height, it.progress.round) > idle for it in self._heard.values())
-        is_waiting = not self._is_caught_up or self._valid or self._application.has_work()
-        return bool(is_waiting or ahead > len(self.head.seats) - self._quorum)
+        is_behind = not self._is_caught_up or self._confirmed[0] >= self._height
+        has_work = bool(self._valid) or self._application.has_work()
+        return is_behind or has_work or ahead > len(self.head.seats) - self._quorum
 
     def _resend(self) -> None:
         """Blocks go at our own pace, so that no small message can draw a large one."""

@@ -40,6 +40,9 @@ class Application(Protocol):
     def decided(self, block: bytes) -> None:
         """Its calls wait no longer. This comes before the next `has_work` or `propose`."""
 
+    def head_at(self, height: int) -> Head | None:
+        """An earlier head, if it is at hand. It serves only to notice a fork."""
+
 
 @dataclass(frozen=True)
 class Send:

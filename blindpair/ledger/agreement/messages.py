@@ -52,11 +52,13 @@ class Certificate(Message):
 
 
 def ballot(ledger: bytes, step: Step, height: int, previous: bytes, at: int, name: bytes) -> bytes:
-    """What a vote in round `at` signs. It names the block before, so it counts on one chain only."""
+    """What a vote in round `at` signs. With the block before, it counts on one chain only."""
     return encode((ledger, step, height, previous, at, name))
 
 
-_is_signed = lru_cache(maxsize=1024)(is_signed)  # A vote comes again in each status.
+@lru_cache(maxsize=1024)  # A vote comes again in each status.
+def is_vote(seat: bytes, signature: bytes, content: bytes) -> bool:
+    return is_signed(seat, signature, VOTE, content)
 
 
 def is_certified(
@@ -64,11 +66,8 @@ def is_certified(
 ) -> bool:
     """Whether a quorum of `seats` signed it. They must be the seats of its height."""
     content = ballot(ledger, step, it.height, it.previous, it.round, it.name)
-    signed = (
-        seat in seats and _is_signed(seat, signature, VOTE, content)
-        for seat, signature in it.signatures.items()
-    )
-    return sum(signed) >= quorum(len(seats))
+    votes = [vote for vote in it.signatures.items() if vote[0] in seats]
+    return len(votes) >= quorum(len(seats)) and all(is_vote(*vote, content) for vote in votes)
 
 
 class Proposal(Message):
