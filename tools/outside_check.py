@@ -28,6 +28,7 @@ import os
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from fractions import Fraction
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
@@ -530,8 +531,15 @@ def durability(record: Record) -> Iterator[str]:
                     yield f"durability: {key} vanished, or lost or changed a ticket"
                 if new and not old and _key_epoch(key) < earlier_floor:
                     yield f"durability: {key} was charged after its key was retired"
-            elif old and _has_gone_back(old, new):
+            elif key.startswith(("draw/", "share/")) and not new and _key_epoch(key) < floor:
+                continue  # It is folded, and `refunds` accounts for it.
+            elif old and _has_gone_back(*(_lasting(key, each) for each in (old, new))):
                 yield f"durability: {key} went back from {old} to {new}"
+
+
+def _lasting(key: str, value: Any) -> Any:
+    """The totals' pools close, and `refunds` accounts for them."""
+    return value[:4] if key == "totals" and value else value
 
 
 def _has_gone_back(old: Any, new: Any) -> bool:
@@ -549,10 +557,59 @@ def _follows(old: Any, new: Any) -> bool:
 def credit(record: Record) -> Iterator[str]:
     groups = [entry for key, entry in record.ledger.items() if key.startswith("group/")]
     used = record.books.keys() | {token for ask in record.asks for token in ask.tokens}
-    if len(used) > sum(drawn for _, drawn in groups) + _forgotten_draws(record):
+    if len(used) > sum(drawn for _, drawn, *_ in groups) + _forgotten_draws(record):
         yield "credit: more tokens exist than were paid for"
-    if any(drawn > granted for granted, drawn in groups):
+    if any(_balance(each) < 0 for each in groups):
         yield "credit: a group is overdrawn"
+
+
+def _balance(account: list[int]) -> int:
+    granted, drawn, *returned = account
+    return granted - drawn + sum(returned)
+
+
+def refunds(record: Record) -> Iterator[str]:
+    """What was drawn under a folded key and never charged goes back, in proportion to the draws."""
+    state: dict[str, Any] = {}
+    for line in record.of["ledger"]:
+        state = {key: value for key, value in (state | line["changed"]).items() if value}
+        if missing := _unaccounted(state):
+            yield f"credit: {missing} of what was granted is nowhere"
+            return
+    if record.of["restored"]:
+        return
+    draws: dict[int, Counter[str]] = defaultdict(Counter)
+    for key, (group, count, *_) in _under("draw/", record.ledger).items():
+        draws[_key_epoch(key)][group] += count
+    charges = Counter(map(_key_epoch, _under("token/", record.ledger)))
+    folded = [at for at in draws if at < record.ledger.get("totals", [0])[0]]
+    unspent = {at: max(0, draws[at].total() - charges[at]) for at in folded}
+    got = {key: sum(account[2:]) for key, account in _under("group/", record.ledger).items()}
+    if sum(got.values()) != sum(unspent.values()):
+        yield f"credit: {sum(got.values())} came back, and {sum(unspent.values())} expired unspent"
+    for key, count in got.items():
+        name = key.removeprefix("group/")
+        parts = [Fraction(unspent[at] * draws[at][name], draws[at].total()) for at in folded]
+        if not sum(map(math.floor, parts)) <= count <= sum(map(math.ceil, parts)):
+            yield f"credit: {key} got back {count}, which is not its part"
+
+
+def _unaccounted(state: dict[str, Any]) -> int:
+    """Grants, less balances, charges, and what is drawn and uncharged under the keys in use."""
+    match state.get("totals"):
+        case [first, _, charged, _, [pools, _, unpaid, cancelled]]:
+            accounts = _under("group/", state).values()
+            drawn = sum(draw[1] for draw in _under("draw/", state).values())
+            pooled = (pool for at, pool in pools.items() if int(at) >= first)
+            unspent = drawn + sum(pool[0] - pool[1] - pool[3] for pool in pooled)
+            # A record that is not folded yet would count as a charge, and against the draws.
+            held = sum(map(_balance, accounts)) + charged - cancelled + unspent
+            return int(sum(account[0] for account in accounts) + unpaid - held)
+    return 0
+
+
+def _under(prefix: str, accounts: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in accounts.items() if key.startswith(prefix)}
 
 
 def _forgotten_draws(record: Record) -> int:
@@ -664,7 +721,7 @@ def revocations(record: Record) -> Iterator[str]:
         key = f"group/{revoked['group']}"
         known = None  # A restore removes the account for a while, and brings it back.
         for before, line in pairwise([{"began": -math.inf}, *record.of["ledger"]]):
-            account = line["changed"].get(key) or known
+            account = (line["changed"].get(key) or [])[:2] or known  # A return is no draw.
             if account != known and before["began"] > revoked["at"] + REVOCATION_S:
                 yield f"revocation: {key} changed after its code was revoked"
             known = account
@@ -1058,7 +1115,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
     checks += (wages, parts, rejections, forgers, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
-    checks += (restores, backups)
+    checks += (restores, backups, refunds)
     found = [*answers(record, reference), *pages(record, reference)]
     return found + [each for check in checks for each in check(record)]
 

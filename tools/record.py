@@ -395,7 +395,7 @@ def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
     return {
         each.key.decode(errors="replace").removeprefix("accounts/"): _decoded(each.value)
         for each in (*found, *reply.kvs)
-        if not each.key.startswith((b"accounts/batch", b"accounts/draw/", b"accounts/grant/"))
+        if not each.key.startswith((b"accounts/batch", b"accounts/grant/"))
     }
 
 
@@ -409,6 +409,8 @@ def _decoded(value: bytes) -> object:
 def _in_hex(value: object) -> object:
     if isinstance(value, list):
         return [_in_hex(each) for each in value]
+    if isinstance(value, dict):
+        return {str(key): _in_hex(each) for key, each in value.items()}
     return value.hex() if isinstance(value, bytes) else value
 
 

@@ -154,7 +154,7 @@ async def _move(key: str, transfer: Transfer, transaction: Transaction, *, is_gr
         return
     group = records.decode_group(stored) if stored else Group()
     if is_grant:
-        group = Group(group.granted + transfer.count, group.drawn)
+        group = group.more(transfer.count)
     elif drawn := group.less(transfer.count):
         group = drawn
     else:

@@ -3,11 +3,11 @@
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, stubs
-from blindpair.ledger.records import Group, TokenId, Totals, Transfer
+from blindpair.ledger.records import Group, Returns, TokenId, Totals, Transfer
 from blindpair.ledger.store import Store
 from blindpair.protocol import tickets
 from blindpair.protocol.tickets import Record, decode_record
@@ -34,6 +34,8 @@ class Audit:
     spoilt: Mapping[str, bytes] = field(default_factory=dict)  # by key, and in none of the above
     sheets: Mapping[str, bytes] = field(default_factory=dict)  # of stubs, by key
     unlisted: int = 0  # folded shares of machines that no roster seated
+    shares: list[Transfer] = field(default_factory=list)  # folded draws that await their return
+    cut_short: int = 0  # of the old tokens. Their charges are cancelled as they are folded.
 
     @property
     def granted(self) -> int:
@@ -44,14 +46,30 @@ class Audit:
         return sum(group.drawn for group in self.groups.values())
 
     @property
-    def charged(self) -> int:
-        spoilt = sum(key.startswith(records.TOKENS) for key in self.spoilt)
-        return self.folded.charged + len(self._charges) + len(self.old_tokens) + spoilt
+    def returned(self) -> int:
+        return sum(group.returned for group in self.groups.values())
 
     @property
-    def _charges(self) -> list[Record]:
+    def balances(self) -> int:
+        return sum(group.balance for group in self.groups.values())
+
+    @property
+    def returns(self) -> Returns:
+        """What an earlier release has folded counts as one pool."""
+        folded = self.folded
+        pool = records.Pool(folded.drawn, folded.charged)
+        return folded.returns or Returns({folded.folded_below: pool})
+
+    @property
+    def charged(self) -> int:
+        return self.folded.charged - self.returns.cancelled + self._unfolded_charges
+
+    @property
+    def _unfolded_charges(self) -> int:
         """A record that follows a stub is in the totals already."""
-        return [record for record in self.tokens.values() if record.has_charge]
+        spoilt = sum(key.startswith(records.TOKENS) for key in self.spoilt)
+        charges = sum(record.has_charge for record in self.tokens.values())
+        return charges + len(self.old_tokens) + spoilt
 
     @property
     def paid(self) -> int:
@@ -67,14 +85,17 @@ class Audit:
 
     @property
     def unspent(self) -> int:
-        """What should be in wallets, or expired there. Only their owners can confirm it."""
-        return self.drawn - self.charged
+        """Drawn and not charged, under the keys that are not folded yet. It is in wallets, or was
+        lost from them, and only their owners can tell which."""
+        folded = sum(pool.unspent for pool in self.returns.pools.values())
+        return folded + sum(draw.count for draw in self.draws) - self._unfolded_charges
 
     @property
     def minted(self) -> int:
         """The least that issuers have signed unpaid. Tokens are blind, so each that lies unspent
         in a wallet hides one more."""
-        return max(0, -self.unspent - self.excess)
+        beyond_draws = self.charged + self.returned - self.drawn
+        return max(0, max(self.returns.unpaid, beyond_draws) - self.excess)
 
     @property
     def payouts(self) -> Counter[bytes]:
@@ -100,6 +121,12 @@ class Audit:
         yield all(group.balance >= 0 for group in groups), "a group is overdrawn"
         yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
+        accounted = self.balances + self.charged + self.unspent
+        yield granted + self.returns.unpaid == accounted, "credit has vanished or appeared"
+        pools, waiting = self.returns.pools, sum(share.count for share in self.shares)
+        due = sum(pool.drawn - pool.shared for pool in pools.values())
+        is_open = all(epoch >= self.folded.folded_below for epoch in pools)
+        yield not self.folded.returns or (is_open and waiting == due), "returns do not match draws"
         shares = self.payouts.total() + self.unlisted
         yield shares == COMMITTEE_SIZE * self.paid, "payouts do not match the output"
         yield all(map(self._is_signed, self.tokens)), "a ticket is not its holder's"
@@ -138,6 +165,7 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
     totals = under(records.TOTALS, str, records.decode_totals)
     unlisted = under(records.UNLISTED, str, records.decode_unlisted)
     tokens = under(records.TOKENS, TokenId.from_key, _read_token)
+    old = {token: each for token, each in tokens.items() if isinstance(each, _Old)}
     return Audit(
         revision=revision,
         floor=under(records.FLOOR, str, records.number).get("", 0),
@@ -147,16 +175,23 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         tokens={token: each for token, each in tokens.items() if isinstance(each, Record)},
         folded=totals.get("", Totals()),
         folded_payouts=under(records.PAYOUTS, bytes.fromhex, records.number),
-        old_tokens={token: each for token, each in tokens.items() if isinstance(each, Counter)},
+        old_tokens={token: each.pay for token, each in old.items()},
         excess=under(records.EXCESS, str, records.number).get("", 0),
         sheets=under(records.STUBS, lambda rest: records.STUBS + rest, stubs.checked),
         unlisted=sum(each.shares for each in unlisted.values()),
+        shares=list(under(records.SHARES, str, records.decode_transfer).values()),
+        cut_short=sum(each.is_cut_short for each in old.values()),
         spoilt=spoilt,
     )
 
 
-def _read_token(stored: bytes) -> Record | Counter[bytes]:
+class _Old(NamedTuple):
+    pay: Counter[bytes]
+    is_cut_short: bool
+
+
+def _read_token(stored: bytes) -> Record | _Old:
     try:
         return decode_record(stored)
     except PeerFault:
-        return protocol5.pay(stored)
+        return _Old(protocol5.pay(stored), protocol5.is_cut_short(stored))

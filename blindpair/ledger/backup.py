@@ -5,6 +5,7 @@ It holds every kind of key as it is, but those in `NEEDLESS`.
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import time
 from collections import Counter
@@ -17,6 +18,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.ledger import layout, records
 from blindpair.ledger.audit import Audit, read_audit
+from blindpair.ledger.records import Totals
 from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Entry, Store, span_of
 from blindpair.protocol.rotation import BALLOTS
@@ -31,7 +33,7 @@ _MOST_EPOCHS = 32  # to look at, since a gateway can make any number look crowde
 _KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
 
 # A fold moves the first into the others, and into the totals.
-_FOLDED = (records.TOKENS, records.STUBS, records.PAYOUTS, records.UNLISTED)
+_FOLDED = (records.TOKENS, records.STUBS, records.PAYOUTS, records.UNLISTED, records.SHARES)
 _BALANCES = (records.GROUPS, records.GRANTS, records.FLOOR, records.TOTALS, records.EXCESS)
 _OTHERS = (layout.CODES, BALLOTS, layout.NOTICES, layout.UPHELD, layout.RESTORED_FROM)
 RESTORED = (*_FOLDED, records.DRAWS, *_BALANCES, *_OTHERS)
@@ -77,6 +79,7 @@ class Tally:
     granted: int
     drawn: int
     charged: int
+    returned: int = 0
 
 
 async def tally(store: Store) -> Tally:
@@ -91,7 +94,7 @@ async def tally(store: Store) -> Tally:
     spans = await _token_spans(store, {first.folded.folded_below, first.floor})
     counts = [await store.count(*span, WALK_TIMEOUT_S) for span in spans]
     groups = await accounts(records.GROUPS)  # After the tokens, so that each has been drawn.
-    return Tally(groups.granted, groups.drawn, first.charged + sum(counts))
+    return Tally(groups.granted, groups.drawn, first.charged + sum(counts), groups.returned)
 
 
 async def add_up(store: Store) -> Sums:
@@ -102,9 +105,10 @@ async def add_up(store: Store) -> Sums:
             charged, paid = charged + part.charged, paid + part.paid
             payouts += part.payouts
         # After the tokens, so that each of them has been drawn.
-        accounts = await read(store, records.GROUPS, records.EXCESS)
-        totals = {records.TOTALS: encode(records.Totals(charged=charged))}
-        return Sums(charged, paid, payouts, read_audit(0, accounts | totals).minted)
+        accounts = read_audit(0, _values(await reading.at_once(records.GROUPS, records.EXCESS)))
+        returns = records.Returns(unpaid=reading.first.returns.unpaid)
+        whole = dataclasses.replace(accounts, folded=Totals(charged=charged, returns=returns))
+        return Sums(charged, paid, payouts, whole.minted)
 
     return await _between_folds(store, once)
 
@@ -115,7 +119,7 @@ async def copy_ledger(store: Store, into: Sink) -> None:
         async for entries in reading.under(*_FOLDED):
             into.update(_values(entries))
         # After the tokens, so that each of them has been drawn.
-        balances = await _read_spans(store, [span_of(prefix) for prefix in _BALANCES])
+        balances = await reading.at_once(*_BALANCES)
         accounts = read_audit(0, values := _values(balances))
         into.update(values | {records.EXCESS: encode(excess_after(accounts))})
         # A draw is written with its account, and never changes. So these are the balances' own.
@@ -133,7 +137,7 @@ def excess_after(accounts: Audit) -> int:
 
     The groups may have drawn all that they had left, after the copy was taken.
     """
-    return accounts.excess + max(0, accounts.granted - accounts.drawn)
+    return accounts.excess + max(0, accounts.balances)
 
 
 async def read(store: Store, *prefixes: str) -> dict[str, bytes]:
@@ -169,10 +173,19 @@ class _Reading:
             else:
                 spans = await _patiently(partial(short_spans, self._store, *span_of(prefix)))
             for span in spans:
-                entries = await _read_spans(self._store, [span, span_of(records.TOTALS)])
-                if entries.pop(records.TOTALS, None) != self._totals:
-                    raise _Folding
+                entries = await self._read([span])
+                entries.pop(records.TOTALS, None)
                 yield entries
+
+    async def at_once(self, *prefixes: str) -> dict[str, Entry]:
+        """At one revision, with the totals."""
+        return await self._read([span_of(prefix) for prefix in prefixes])
+
+    async def _read(self, spans: list[Span]) -> dict[str, Entry]:
+        entries = await _read_spans(self._store, [*spans, span_of(records.TOTALS)])
+        if entries.get(records.TOTALS) != self._totals:
+            raise _Folding
+        return entries
 
 
 def _values(entries: Mapping[str, Entry]) -> dict[str, bytes]:

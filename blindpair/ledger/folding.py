@@ -2,7 +2,10 @@
 
 Those of a retired epoch leave nothing, and so they wait until their tickets have had their time.
 Before that they go only if the ledger is crowded, and each leaves a stub, so that no token is
-voided and none can be spent again.
+voided and none can be spent again. A retired epoch's fold also returns its unspent credit.
+
+`fold_slice` and `leave_stubs` depend on nothing but their arguments and what they read. The rest
+finds the keys to give them.
 """
 
 import contextlib
@@ -15,8 +18,10 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import layout, records, stubs
+from blindpair.ledger import layout, records, returning, stubs
 from blindpair.ledger.audit import Audit, read_audit
+from blindpair.ledger.backup import copy_ledger
+from blindpair.ledger.records import Returns, Totals
 from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Store, Transaction, slices, span_of
 from blindpair.protocol.tickets import MARK_BYTES, TICKETS, Stub, decode_record
@@ -28,6 +33,7 @@ SETTLED_AFTER_S = 1800
 # Of the keys of the machines that a slice pays. Each payout or sheet takes two of the 2,048
 # comparisons that etcd allows in one transaction.
 _PAYEES_BYTES = 32 * 800
+_SHARES_BYTES = 1 << 13
 _SPENT = Stub(TICKETS, bytes(MARK_BYTES), 0)
 _SMALL_BUCKET = 256  # records
 _SMALL_BUCKETS_AT_ONCE = 8
@@ -43,18 +49,34 @@ async def fold_retired_epoch(store: Store, life_s: float = 0, young: str = "") -
 
     One pass finds every record, since below the floor only a stub can give rise to a new one.
     """
-    floor, totals = await Transaction(store).read(records.FLOOR, records.TOTALS)
-    epoch = records.totals(totals).folded_below
-    if epoch >= records.number(floor):
+    floor, totals = await _floor_and_totals(store)
+    if (epoch := totals.folded_below) >= floor:
         return ""
     if life_s and (young := await _young_charge(store, epoch, life_s, young)):
         return young
     async for keys in _slices(store, epoch, records.BY_EPOCH, lambda _key, _value: True):
-        if not await store.transact(partial(_fold, epoch, keys)):
+        if not await store.transact(partial(fold_slice, epoch, keys)):
             return ""
-    following = await _next_epoch(store, epoch, records.number(floor))
-    await store.transact(partial(_fold, epoch, [], following=following))
+    following = await _next_epoch(store, epoch, floor)
+    await store.transact(partial(fold_slice, epoch, [], following=following))
     return ""
+
+
+async def _floor_and_totals(store: Store) -> tuple[int, Totals]:
+    """If an earlier release wrote the totals, this first opens their pools."""
+    floor, stored = await Transaction(store).read(records.FLOOR, records.TOTALS)
+
+    async def write(part: dict[str, bytes], transaction: Transaction) -> None:
+        if await transaction.read(records.TOTALS) == [stored]:
+            transaction.write |= part
+
+    totals = records.totals(stored)
+    if totals.lacks_pools:
+        is_restored = await store.get(records.EXCESS) is not None
+        await copy_ledger(store, opening := returning.Opening())
+        for keys in slices(writes := opening.writes(is_restored), _SHARES_BYTES):
+            await store.transact(partial(write, {key: writes[key] for key in keys}))
+    return records.number(floor), totals
 
 
 async def _young_charge(store: Store, epoch: int, life_s: float, likely: str) -> str:
@@ -88,12 +110,12 @@ async def fold_settled_records(store: Store, now_s: float) -> None:
         is_token = layout.kind_of(key) is not None
         return is_token and _stub_of(value).charged_at_s <= now_s - SETTLED_AFTER_S
 
-    stored_floor, totals = await Transaction(store).read(records.FLOOR, records.TOTALS)
+    floor, totals = await _floor_and_totals(store)
     # Two keys live at once, and the floor lags.
-    firsts = (records.totals(totals).folded_below, records.number(stored_floor))
+    firsts = (totals.folded_below, floor)
     for epoch in sorted({first + step for first in firsts for step in range(_FEW_EPOCHS)}):
         async for keys in _slices(store, epoch, [records.TOKENS], is_settled):
-            if not await store.transact(partial(_leave_stubs, epoch, keys)):
+            if not await store.transact(partial(leave_stubs, epoch, keys)):
                 break
 
 
@@ -104,7 +126,9 @@ async def _slices(
     async for values in _parts(store, epoch, prefixes):
         payees = {key: _payees(key, value) for key, value in values.items() if is_due(key, value)}
         for keys in slices(payees, _PAYEES_BYTES):
-            yield keys
+            # A return changes a group's account, as its draws do. Among many, one is always busy.
+            for some in [[it] for it in keys] if keys[0].startswith(records.SHARES) else [keys]:
+                yield some
 
 
 async def _parts(
@@ -153,26 +177,42 @@ async def _epochs(store: Store, prefix: str) -> AsyncIterator[int]:
         first = prefix.encode() + name + b"0" if slash else key + b"\0"  # "0" follows "/"
 
 
-async def _fold(
+async def fold_slice(
     epoch: int, keys: list[str], transaction: Transaction, *, following: int = 0
 ) -> bool:
-    """False if it is no longer due: a fold takes long, and must not outlive its floor."""
-    floor, stored_totals, *values = await transaction.read(records.FLOOR, records.TOTALS, *keys)
+    """Give it the epoch's keys in the order of `records.BY_EPOCH`. When none is left, give it the
+    number of the `following` epoch.
+
+    False if it is no longer due: a fold takes long, and must not outlive its floor.
+    """
+    floor, stored_totals, *_ = await transaction.read(records.FLOOR, records.TOTALS, *keys)
     totals = records.totals(stored_totals)
-    if max(epoch + 1, following) > records.number(floor) or totals.folded_below != epoch:
+    is_due = max(epoch + 1, following) <= records.number(floor) and totals.folded_below == epoch
+    if not is_due or totals.lacks_pools:
         return False
-    # A key that is gone was folded by another replica, or by an earlier run of this transaction.
-    found = {key: value for key, value in zip(keys, values, strict=True) if value is not None}
-    await _add_up(found, replace(totals, folded_below=following or epoch), transaction)
+
+    async def take(some: list[str]) -> Audit:
+        """A key that is gone was folded by another replica, or by an earlier run of this."""
+        found = zip(some, await transaction.read(*some), strict=True)
+        return _taken({key: value for key, value in found if value is not None}, transaction)
+
+    part = await take([key for key in keys if not key.startswith(records.SHARES)])
+    totals = await _added(totals, epoch, part, transaction)
+    shares = (await take([key for key in keys if key.startswith(records.SHARES)])).shares
+    returns = await returning.shared(totals.returns or Returns(), epoch, shares, transaction)
+    returns = returning.closed_below(returns, following)
+    totals = replace(totals, folded_below=following or epoch, returns=returns)
+    transaction.write[records.TOTALS] = encode(totals)
     return True
 
 
-async def _leave_stubs(epoch: int, keys: list[str], transaction: Transaction) -> bool:
+async def leave_stubs(epoch: int, keys: list[str], transaction: Transaction) -> bool:
     """False if the epoch has been folded meanwhile, since a new sheet would stay for good."""
     tokens = {key: records.TokenId.from_key(key) for key in keys}
     sheets = sorted(set(map(stubs.sheet_key, tokens.values())))
-    totals, *_ = await transaction.read(records.TOTALS, *keys, *sheets)
-    if epoch < records.totals(totals).folded_below:
+    stored_totals, *_ = await transaction.read(records.TOTALS, *keys, *sheets)
+    totals = records.totals(stored_totals)
+    if epoch < totals.folded_below or totals.lacks_pools:
         return False
     found = {}
     for key, token in tokens.items():
@@ -182,7 +222,8 @@ async def _leave_stubs(epoch: int, keys: list[str], transaction: Transaction) ->
             if len(sheet) <= stubs.SHEET_BYTES:
                 transaction.write[stubs.sheet_key(token)], found[key] = sheet, value
     if found:
-        await _add_up(found, records.totals(totals), transaction)
+        totals = await _added(totals, epoch, _taken(found, transaction), transaction)
+        transaction.write[records.TOTALS] = encode(totals)
     return True
 
 
@@ -193,18 +234,20 @@ def _stub_of(stored: bytes) -> Stub:
         return _SPENT
 
 
-async def _add_up(
-    found: dict[str, bytes], totals: records.Totals, transaction: Transaction
-) -> None:
-    part = read_audit(0, found)
+def _taken(found: dict[str, bytes], transaction: Transaction) -> Audit:
+    transaction.write |= dict.fromkeys(found)
+    return read_audit(0, found)
+
+
+async def _added(totals: Totals, epoch: int, part: Audit, transaction: Transaction) -> Totals:
     await _pay(part, transaction)
-    totals = records.Totals(
+    return Totals(
         folded_below=totals.folded_below,
         drawn=totals.drawn + sum(draw.count for draw in part.draws),
         charged=totals.charged + part.charged,
         paid=totals.paid + part.paid,
+        returns=await returning.pooled(totals.returns or Returns(), epoch, part, transaction),
     )
-    transaction.write |= {**dict.fromkeys(found), records.TOTALS: encode(totals)}
 
 
 async def _pay(part: Audit, transaction: Transaction) -> None:

@@ -4,6 +4,7 @@ import contextlib
 from typing import Annotated, NamedTuple, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message
 from blindpair.base.errors import BadInput, PeerFault
@@ -20,14 +21,16 @@ BATCHES = ROOT + "batch/"  # one for each gateway, which every batch of its own 
 GROUPS = ROOT + "group/"
 GRANTS = ROOT + "grant/"
 DRAWS = ROOT + "draw/"
+SHARES = ROOT + "share/"  # the sum of a group's folded draws, until its return. See returning.py.
 TOKENS = ROOT + "token/"
 STUBS = ROOT + "stub/"  # See stubs.py.
 BARS = ROOT + "bar/"  # Protocol 5 wrote them. They mean nothing now, and are only folded away.
 PAYOUTS = ROOT + "payout/"
 UNLISTED = ROOT + "unlisted"
 MANDATES = "codes/mandate/"  # Like the codes, they are the office's to rewrite.
-# These go after their token key is retired. Stubs go first, since a record can follow one.
-BY_EPOCH = (STUBS, TOKENS, BARS, DRAWS)
+# These go after their token key is retired, in this order: a record can follow a stub, and a
+# share's return depends on all the charges and draws.
+BY_EPOCH = (STUBS, TOKENS, BARS, DRAWS, SHARES)
 
 # etcd walks all of a range to return any of it, so an epoch is listed by its digests' first byte.
 BUCKETS = [f"{byte:02x}" for byte in range(256)]
@@ -61,14 +64,19 @@ class TokenId(NamedTuple):
 class Group(Message):
     granted: Amount = 0
     drawn: Amount = 0
+    returned: Amount = 0  # its part of what was drawn under retired keys, and never charged
 
     @property
     def balance(self) -> int:
-        return self.granted - self.drawn
+        return self.granted - self.drawn + self.returned
+
+    def more(self, count: int) -> "Group":
+        """After a grant."""
+        return replace(self, granted=self.granted + count)
 
     def less(self, count: int) -> "Group | None":
         """After a draw, or None if the balance does not cover it."""
-        return Group(self.granted, self.drawn + count) if count <= self.balance else None
+        return replace(self, drawn=self.drawn + count) if count <= self.balance else None
 
 
 class Transfer(Message):
@@ -92,6 +100,29 @@ class Mandate(Message):
         return any(is_draw_signed(key, signature, epoch, draw.count, draw_id) for key in self.keys)
 
 
+class Pool(Message):
+    """The draws and the charges that have been folded under one token key."""
+
+    drawn: Amount = 0
+    charged: Amount = 0
+    shared: Amount = 0  # of the draws, those whose groups have had their return
+    returned: Amount = 0
+
+    @property
+    def unspent(self) -> int:
+        """Below zero if tokens were charged that nobody drew."""
+        return self.drawn - self.charged - self.returned
+
+
+class Returns(Message):
+    """What the fold must remember in order to return credit. See returning.py."""
+
+    pools: dict[Amount, Pool] = {}  # by the key's number  # noqa: RUF012 (msgspec copies it)
+    pooled_until: Amount = 0  # Keys below this one have no pool of their own, and use this one's.
+    unpaid: Amount = 0  # by how many charges exceeded draws, in the pools that are closed
+    cancelled: Amount = 0  # of the folded charges, those whose answers an upgrade cut short
+
+
 class Totals(Message):
     """All that is left of the records of retired epochs, apart from each machine's payouts."""
 
@@ -99,6 +130,12 @@ class Totals(Message):
     drawn: Amount = 0
     charged: Amount = 0
     paid: Amount = 0  # output tokens
+    returns: Returns | None = None  # Releases up to 0.6.0 kept none.
+
+    @property
+    def lacks_pools(self) -> bool:
+        """An earlier release has folded records, and `returning.Opening` must go over them."""
+        return self.returns is None and bool(self.drawn or self.charged)
 
 
 class Unlisted(Message):
@@ -144,6 +181,11 @@ def transfer_name(group: str, transfer_id: bytes) -> str:
 
 def draw_key(group: str, draw_id: bytes, epoch: int) -> str:
     return f"{DRAWS}{epoch}/{transfer_name(group, draw_id)}"
+
+
+def share_key(group: str, epoch: int) -> str:
+    """By a hash, so that the groups come in another order under each key."""
+    return f"{SHARES}{epoch}/{transfer_name(group, str(epoch).encode())}"
 
 
 def require_current(epoch: int, stored_floor: bytes | None) -> None:

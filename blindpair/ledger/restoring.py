@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import heapq
 import os
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import groupby, islice, permutations
@@ -19,6 +20,7 @@ from blindpair.ledger import codes, layout, outvoting, records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import PAGE_TIMEOUT_S, excess_after, read
 from blindpair.ledger.records import Group, Totals
+from blindpair.ledger.returning import Opening, epoch_of
 from blindpair.ledger.store import Store, Transaction, slices
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import decode_record
@@ -45,19 +47,24 @@ class _Contents:
     """All of a copy but its tokens' records and stubs, of which there may be millions."""
 
     def __init__(self, copy: Copy) -> None:
-        self.copy, self.values, tokens, hashed = copy, dict[str, bytes](), 0, hashlib.sha256()
+        self.copy, self.values, hashed = copy, dict[str, bytes](), hashlib.sha256()
+        self.records = Counter[int | None]()  # of tokens, by their epoch
         for key, value in copy.items():
             hashed.update(encode((key, value)))
-            tokens += key.startswith(records.TOKENS)
+            if key.startswith(records.TOKENS):
+                self.records[epoch_of(key)] += 1
             if not key.startswith(_MANY):
                 self.values[key] = value
+        tokens = self.records.total()
         self.name, accounts = hashed.digest(), read_audit(0, self.values)
         self.ledger = self.values.pop(layout.RESTORED_FROM, b"")  # It tells one from the next.
         self.minted = accounts.minted
         self.has_records = bool(tokens or accounts.draws)
-        self.folded = replace(accounts.folded, folded_below=0)
-        self.extent = accounts.granted + accounts.drawn + accounts.charged + tokens, tokens
-        self.sums = accounts.drawn, accounts.charged + tokens
+        self.folded_below = accounts.folded.folded_below
+        self.folded = replace(accounts.folded, folded_below=0, returns=None)
+        self.summary = encode((0, self.folded.drawn, self.folded.charged, self.folded.paid))
+        self.extent = accounts.granted + accounts.drawn + self.folded.charged + tokens, tokens
+        self.sums = accounts.drawn, self.folded.charged + tokens
         self.has_accounts = not _LAST.isdisjoint(self.values)
         # Release 0.4.0 did not note how many of the charges had been folded.
         self.values.setdefault(records.EXCESS, encode(excess_after(accounts) + accounts.charged))
@@ -69,7 +76,7 @@ class _Contents:
         A backup of 0.5.0 had only totals. A ledger that began from one says so in its name, and
         all its records are its own. Only a ledger that was never restored here has no name.
         """
-        began_so = later.ledger[_NAME_BYTES:] == encode(later.folded)
+        began_so = later.ledger[_NAME_BYTES:] == later.summary
         drawn, charged = self.sums
         is_as_far = drawn >= later.folded.drawn and charged >= later.folded.charged
         return began_so and is_as_far and self.has_records and not self.ledger
@@ -109,7 +116,7 @@ class Restore:
 
         *others, furthest = sorted(found, key=rank)
         is_summary = not any(each.has_records or each.ledger for each in found)
-        self._summary = encode(furthest.folded) if is_summary else b""
+        self._summary = furthest.summary if is_summary else b""
         # Unless two copies have folded the same, a record in one may be in the other's totals.
         self._alike = [
             furthest,
@@ -142,6 +149,30 @@ class Restore:
             values[records.EXCESS] = encode(excess + more)
         self._values = values if members is None else codes.restored(values, members)
         self._floor = _agreed_floor(furthest, others)
+        self._values |= self._opened_pools()
+
+    def _opened_pools(self) -> dict[str, bytes]:
+        """The pools and the shares are the furthest copy's, as the groups' returns are. So each
+        return has either happened there, or is still to come."""
+        if not read_audit(0, _only(self._values, records.TOTALS)).folded.lacks_pools:
+            return {}
+        (opening := Opening()).update(self._values | {records.FLOOR: encode(self._floor)})
+        for key, value in self._alike[0].tokens():
+            if key.startswith(records.STUBS):
+                opening.update({key: value})
+        return opening.writes(is_restored=True)
+
+    def _excess(self, floor: int) -> int:
+        """The lost ledger may have folded any key below the floor, and the groups may have drawn
+        what it returned, with no copy to show either."""
+        accounts = read_audit(0, _only(self._values, records.EXCESS, records.TOTALS))
+        unspent = Counter[int | None]({at: it.unspent for at, it in accounts.returns.pools.items()})
+        for key, value in _only(self._values, records.DRAWS).items():
+            with contextlib.suppress(PeerFault):
+                unspent[epoch_of(key)] += records.decode_transfer(value).count
+        unspent.subtract(self._alike[0].records)
+        retired = (count for at, count in (+unspent).items() if at is not None and at < floor)
+        return accounts.excess + sum(retired)
 
     async def run(self, store: Store, known_floor: int = 0) -> int:
         """Into a new ledger that nobody else can reach yet. If it is interrupted, repeat it.
@@ -181,9 +212,11 @@ class Restore:
         floor = max(floor, _noted_floor(noted))
         if totals == _UNFINISHED:
             saved = records.totals(self._values.get(records.TOTALS))
+            # Another copy may have draws under a key that the furthest folded while it had none.
+            first = min(floor, *(it.folded_below for it in self._alike if it.has_accounts))
             transaction.write |= {
-                records.TOTALS: encode(replace(saved, folded_below=min(saved.folded_below, floor))),
-                records.EXCESS: self._values[records.EXCESS],
+                records.TOTALS: encode(replace(saved, folded_below=first)),
+                records.EXCESS: encode(self._excess(floor)),
                 records.FLOOR: encode(floor),
             }
         return floor
@@ -234,8 +267,11 @@ def _best_tokens(copies: Sequence[_Contents]) -> Iterator[dict[str, bytes]]:
 
 
 def _granted(values: Mapping[str, bytes]) -> int:
-    groups = {key: values[key] for key in values if key.startswith(records.GROUPS)}
-    return read_audit(0, groups).granted
+    return read_audit(0, _only(values, records.GROUPS)).granted
+
+
+def _only(values: Mapping[str, bytes], *prefixes: str) -> dict[str, bytes]:
+    return {key: value for key, value in values.items() if key.startswith(prefixes)}
 
 
 def _tickets(key: str, value: bytes) -> int:
@@ -256,9 +292,9 @@ def _add_transfers(values: dict[str, bytes], other: Mapping[str, bytes], prefix:
             account = records.GROUPS + transfer.group
             group = records.decode_group(values.get(account, encode(Group())))
             if prefix == records.GRANTS:
-                group = Group(group.granted + transfer.count, group.drawn)
+                group = group.more(transfer.count)
             else:  # A group may have drawn the same credit before and after an earlier restore.
-                group = Group(group.granted, group.drawn + transfer.count)
+                group = replace(group, drawn=group.drawn + transfer.count)
             if group.balance >= 0:
                 values |= {key: other[key], account: encode(group)}
 

@@ -159,10 +159,11 @@ def _check_consent(part: Part, key: str, draw: records.Transfer) -> None:
     mandate = records.mandate(_before(part, records.MANDATES + draw.group))
     epoch = records.TokenId.from_key(key).epoch
     _require(mandate.allows(draw, epoch), "the group's key has not signed that draw")
+    # Under a key that has been folded, a draw could be neither spent nor returned.
+    _require(epoch >= records.number(_before(part, records.FLOOR)), "a draw is under a live key")
     if draw.consent:
         is_in_place = key == records.draw_key(draw.group, draw.consent[0], epoch)
-        is_current = epoch >= records.number(_before(part, records.FLOOR))
-        _require(is_in_place and is_current, "a signed draw is filed by its id, under a live key")
+        _require(is_in_place, "a signed draw is filed by its id")
 
 
 def _check_grants(part: Part) -> None:
@@ -172,8 +173,7 @@ def _check_grants(part: Part) -> None:
     for key, after in accounts.items():
         stored = _before(part, key)
         before = records.Group() if stored is None else records.decode_group(stored)
-        granted = records.Group(before.granted + counts[key], before.drawn)
-        _require(after == granted, "an account does not match its grants")
+        _require(after == before.more(counts[key]), "an account does not match its grants")
 
 
 def _transfers(part: Part, prefix: str) -> tuple[Counter[str], dict[str, records.Group]]:

@@ -36,6 +36,10 @@ def last_charged_at_s(sheet: bytes) -> int:
     return max((stub.charged_at_s for stub in _read(sheet).values()), default=0)
 
 
+def count(sheet: bytes) -> int:
+    return len(sheet) // _ROW.size
+
+
 def checked(sheet: bytes) -> bytes:
     if len(sheet) % _ROW.size:
         raise PeerFault("a sheet of stubs cannot be read")

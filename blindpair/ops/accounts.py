@@ -163,7 +163,8 @@ class Treasurer:
             old, account = await transaction.read(key, records.GROUPS + group)
             del transaction.expect[records.GROUPS + group]  # Draws keep changing it.
             has_short = not ends_short_codes and records.joined_mandate(old).has_short_codes
-            if has_short and old is None and account in (None, encode(records.Group())):
+            is_unused = account is None or records.decode_group(account) == records.Group()
+            if has_short and old is None and is_unused:
                 has_short = bool(await self._short_codes(group))
             ours = records.Mandate((signer_of(shared).public,), has_short)
             if (new := encode(records.joined_mandate(old, encode(ours)))) != old:

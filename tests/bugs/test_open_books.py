@@ -53,6 +53,7 @@ def test_an_issuer_cannot_spend_covers_balance():
     steps = {
         records.GROUPS + COVER_ACCOUNT: (Group(10, 0), Group(10, 10)),
         records.MANDATES + COVER_ACCOUNT: (None, None),
+        records.FLOOR: (None, None),
         DRAW: (None, Transfer(COVER_ACCOUNT, 10)),
     }
     assert not is_allowed("issuer", step(steps)), "on the issuer's word alone"

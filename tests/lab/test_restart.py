@@ -80,7 +80,7 @@ def test_a_stopped_network_starts_again_with_its_accounts_and_keys(
         assert output("ask", "--dir", tmp_path, *QUESTION) == ANSWER
         before = status(tmp_path)
         stop_and_keep(layout, ports, lambda: output("down", "--dir", tmp_path))
-    assert before["accounts"] == {"granted": 61_000_000, "drawn": 256, "charged": 1}
+    assert before["accounts"] == {"granted": 61_000_000, "drawn": 256, "charged": 1, "returned": 0}
     stopped = blindpair("status", "--json", "--dir", tmp_path)
     assert (stopped.returncode, json.loads(stopped.stdout)["accounts"]) == (1, None)
     assert {"ledger", "volunteers", "gateway-1"} <= json.loads(stopped.stdout)["problems"].keys()

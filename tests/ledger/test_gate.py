@@ -85,11 +85,14 @@ async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_pat
         (Group(11, 7), (None, Transfer("a", 5)), False),
         (Group(10, 11), (None, Transfer("a", 9)), False),
         (Group(10, 1), (None, Transfer("a", -1)), False),
+        (Group(10, 7, 1), (None, Transfer("a", 5)), False),
     ],
 )
 def test_an_account_changes_only_by_new_draws(after: Group, draw: Any, may: bool) -> None:
     steps = {ACCOUNT: (Group(10, 2), after), DRAW: draw, MANDATE: (None, None)}
-    assert is_allowed("issuer", step(steps)) == may
+    assert is_allowed("issuer", step(steps | {records.FLOOR: (None, None)})) == may
+    assert not is_allowed("issuer", step(steps | {records.FLOOR: (1, None)}))
+    assert not is_allowed("issuer", step(steps))
 
 
 def test_one_comparison_cannot_vouch_for_two_writes() -> None:
@@ -143,6 +146,9 @@ def test_a_registry_has_only_so_many_keys_and_can_touch_no_others() -> None:
         ({ACCOUNT: (Group(10, 2), Group(15, 2)), GRANT: (None, Transfer("a", 5))}, True),
         ({ACCOUNT: (Group(10, 2), Group(15, 0)), GRANT: (None, Transfer("a", 5))}, False),
         ({ACCOUNT: (Group(10, 2), Group(2, 2))}, False),
+        ({ACCOUNT: (Group(10, 2), Group(10, 2, 1))}, False),
+        ({ACCOUNT: (Group(10, 2, 1), Group(15, 2, 1)), GRANT: (None, Transfer("a", 5))}, True),
+        ({ACCOUNT: (Group(10, 2, 1), Group(15, 2)), GRANT: (None, Transfer("a", 5))}, False),
         ({GRANT: (Transfer("a", 5), Transfer("a", 1))}, False),
         ({RECORD: (None, BOOK.record())}, False),
         ({records.FLOOR: (0, 7)}, False),
@@ -409,5 +415,5 @@ def test_an_issuer_cannot_spend_a_balance_on_a_draw_that_no_member_made() -> Non
     spent = step({ACCOUNT: (Group(10, 0), Group(10, 10)), DRAW: (None, Transfer("a", 10))})
     assert not is_allowed("issuer", spent), "on the issuer's word alone"
     mandate = records.Mandate((BOOK.holder.public,), has_short_codes=False)
-    spent.compare.extend(step({MANDATE: (mandate, None)}).compare)
+    spent.compare.extend(step({MANDATE: (mandate, None), records.FLOOR: (None, None)}).compare)
     assert not is_allowed("issuer", spent), "on the issuer's word alone"

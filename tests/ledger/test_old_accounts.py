@@ -30,6 +30,7 @@ VALUES = {key: bytes.fromhex(value) for key, value in STORED["values"].items()}
 FOUND = STORED["audit"]
 PAYOUTS = Counter({bytes.fromhex(key): shares for key, shares in FOUND["payouts"].items()})
 METERS = [value for key, value in VALUES.items() if key.startswith(records.TOKENS)]
+CUT_SHORT = 4  # of those answers
 [BAR] = [value for key, value in VALUES.items() if key.startswith(records.BARS)]
 
 
@@ -49,12 +50,12 @@ async def store(new: LocalLedger) -> AsyncIterator[Store]:
         yield store
 
 
-async def assert_whole(store: Store) -> None:
+async def assert_whole(store: Store, returned: int = 0, cancelled: int = 0) -> None:
     audit = await take_audit(store)
     assert audit.violations() == []
-    assert (audit.drawn, audit.charged) == (FOUND["drawn"], FOUND["charged"])
+    assert (audit.drawn, audit.charged) == (FOUND["drawn"], FOUND["charged"] - cancelled)
     assert (audit.paid, audit.payouts) == (FOUND["paid"], PAYOUTS)
-    assert await Accounts(store).balance("alder") == 80
+    assert await Accounts(store).balance("alder") == 80 + returned
     assert await Codes(store).list() == {"ab": "alder"}
 
 
@@ -63,8 +64,8 @@ async def test_old_records_are_paid_before_and_after_they_are_folded(store: Stor
     assert (await backup.add_up(store)).payouts == PAYOUTS
     await Accounts(store).raise_floor(2)
     await fold_retired_epoch(store)
-    await assert_whole(store)
-    assert [await store.list(prefix) for prefix in records.BY_EPOCH] == [{}] * 4
+    await assert_whole(store, FOUND["drawn"] - FOUND["charged"] + CUT_SHORT, CUT_SHORT)
+    assert [await store.list(prefix) for prefix in records.BY_EPOCH] == [{}] * 5
 
 
 async def test_an_old_grant_or_draw_that_is_repeated_counts_once(store: Store) -> None:

@@ -77,7 +77,7 @@ def put(key: str) -> Any:
     writes = {each: encode(value) for each, value in values.items()}
     expect = dict.fromkeys([RECORD, SHEET, records.FLOOR] if key == RECORD else values, ABSENT)
     if key in (ACCOUNT, DRAW):
-        expect[records.MANDATES + "alder"] = 0
+        expect |= {records.MANDATES + "alder": ABSENT, records.FLOOR: ABSENT}
     return nested(_transaction(Change(expect, writes, before), bytes(8)))
 
 

@@ -100,6 +100,8 @@ class Fuzzer:
             accounts = (key for key in writes if key.startswith(records.GROUPS))
             keys_read += [key.replace(records.GROUPS, records.MANDATES) for key in accounts]
         found = {key: self.state.get(key) for key in keys_read if random.random() < 0.9}
+        if self._role == "issuer":
+            found.setdefault(records.FLOOR, self.state.get(records.FLOOR))
         expect = {key: entry.version if entry else 0 for key, entry in found.items()}
         before = {key: entry.stored for key, entry in found.items() if entry}
         if before and random.random() < 0.2:  # It lies about what it replaces.
@@ -122,7 +124,7 @@ class Fuzzer:
             account = records.GROUPS + name
             with contextlib.suppress(BlindpairError, KeyError, OverflowError):
                 group = records.decode_group(self.state[account].value)
-                writes[account] = encode(Group(group.granted, group.drawn + count))
+                writes[account] = encode(Group(group.granted, group.drawn + count, group.returned))
             draws = [key for key in self.state if key.startswith(records.DRAWS)][:1]
             key = random.choice([*draws, *[f"{records.DRAWS}0/{random.randbytes(32).hex()}"] * 4])
             writes[key] = encode(Transfer(name, count))
@@ -256,6 +258,7 @@ def check_nothing_went_back(
             assert now.entries[: len(was.entries)] == was.entries, f"{key} lost a ticket"
         elif key.startswith(records.GROUPS):
             first, last = records.decode_group(old), records.decode_group(new)
+            assert last.returned == first.returned, key
             if role == "office":
                 assert (last.granted >= first.granted, last.drawn) == (True, first.drawn), key
             else:

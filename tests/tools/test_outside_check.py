@@ -92,6 +92,17 @@ AGAIN = {"at": 192, "prompt": "why?", "again": True}
 FOLDED = {"floor": 1, "totals": [1], "token/0/t1": None} | {
     f"payout/{member}": 16 for member in COMMITTEE
 }
+
+
+def returned(account, **more):
+    """Of two tokens, one was charged before their key was folded."""
+    folded = {"draw/0/d": None, "totals": [1, 2, 1, 16, [{}, 0, 0, 0]], "group/g": account}
+    return {
+        "read": {"changed": ACCOUNTS | {"draw/0/d": ["g", 2, None]}},
+        "reread": {"changed": FOLDED | folded | more},
+    }
+
+
 STOLEN = {"token": "t1", "replay": True}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
@@ -375,6 +386,12 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
+    ("overdrawn", {"reread": {"changed": {"group/g": [9, 11, 1]}}}),
+    ("0 came back, and 1 expired", returned([9, 2, 0], totals=[1])),
+    ("2 came back, and 1 expired", returned([9, 2, 2], totals=[1])),
+    ("1 of what was granted is nowhere", RESTORED | returned([9, 2, 0])),
+    ("group/h got back 1, which is not its part", returned([9, 2, 0], **{"group/h": [1, 0, 1]})),
+    ("draw/0/d went back", returned([9, 2]) | {"reread": {"changed": {"draw/0/d": None}}}),
     (
         "share an operator",
         OPINION | listing(a=["thorn/1", "volunteer"], a1=["thorn/1", "volunteer"]),
@@ -428,6 +445,7 @@ def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or
 
 def test_so_does_what_a_promise_itself_excepts() -> None:
     assert judged({"moved": MOVED}) == []
+    assert judged(returned([9, 2, 1])) == []
     assert judged(RESTORED | {"page": PAGE}) == []
     assert judged(BACKED_UP | {"reread": {"changed": FOLDED | {"group/g": [9, 2]}}}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []

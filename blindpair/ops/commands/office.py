@@ -164,8 +164,17 @@ def balances(folder: Folder) -> None:
         typer.echo("These are of the new ledger, which waits for `office restore`.", err=True)
     found = _in_ledger(folder, lambda treasurer: treasurer.balances(), even_if_closed=True)
     groups = sorted(found.items())
-    rows = [(name, group.granted, group.drawn, group.balance) for name, group in groups]
-    _table(("group", "granted", "drawn", "left"), rows)
+    has_returns = any(group.returned for group in found.values())
+    columns = ("group", "granted", "drawn", "left", "returned")[: 4 + has_returns]
+    rows = [(name, it.granted, it.drawn, it.balance, it.returned) for name, it in groups]
+    _table(columns, [row[: len(columns)] for row in rows])
+    if has_returns:
+        typer.echo(
+            "Tokens that expire unspent are returned, and their total is exact. Each group's part "
+            "is an average, in proportion to its draws: tokens are blind, so nobody knows whose "
+            "were left.",
+            err=True,
+        )
 
 
 @app.command()

@@ -1,0 +1,58 @@
+"""A store in one dictionary, with no replicas and no gate, for tests of the accounts' arithmetic."""
+
+import asyncio
+import contextlib
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.store import ABSENT, Entry, Store
+
+
+class PaperStore(Store):
+    """Every call lets other tasks run. After `writes_left` more writes, each fails."""
+
+    name = "0" * 64
+
+    def __init__(self, values=()):
+        self.entries = {key: Entry(value, 1) for key, value in dict(values).items()}
+        self._revision, self.writes_left = 1, float("inf")
+
+    def values(self):
+        return {key: entry.value for key, entry in sorted(self.entries.items())}
+
+    def lane(self, _timeout_s=0):
+        return contextlib.nullcontext(self)
+
+    async def revision(self):
+        return self._revision
+
+    async def get_together(self, keys):
+        await asyncio.sleep(0)
+        return list(map(self.entries.get, keys))
+
+    async def between(self, first, end, *_):
+        return {key: self.entries[key] for key in self._keys(first, end)}
+
+    async def count(self, first, end, _timeout_s):
+        await asyncio.sleep(0)
+        return len(self._keys(first, end))
+
+    async def first_key(self, first, end, _timeout_s):
+        return next(map(str.encode, self._keys(first, end)), None)
+
+    async def commit(self, change):
+        await asyncio.sleep(0)
+        if self.writes_left <= 0:
+            raise Unavailable("the ledger has no majority")
+        self.writes_left -= 1
+        for key, version in change.expect.items():
+            if version != (self.entries[key].version if key in self.entries else ABSENT):
+                return False
+        self._revision += 1
+        for key, value in change.write.items():
+            self.entries.pop(key, None)
+            if value is not None:
+                self.entries[key] = Entry(value, self._revision)
+        return True
+
+    def _keys(self, first, end):
+        return sorted(key for key in self.entries if first <= key.encode() < end)
