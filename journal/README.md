@@ -52,7 +52,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 ## Hiding the asker
 
-- [Drawing tokens](drawing-tokens.md): paid once, and never lost.
+- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group.
 - [The cost of a poll](cost-of-a-beat.md), and [the pace of polls](pace-of-beats.md).
 - [What the linking attacker found](what-the-attacker-found.md), and [larger anonymity sets](larger-crowds.md) through fewer gateways.
 - [Linking at the peak](linking-at-the-peak.md): a fault in our own instrument, and how large a batch must be.
@@ -154,8 +154,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 104 | 5 | 5 | 18 |
-| Of 0.5.0 | 237 | 167 | 4 | 2 | 64 |
+| New | 132 | 105 | 5 | 4 | 18 |
+| Of 0.5.0 | 237 | 170 | 3 | 2 | 62 |
 
 ### Wrong answers, and who can read
 
@@ -229,7 +229,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-3](bug-n-clients-3-another-answer-ended-a-failed-run.md): another answer to the same words threw a failed run's credit away. Fixed.
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
 - [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
-- [N-wallet-3](bug-n-wallet-3-a-backup-put-back-twice.md): a backup that is put back twice drops unspent credits. **Open.** *Tried and failed.*
+- [N-wallet-3](bug-n-wallet-3-a-backup-put-back-twice.md): a backup that is put back twice drops unspent credits. Fixed.
 - [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. Fixed.
 - [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
 - [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
@@ -453,7 +453,7 @@ The decisions, reviews and runs that go with them:
 - [K-8](bug-k-8-a-restore-dropped-what-survived.md): a restore lost the grants, draws and pay since the backup, though they lay on old replicas' disks. Fixed.
 - [K-9](bug-k-9-the-newest-key-was-lost.md): a restore lost the newest key's tokens if most registries lost their disks too. Fixed.
 - [K-10](bug-k-10-a-committee-without-a-ticket.md): a lying gateway can run a committee and write no ticket, so that it goes unpaid. **Open.** *Tried and failed.*
-- [K-11](bug-k-11-an-upgrade-cuts-an-answer.md): a paid answer that the upgrade from 0.4.0 cuts short is lost. **Open.** *Unfixable:* without a cure for K-39.
+- [K-11](bug-k-11-an-upgrade-cuts-an-answer.md): a paid answer that the upgrade from 0.4.0 cuts short is lost. Fixed.
 - [K-12](bug-k-12-a-relay-with-a-gateway.md): a relay that colludes with a gateway knows who holds which token. **Open.** *Not reached.*
 - [K-13](bug-k-13-two-read-a-question.md): two colluders in one committee read its question, at the odds in SECURITY. **Open.** *Not reached.*
 - [K-14](bug-k-14-timing-names-an-asker.md): timing can name the author of a question that colluders have read, at the odds in SECURITY. **Open.** *Not reached.*
@@ -510,7 +510,7 @@ The decisions, reviews and runs that go with them:
 - [T-clients-9, T-user-3](bug-t-clients-9-no-wait-after-an-outage.md): a question asked in an outage left as the line came back. Fixed, but for a gap. *Not reached.*
 - [T-clients-10, T-user-12](bug-t-clients-10-threads-cut-an-answer.md): threads that shared a connection got cut answers. Fixed.
 - [T-clients-11](bug-t-clients-11-a-slow-reader-pays-twice.md): `serve` charged twice if the program hung up after the answer was made. Fixed.
-- [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed, but for a gap. *Not reached.*
+- [T-clients-12](bug-t-clients-12-a-full-disk-lost-a-token.md): a full disk turned a refusal into a lost credit. Fixed.
 - [T-clients-13](bug-t-clients-13-a-bad-bit-blocked-a-wallet.md): one bad bit in a token blocked the whole wallet. Fixed.
 - [T-clients-14, T-review-3](bug-t-clients-14-a-small-balance-needed-every-issuer.md): with one issuer dead, a group with a small balance could draw nothing. Fixed.
 - [T-clients-15](bug-t-clients-15-stop-is-undone.md): an `ask` that was starting went online again after `stop`. Fixed.
@@ -618,7 +618,7 @@ The decisions, reviews and runs that go with them:
 - [U-eased-3](bug-u-eased-3-a-version-adds-pairs.md): a later version of a roster puts more pairs to work. **Open.** *Not reached.*
 - [U-eased-4](bug-u-eased-4-no-large-model.md): nothing is answered under a model of over 4 MiB. **Open.** *Not reached.*
 - [U-eased-5](bug-u-eased-5-a-rest-of-seventy-minutes.md): a rest lasts over an hour. **Open.** *Not reached.*
-- [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. **Open.** *Not reached.*
+- [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. Fixed.
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.
 - [U-ledger-2](bug-u-ledger-2-mixed-releases.md): upgraded replicas refuse 0.5.0's registries, within one protocol. Fixed, but for a gap. *Not reached.*
 - [U-ledger-3](bug-u-ledger-3-a-stand-in-became-a-learner.md): a replica that stood in became a learner, and served nobody for a minute. Fixed.

@@ -33,3 +33,5 @@ The second still loses tokens. The third cures this bug, but shows a gateway a w
 
 **No order does better.** After two restores, any one of the 16 can be the only unspent token. A wallet that only offers tokens cannot tell that from all being spent until it has offered that one. So one that never loses a token shows all 16 when all are spent.
 That is a proof for today's messages alone. A private lookup might keep both promises, so this bug is *tried and failed*, and not unfixable.
+
+**Settled in 0.7.0.** The wallet still drops those tokens, but their credit [comes back](returning-unspent-credit.md) when the key is folded. Until then the group lacks it. `tests/client/test_lost_tokens.py` plays the same three uses, which now cost three credits. It replaces the expected failure.

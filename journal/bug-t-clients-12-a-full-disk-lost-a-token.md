@@ -17,3 +17,5 @@
 
 **If the disk takes no write at all,** the token now stays in the keyring for an hour, so a kill no longer loses it. Before, it was erased there first. This was tested with refused writes, and on no such file system.
 `test_a_token_outlives_its_agent_though_the_disk_takes_no_write_at_all`, in `tests/client/test_keepsakes.py`, fails without that. Its case of `stop`, which erases the keyring as a reboot does, is expected to fail.
+
+**Settled in 0.7.0.** After `stop` that token is still gone, but its credit [comes back](returning-unspent-credit.md) when the key is folded. `tests/client/test_lost_tokens.py` shows that, in place of the expected failure.

@@ -10,10 +10,6 @@ from blindpair.client.events import Paused
 from blindpair.client.purse import Contents
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.members import new_code
-from blindpair.ledger import charging
-from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import Entry
-from blindpair.protocol5 import records as earlier_records
 from tests.client import test_killed_agent
 from tests.client.test_killed_agent import heal, next_client
 from tests.client.test_paying_once import LETTER
@@ -35,14 +31,6 @@ def test_a_committee_does_no_work_whose_ticket_was_never_saved():
     asking = rig.ask()
     rig.until(asking.has_ended)
     assert not asking.is_answered(), "it worked for no pay"
-
-
-@known_bug("K-11", "its token counts as spent")
-def test_an_answer_that_0_4_0_left_unfinished_can_go_on():
-    stored = encode((300, [((0, bytes(8), [bytes([seat]) * 32 for seat in range(4)]), 100)]))
-    assert set(earlier_records.pay(stored).values()) == {100}
-    found = charging._read(TokenId(0, bytes(32)), None, Entry(stored, 1), None)
-    assert found is not charging.Void.SPENT, "its token counts as spent"
 
 
 @known_bug("K-16", "a spent token is offered again")

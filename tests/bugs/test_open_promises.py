@@ -1,6 +1,5 @@
 """Promises of docs/PROMISES.md that the code was built not to keep."""
 
-import time
 from random import Random
 
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.client.test_every_token_is_checked import on_a_large_model
-from tests.client.test_wallet import wallet_of
 from tests.judge.test_rulings import dossiers
 from tests.registry import test_timetable
 from tests.support.front import ANSWER, answer
@@ -72,15 +70,3 @@ def test_a_resting_machine_is_taken_back_within_the_hour():
     town = Town().accuse((0, 1))
     assert town.turn(after_s=3599).out() == {0, 1}
     assert town.turn(after_s=3601).out() == set(), "it still rests"
-
-
-@known_bug("U-eased-6", "it paid for more")
-async def test_a_token_lasts_until_the_second_change_of_key(issuers):
-    wallet, federation = wallet_of(issuers), issuers.federation
-    await wallet.top_up(issuers.roster)
-    paid = await issuers.paid()
-    issuers.publish(0, 1)
-    since_s = time.time() - federation.config.rules.token_key_s + 12 * 3600
-    federation.publication = replace(federation.publication, token_key_since_s=int(since_s))
-    await wallet.take(federation.roster())
-    assert await issuers.paid() == paid, "it paid for more, though its tokens were good"

@@ -17,7 +17,6 @@ from blindpair.client.wallet import Wallet
 from blindpair.net import clock
 from blindpair.net.member import background
 from tests.client.test_leaving import Line, ask_at
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
 
@@ -99,11 +98,8 @@ def test_a_write_that_the_keyring_refused_is_made_once_it_has_room(full_from_s):
     Line(OUTAGE_S).play(scene)
 
 
-@pytest.mark.parametrize(
-    "end", ["kill", pytest.param("stop", marks=known_bug("T-clients-12", "the token is lost"))]
-)
-async def test_a_token_outlives_its_agent_though_the_disk_takes_no_write_at_all(tmp_path, end):
-    """As a full disk does if it copies on every write. `stop` erases the keyring."""
+async def test_a_token_outlives_its_agent_though_the_disk_takes_no_write_at_all(tmp_path):
+    """As a full disk does if it copies on every write."""
     path, keyring = tmp_path / "wallet", Keyring()
     path.write_bytes(encode(Contents((mint(issuer_key()),))))
     credit = await (wallet := Wallet("code", mock.Mock(), path)).take(Rehearsal().roster)
@@ -113,8 +109,6 @@ async def test_a_token_outlives_its_agent_though_the_disk_takes_no_write_at_all(
     ):
         await Keepsakes(keyring).give_back(wallet, credit)
         await Keepsakes(keyring).refill(Wallet("code", mock.Mock(), path))
-    if end == "stop":
-        keyring.entries.clear()
     await Keepsakes(keyring).refill(Wallet("code", mock.Mock(), path))
     assert await Wallet("code", mock.Mock(), path).count() == 1, "the token is lost"
     assert not keyring.entries

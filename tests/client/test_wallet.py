@@ -19,9 +19,8 @@ from blindpair.client.wallet import OutOfCredit, Wallet
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.members import new_code
 from blindpair.net.http import Reply
-from blindpair.protocol.privacy_pass import Credit, Draw, TokenKey, keyring
+from blindpair.protocol.privacy_pass import Draw, TokenKey, keyring
 from tests.support.issuers import OPENING_CREDIT, Issuers, issuer_key
-from tests.support.known_bugs import known_bug
 from tests.support.tokens import mint
 
 TAKER = """
@@ -295,22 +294,6 @@ async def test_a_backup_shows_two_spent_tokens_at_most_and_loses_no_other(
             await wallet.note_spent(credit)
     assert len(set(shown) & set(used)) == min(spent, 2)
     assert {*shown, *used} == set(held)
-
-
-@known_bug("N-wallet-3", "6 unspent tokens were dropped")
-async def test_a_backup_that_is_put_back_twice_loses_no_token(
-    issuers: Issuers, tmp_path: Path
-) -> None:
-    await (wallet := wallet_of(issuers, tmp_path)).top_up(issuers.roster)
-    backup, held = (tmp_path / "wallet").read_bytes(), Purse(tmp_path / "wallet").read().credits
-    used: list[Credit] = []
-    for _ in range(3):
-        (tmp_path / "wallet").write_bytes(backup)
-        while (credit := await wallet.take(issuers.roster)) in used:
-            await wallet.note_spent(credit)
-        used.append(credit)
-    lost = set(held) - {*used, *Purse(tmp_path / "wallet").read().credits}
-    assert not lost, f"{len(lost)} unspent tokens were dropped"
 
 
 async def test_a_gateway_that_charges_what_it_refused_costs_no_other_token(

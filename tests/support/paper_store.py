@@ -1,4 +1,4 @@
-"""A store in one dictionary, with no replicas and no gate, for tests of the accounts' arithmetic."""
+"""A store in one dictionary, with no replicas and no gate, to test the accounts' arithmetic."""
 
 import asyncio
 import contextlib
