@@ -260,6 +260,7 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store, c
     *spent, short = (Book.made_up() for _ in range(crowd + 2))
     for book in spent[:crowd]:  # So the epoch looks crowded, and is read in 32 ranges, or in 256.
         book.id = TokenId(0, b"\0" + os.urandom(31))
+    await Accounts(store).draw("opening", 1, b"current", 1)
     await enter(store, *spent, current := Book.made_up(1))
     await write_batch(store, {short.id: short.use(0, 9, OTHERS)}, 0)
     await Accounts(store).raise_floor(1)
@@ -271,8 +272,8 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store, c
         assert await enter(store, spent[0], short, number=number) == [Void.EXPIRED] * 2
     with pytest.raises(TokenExpired):
         await Accounts(store).draw("opening", 1, b"late", 0)
-    assert (list(audit.tokens), audit.draws) == ([current.id], [])
-    assert (audit.drawn, audit.charged) == (5000, crowd + 3)
+    assert (list(audit.tokens), audit.draws) == ([current.id], [records.Transfer("opening", 1)])
+    assert (audit.drawn, audit.charged, audit.returned) == (5001, crowd + 3, 5000 - crowd - 2)
     assert audit.payouts == Counter(MEMBERS * (crowd + 2) * 300 + OTHERS * 9)
 
 
@@ -348,9 +349,11 @@ async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Stor
     """In the order of their keys, 10 comes before 9, and the key in use before both."""
     floor, current = 10**9, Book.made_up(10**9)
     books = (*map(Book.made_up, (0, 9, 10, floor - 1)), current)
+    for book in books[1:]:
+        await Accounts(store).draw("opening", 1, b"spent", book.id.epoch)
     await write_batch(store, {book.id: book.use() for book in books}, 0)
     await Accounts(store).draw("opening", 7, b"never spent", 500)
     await Accounts(store).raise_floor(floor)
     audit = await audit_when(store, lambda each: each.folded.folded_below == floor)
-    assert (list(audit.tokens), audit.draws) == ([current.id], [])
-    assert (audit.folded.charged, audit.folded.drawn) == (4, 5007)
+    assert (list(audit.tokens), audit.draws) == ([current.id], [records.Transfer("opening", 1)])
+    assert (audit.folded.charged, audit.folded.drawn, audit.returned) == (4, 5010, 5006)
