@@ -311,6 +311,7 @@ def test_an_amendment_voids_a_stolen_token_key_at_once(apart: Apart) -> None:
 
 
 def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apart: Apart) -> None:
+    wait_until(lambda: not _audit(apart).unspent)  # or a return could change the balances
     member = _new_member(apart)
     apart.office("backup", copy := apart.root / "backup")
     before, balances = _audit(apart), apart.office("balances")
