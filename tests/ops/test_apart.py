@@ -310,11 +310,16 @@ def test_an_amendment_voids_a_stolen_token_key_at_once(apart: Apart) -> None:
     assert stolen.isdisjoint(_publication(apart).token_keys)
 
 
+def _credit(audit: Audit) -> object:
+    """The voided keys may be folded at any moment, which returns what was unspent under them."""
+    groups = {name: (group.granted, group.drawn) for name, group in audit.groups.items()}
+    return groups, audit.returned + audit.unspent
+
+
 def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apart: Apart) -> None:
-    wait_until(lambda: not _audit(apart).unspent)  # or a return could change the balances
     member = _new_member(apart)
     apart.office("backup", copy := apart.root / "backup")
-    before, balances = _audit(apart), apart.office("balances")
+    before = _audit(apart)
     spent, keys = _ask(apart, member), _publication(apart).token_keys
     with pytest.raises(BadInput, match="only into a new ledger"):
         apart.office("restore", copy)
@@ -325,7 +330,7 @@ def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apar
     apart.office("restore", copy)
     after = _audit(apart)
     assert (after.charged, after.payouts) == (before.charged, before.payouts)
-    assert (after.violations(), apart.office("balances")) == ([], balances)
+    assert (after.violations(), _credit(after)) == ([], _credit(before))
 
     for group in GROUPS:
         apart.accept(group)
