@@ -1,19 +1,21 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
+# uv is five times as fast, but does not read pip's settings, where a mirror may be named.
+INSTALL_PINS := UV_DEFAULT_INDEX="$${PIP_INDEX_URL:-$$($(BIN)/pip config get global.index-url 2>/dev/null)}" \
+	$(BIN)/uv pip install --quiet --system-certs --python $(BIN)/python --compile-bytecode --no-deps --require-hashes
 KERNEL := $(wildcard blindpair/mpc/kernel/c/*.[ch])
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
-# A federation takes six cores as it starts, so one worker for every six. One more fills their idle time.
-WORKERS ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 6))')
-PYTEST = $(BIN)/pytest -n $$(($(WORKERS) + 1)) --filler
+# TESTS names some files, or gives pytest options: make test TESTS="tests/net -x".
+PYTEST := MAKEFLAGS= $(BIN)/pytest --cells
 
 # Unpacks a Debian package into a new folder and goes there. It needs no root and starts no service.
 APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install wheel demo develop peers bytecode test thorough lint format page pin
+.PHONY: install wheel demo develop peers bytecode test suite light thorough lint quiet-lint format page pin
 
 install: .venv/.package .tools/etcd
 
@@ -38,15 +40,23 @@ peers: develop .tools/routers .tools/kernel-checkers .tools/nginx .tools/promtoo
 bytecode: develop
 	$(BIN)/python -m compileall -q blindpair blindpair_lab
 
+# The installs run side by side, and then the linters beside the tests.
+test:
+	@$(MAKE) --no-print-directory --keep-going --jobs quiet-lint suite
+
 # The order of a set is a draw too (journal/the-same-draws-in-every-run.md).
-test: lint peers bytecode
-	PYTHONHASHSEED=0 $(PYTEST)
+suite: peers bytecode
+	PYTHONHASHSEED=0 $(PYTEST) $(TESTS)
+
+# Only the files that start no federation and no ledger.
+light: peers bytecode
+	PYTHONHASHSEED=0 $(PYTEST) --light $(TESTS)
 
 # The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what
 # those tests measure, such as the timing of journal/a-dealers-clock.md.
 thorough: lint peers bytecode
-	$(PYTEST) --thorough --new-draws
+	$(PYTEST) --thorough --new-draws $(TESTS)
 
 lint: develop $(WEB)
 	$(BIN)/ruff format --check
@@ -54,6 +64,10 @@ lint: develop $(WEB)
 	$(BIN)/lint-imports --no-logo
 	$(BIN)/mypy
 	cd web && $(NODE) node_modules/.bin/biome ci --error-on-warnings && $(NODE) node_modules/.bin/tsc
+
+# So that the tests' summary is the last word, unless a linter has something to say.
+quiet-lint: develop $(WEB)
+	@said=$$($(MAKE) lint 2>&1) || { echo "$$said"; exit 1; }
 
 format: develop $(WEB)
 	$(BIN)/ruff check --fix-only --quiet
@@ -65,9 +79,10 @@ page: develop $(WEB)
 	$(BIN)/python -m tests.web.vectors > web/test/vectors.json
 	$(BIN)/node web/build.ts blindpair/ops
 
-# Needs uv. The pins carry hashes and no addresses, so they install from any mirror.
-PIN := uv pip compile -q --universal --python-version 3.11 --generate-hashes --no-header --no-annotate
-pin:
+# The pins carry hashes and no addresses, so they install from any mirror.
+PIN := $(BIN)/uv pip compile -q --universal --python-version 3.11 --generate-hashes --no-header --no-annotate
+pin: $(BIN)/uv
+	$(PIN) requirements/uv.in -o requirements/uv.txt
 	$(PIN) pyproject.toml blindpair_lab/pyproject.toml requirements/build.in --no-emit-package blindpair -o requirements/run.txt
 	$(PIN) requirements/test.in -o requirements/test.txt
 
@@ -84,12 +99,17 @@ $(BIN)/pip:
 		|| { rm -rf .venv; echo "Install Python's venv (Debian: apt install python3-venv)."; exit 1; }
 	@rm -rf .venv/pip-package
 
-.venv/.run-requirements: requirements/run.txt | $(BIN)/pip
+$(BIN)/uv: requirements/uv.txt | $(BIN)/pip
 	$(INSTALL) --require-hashes -r $<
 	@touch $@
 
-.venv/.test-requirements: requirements/test.txt | $(BIN)/pip
-	$(INSTALL) --require-hashes -r $<
+.venv/.run-requirements: requirements/run.txt | $(BIN)/uv
+	$(INSTALL_PINS) -r $<
+	@touch $@
+
+# After the package, since two installers must not work on one environment at once.
+.venv/.test-requirements: requirements/test.txt | $(BIN)/uv .venv/.package
+	$(INSTALL_PINS) -r $<
 	@touch $@
 
 .venv/.package: .venv/.run-requirements pyproject.toml blindpair_lab/pyproject.toml $(KERNEL)
@@ -120,7 +140,7 @@ BROWSERS := chromium firefox-esr webkit2gtk-driver xvfb
 
 # Valgrind looks for secrets in the kernel's branches and addresses. QEMU runs its ARM path.
 CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aarch64-linux-gnu libc6-dev-arm64-cross)
-.tools/kernel-checkers:
+.tools/kernel-checkers: | .tools/browsers # apt installs one thing at a time
 	mkdir -p .tools
 	dpkg -s $(CHECKERS) >/dev/null 2>&1 \
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(CHECKERS) >/dev/null ) \
