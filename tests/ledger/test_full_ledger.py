@@ -123,7 +123,8 @@ async def test_stubs_change_no_total_and_go_with_their_key(ledger):
     old, recent = [issued(epoch) for epoch in (0, 0, 1)], issued()
     async with await ledger.empty_store() as store:
         await Accounts(store).grant("alder", 4, b"")
-        await Accounts(store).draw("alder", 4, b"", 0)
+        await Accounts(store).draw("alder", 3, b"", 0)
+        await Accounts(store).draw("alder", 1, b"", 1)
         charges = [await charge_long_ago(store, book) for book in old]
         await enter(store, recent)
         before = await take_audit(store)
