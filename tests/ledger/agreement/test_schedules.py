@@ -55,7 +55,7 @@ CAUGHT_BY = {
     "KeepsEveryBlock": ("duel", "bounded memory"),
     "IgnoresForks": ("three_bad_disks", "loud|validity"),
 }
-FIRST_SEEDS = {"TakesPrevotesForPrecommits": 0}  # to save time, where few seeds catch it
+FIRST_SEEDS = {"TakesPrevotesForPrecommits": 57}  # to save time, where few seeds catch it
 
 
 @pytest.mark.parametrize("fault", PLANTED)
