@@ -239,6 +239,7 @@ class Replica(Message):
     client: Address
     supervisor: Address
     peers: tuple[Address, Address]
+    key: Annotated[bytes, msgspec.Meta(max_length=32)] = b""  # Ed25519, for votes and receipts
 
 
 class Config(Message, cache_hash=True, dict=True):

@@ -1,0 +1,121 @@
+"""The ledger's receipt for a ticket, by which a committee knows that its work will be paid.
+
+With each reply to a gateway, a seat signs the root of a hash tree of the tickets that the call
+wrote or read. So one signature serves a whole batch, and a member needs only a short path.
+
+A member learns nothing of the token. The tree's depth is fixed and its filling secret, so neither
+does it learn how many others asked in that batch.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import Annotated
+
+from msgspec import Meta
+
+from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
+from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer, is_signed
+from blindpair.protocol.config import Config
+from blindpair.protocol.tickets import Entry, Members
+
+DEPTH = 10
+MOST_STAMPS = 2**DEPTH
+
+GOOD_FOR_S = 120
+"""Either side of the ticket's saving. So a member that remembers each `entry` for twice as long,
+and refuses a repeat, works once for one ticket."""
+
+_PURPOSE = "ledger said"
+
+
+class Stamp(Message):
+    """A leaf of the tree."""
+
+    work: Bytes32  # names a ticket's entry, with its committee and length
+    saved_at_s: Count  # the time of the block that wrote it
+
+
+class LedgerReceipt(Message):
+    entry: Bytes32  # its hash
+    length: Count  # the most output tokens that it pays for
+    saved_at_s: Count
+    path: Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
+    said: Bytes32  # the hash of all else that the seats signed with the root
+    signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
+
+
+def quorum(seats: int) -> int:
+    """Five of seven. Any two quorums share more seats than may lie."""
+    return 2 * seats // 3 + 1
+
+
+def stamp(entry: Entry, saved_at_s: int) -> Stamp:
+    return Stamp(_work(_name(entry), entry.ticket.members, entry.ticket.length), saved_at_s)
+
+
+class Tree:
+    """`secret` is one that only the seats and the gateway know, such as the call's name."""
+
+    def __init__(self, stamps: Sequence[Stamp], secret: bytes) -> None:
+        assert 0 < len(stamps) <= MOST_STAMPS
+        self._places = {each.work: (at, each.saved_at_s) for at, each in enumerate(stamps)}
+        self._levels, level = list[list[bytes]](), list(map(_leaf, stamps))
+        for depth in range(DEPTH):
+            if len(level) % 2:
+                level.append(digest("ledger filling", secret, bytes([depth])))
+            self._levels.append(level)
+            level = list(map(_node, level[::2], level[1::2]))
+        (self.root,) = level
+
+    def receipt(
+        self, entry: Entry, said: bytes, signatures: Mapping[bytes, bytes]
+    ) -> LedgerReceipt | None:
+        """For the gateway. None if the call neither wrote nor read that entry."""
+        if (place := self._places.get(stamp(entry, 0).work)) is None:
+            return None
+        at, saved_at_s = place
+        path = tuple(level[(at >> depth) ^ 1] for depth, level in enumerate(self._levels))
+        return LedgerReceipt(
+            _name(entry), entry.ticket.length, saved_at_s, path, said, dict(signatures)
+        )
+
+
+def sign_reply(seat: Signer, said: bytes, root: bytes) -> bytes:
+    """`root` is empty if the reply has no stamps."""
+    return seat.sign(_PURPOSE, said, root)
+
+
+def is_reply_signed(seat: bytes, signature: bytes, said: bytes, root: bytes) -> bool:
+    return is_signed(seat, signature, _PURPOSE, said, root)
+
+
+def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: float) -> bool:
+    """A member's check that a quorum of the seats have just saved a ticket for this committee.
+
+    It must also keep within the receipt's `length`, and run each `entry` only once.
+    """
+    if abs(now_s - receipt.saved_at_s) > GOOD_FOR_S:
+        return False
+    root = _leaf(Stamp(_work(receipt.entry, members, receipt.length), receipt.saved_at_s))
+    for sibling in receipt.path:
+        root = _node(root, sibling)
+    seats = {each.key for each in config.replicas} & receipt.signatures.keys()
+    signed = sum(is_reply_signed(key, receipt.signatures[key], receipt.said, root) for key in seats)
+    return signed >= quorum(len(config.replicas))
+
+
+def _name(entry: Entry) -> bytes:
+    return digest("ledger entry", encode(entry))
+
+
+def _work(entry: bytes, members: Members, length: int) -> bytes:
+    return digest("ledger work", entry, encode((members, length)))
+
+
+def _leaf(stamp: Stamp) -> bytes:
+    return digest("ledger leaf", encode(stamp))
+
+
+def _node(one: bytes, other: bytes) -> bytes:
+    """In sorted order, so that a path does not show its leaf's place."""
+    return digest("ledger node", *sorted((one, other)))
