@@ -11,7 +11,7 @@ import os
 from collections.abc import Callable, Collection
 from typing import Annotated, Protocol, Self
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault, Unavailable
@@ -41,7 +41,6 @@ Number = Annotated[int, Meta(ge=0, le=2**62)]  # a height, a revision or a versi
 Key = Annotated[str, Meta(min_length=1, max_length=MAX_KEY_BYTES, pattern=r"\A[\x00-\x7f]*\Z")]
 _Place = Annotated[bytes, Meta(max_length=MAX_KEY_BYTES + 1)]  # in the order of keys
 _IN_A_PART = Meta(max_length=2048)
-_WATCHED = Meta(max_length=64)
 
 
 def payload(stored: bytes) -> bytes:
@@ -49,12 +48,15 @@ def payload(stored: bytes) -> bytes:
 
 
 class Part(Message):
-    """One transaction of a batch. It writes only if all its comparisons hold."""
+    """One transaction of a batch. It writes only if the keys have those `versions` and `values`.
 
-    versions: Annotated[dict[Key, Number], _IN_A_PART] = {}  # compared
-    values: Annotated[dict[Key, bytes], _IN_A_PART] = {}  # compared
-    reads: Annotated[list[Key], _IN_A_PART] = []  # They are answered unless it has written.
-    writes: Annotated[dict[Key, bytes | None], _IN_A_PART] = {}  # None deletes.
+    Writing None deletes. Its `reads` are answered unless it has written.
+    """
+
+    versions: Annotated[dict[Key, Number], _IN_A_PART] = field(default_factory=dict)
+    values: Annotated[dict[Key, bytes], _IN_A_PART] = field(default_factory=dict)
+    reads: Annotated[list[Key], _IN_A_PART] = field(default_factory=list)
+    writes: Annotated[dict[Key, bytes | None], _IN_A_PART] = field(default_factory=dict)
 
 
 class Batch(Message, tag="batch"):
@@ -88,8 +90,8 @@ class Watch(Message, tag="watch"):
     """
 
     after: Number
-    keys: Annotated[tuple[Key, ...], _WATCHED] = ()
-    prefixes: Annotated[tuple[Key, ...], _WATCHED] = ()
+    keys: Annotated[tuple[Key, ...], Meta(max_length=64)] = ()
+    prefixes: Annotated[tuple[Key, ...], Meta(max_length=8)] = ()
 
     def covers(self, changed: Collection[str]) -> bool:
         return any(key in self.keys or key.startswith(self.prefixes) for key in changed)
@@ -133,14 +135,14 @@ class Outcome(Message):
     """Of one part. A repeated call is told what held the first time, and gets no `rows`."""
 
     holds: bool
-    rows: Annotated[list[Row | None], _IN_A_PART] = []
+    rows: Annotated[list[Row | None], _IN_A_PART] = field(default_factory=list)
 
 
 class Outcomes(Message, tag="outcomes"):
     """`stamps` are of the tickets that a gateway wrote or read: see `protocol/receipts.py`."""
 
     parts: Annotated[list[Outcome], Meta(max_length=MAX_BATCH_PARTS)]
-    stamps: Annotated[list[Stamp], Meta(max_length=MOST_STAMPS)] = []
+    stamps: Annotated[list[Stamp], Meta(max_length=MOST_STAMPS)] = field(default_factory=list)
 
 
 class Page(Message, tag="page"):

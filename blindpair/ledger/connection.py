@@ -11,15 +11,15 @@ import grpc
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger.calls import CALL_TIMEOUT_S as CALL_TIMEOUT_S
+from blindpair.ledger.calls import MAX_REPLY_BYTES
+from blindpair.ledger.calls import PATIENCE_S as PATIENCE_S
+from blindpair.ledger.calls import Full as Full
 from blindpair.ledger.credentials import Credentials, Holder, replica_name
 from blindpair.ledger.seals import SavedSeats, SealedChannel
 
 GATE_SERVICE = "blindpair.Gate"  # calls that are not etcd's
 MAX_REQUEST_BYTES = 8 << 20
-MAX_REPLY_BYTES = 64 << 20
-CALL_TIMEOUT_S = 1.0
-# Long enough for an election, and for one call lost on each side of it.
-PATIENCE_S = 5.0
 HASH_TIMEOUT_S = 120.0  # etcd reads its whole database
 _RETRY_PAUSE_S = 0.05
 FULL = grpc.StatusCode.ABORTED  # gRPC itself never gives this one, unlike RESOURCE_EXHAUSTED.
@@ -41,13 +41,6 @@ _CHANNEL_OPTIONS = (
     ("grpc.keepalive_timeout_ms", 3000),
     ("grpc.http2.ping_timeout_ms", 3000),
 )
-
-
-class Full(Unavailable):
-    """The call has a write that `room.py` does not allow."""
-
-    def __str__(self) -> str:
-        return "the ledger is full"
 
 
 class Services:

@@ -99,7 +99,7 @@ def replica_name(address: str) -> str:
 @functools.lru_cache(maxsize=1024)
 def holder_of(certificate: bytes) -> Holder:
     """From DER or PEM. The office's signature must have been checked."""
-    loaded = _load_certificate(certificate)
+    loaded = load_certificate(certificate)
     found = map(loaded.subject.get_attributes_for_oid, _HOLDER_FIELDS)
     role, group = (str(each[0].value) if each else "" for each in found)
     if Holder(role, group) == OFFICE:
@@ -117,7 +117,7 @@ def holder_of(certificate: bytes) -> Holder:
 def name_of(certificate: bytes) -> str:
     """It follows the key, so it tells one machine from another, and outlasts a restore."""
     layout = serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
-    key = _load_certificate(certificate).public_key().public_bytes(*layout)
+    key = load_certificate(certificate).public_key().public_bytes(*layout)
     return digest("ledger key", key).hex()
 
 
@@ -125,7 +125,7 @@ def signer_of(certificate: bytes, signature: bytes, message: bytes) -> Holder:
     """The certificate may come from anybody. So its holder counts only if a configuration names
     it, which the office's never is."""
     with contextlib.suppress(InvalidSignature, *_MALFORMED):
-        key = _load_certificate(certificate).public_key()
+        key = load_certificate(certificate).public_key()
         if isinstance(key, ec.EllipticCurvePublicKey):
             key.verify(signature, message, _ECDSA)
             return holder_of(certificate)
@@ -253,7 +253,7 @@ class _Root:
         return x509.CertificateBuilder(self._name, subject, key, serial_number, *validity)
 
 
-def _load_certificate(data: bytes) -> x509.Certificate:
+def load_certificate(data: bytes) -> x509.Certificate:
     if data.startswith(b"-----"):
         return x509.load_pem_x509_certificate(data)
     return x509.load_der_x509_certificate(data)

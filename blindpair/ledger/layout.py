@@ -6,7 +6,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from blindpair.ledger import records, stubs
-from blindpair.ledger.connection import MAX_REPLY_BYTES
+from blindpair.ledger.calls import MAX_REPLY_BYTES
 from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.protocol.rotation import BALLOTS
 

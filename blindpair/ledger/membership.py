@@ -12,26 +12,20 @@ from pathlib import Path
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.ledger.calls import Proof as Proof
 from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import CONFIG_FILE as CONFIG_FILE
 from blindpair.ledger.credentials import OFFICE, Holder, holders
 from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import read_config
-from blindpair.protocol.amendments import Chain, open_chain
+from blindpair.protocol.amendments import open_chain
 from blindpair.protocol.config import Config
 from blindpair.protocol.config import Replica as Seat
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Certificate, Roster, check_certificate
+from blindpair.protocol.roster import Roster, check_certificate
 
 _SIGNED_FILE = "signed-configs"  # later ones
 _INFORM_EVERY_S = 1.0
-
-
-class Proof(Message):
-    """That a configuration is signed and, with a certificate of one of its rosters, in force."""
-
-    chain: Chain
-    certificate: Certificate | None
 
 
 class Versions(Message):

@@ -15,7 +15,7 @@ from functools import partial
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.ledger import layout, records
-from blindpair.ledger.shapes import Part
+from blindpair.ledger.calls import Part
 from blindpair.ledger.store import Store, Transaction, payload, slices
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, decode_signed_roster

@@ -1,4 +1,4 @@
-"""What each role may read and write in the ledger. `replica/gate.py` enforces it.
+"""What each role may read and write in the ledger. etcd's gate and the books enforce it.
 
 etcd has roles of its own, but 3.4.23 does not apply them inside a nested transaction, so any client
 could still read everything (GHSA-rfx7-8w68-q57q).
@@ -10,16 +10,15 @@ A refusal fails a whole batch, which its sender repeats. So every rule here is o
 writers keep, and the simulator holds them to it. Tokens' records are for `vetting.py`.
 """
 
-import time
 from collections import Counter
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import codes, dated, layout, records, shapes, stubs
+from blindpair.ledger import codes, dated, layout, records, stubs
+from blindpair.ledger.calls import ABSENT, NO_KEY, Listing, Part, Watch, payload
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.layout import Kind, Owner
-from blindpair.ledger.shapes import Part
-from blindpair.ledger.store import ABSENT, NO_KEY, payload
 from blindpair.protocol.rotation import BALLOTS
 
 _KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
@@ -54,11 +53,9 @@ def check_reseating(caller: Caller, _request: object) -> None:
     _require(caller.holder.role == "ledger", "only a replica may change etcd's members")
 
 
-def check_listing(caller: Caller, request: Any) -> None:
-    """It lowers the page's limit to what is sure to fit in a reply."""
-    shapes.check_listing(request)
-    first: str = request.key.decode("latin-1")
-    end: str = request.range_end.decode("latin-1")
+def check_listing(caller: Caller, listing: Listing) -> int | None:
+    """Returns how many rows are sure to fit in a reply, if they are all of one kind."""
+    first, end = listing.first.decode("latin-1"), listing.end.decode("latin-1")
 
     def is_within(prefix: str) -> bool:
         """If both ends of a range begin with a prefix, so does every key between them."""
@@ -67,34 +64,47 @@ def check_listing(caller: Caller, request: Any) -> None:
     role = caller.holder.role
     _require(role in _KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
     # To filter, etcd first loads all of the range.
-    _require(
-        is_within(layout.CODE_HASHES) or not request.min_mod_revision, "only codes are filtered"
-    )
+    _require(is_within(layout.CODE_HASHES) or not listing.least_version, "only codes are filtered")
     if kind := next((kind for kind in layout.KINDS if is_within(kind.prefix)), None):
         are_many = role in _KEEPERS and kind.is_unbounded  # Each of those is small.
         most_bytes = layout.MOST_READ_BYTES if are_many else _LISTED_BYTES
-        most = max(1, most_bytes // kind.most_bytes)
-        request.limit = request.limit if 0 < request.limit < most else most
+        return max(1, most_bytes // kind.most_bytes)
+    return None
 
 
-def check_batch(caller: Caller, request: Any) -> list[Part]:
-    """Returns its transactions, or none if the caller may do as it likes."""
-    parts, role = shapes.read_batch(request), caller.holder.role
-    if role == "ledger":  # It would gain nothing by a gate: its own etcd has the log.
-        return []
-    # etcd loads the value to compare even a version.
+def check_watch(caller: Caller, watch: Watch) -> None:
+    """A caller may watch what it may read, but no range that is long to look through."""
+    role, few = caller.holder.role, tuple(it.prefix for it in layout.KINDS if not it.is_unbounded)
+    _require(all(_may_get(role, key) for key in watch.keys), "this role may not read that key")
+    for prefix in watch.prefixes:
+        check_listing(caller, Listing(prefix.encode(), prefix.encode()))
+        _require(prefix.startswith(few), "those keys are too many to watch")
+
+
+def check_batch(caller: Caller, parts: Sequence[Part], now_s: float) -> bool:
+    """False if the caller may do as it likes. Otherwise its records are still to be vetted."""
+    # etcd tests all of a batch's comparisons first, so they say nothing of a second write.
+    written, role = [key for part in parts for key in part.writes], caller.holder.role
+    _require(len(set(written)) == len(written), "a batch writes one key twice")
+    if role == "ledger":  # Its own etcd has the log. The books let it write nothing.
+        return False
+    check_size(parts)
+    if role == "office" and caller.is_ledger_new:  # It may be restoring a backup.
+        return False
+    for part in parts:
+        _check_part(caller, part, now_s)
+    return True
+
+
+def check_size(parts: Sequence[Part]) -> None:
+    """A value is loaded to compare even its version."""
     read_bytes = sum(layout.most_bytes({*part.reads, *part.versions}) for part in parts)
     _require(read_bytes <= layout.MOST_READ_BYTES, "a batch may read too much")
     for part in parts:
         _require(len(set(part.reads)) == len(part.reads), "a transaction reads one key twice")
-    if role == "office" and caller.is_ledger_new:  # It may be restoring a backup.
-        return []
-    for part in parts:
-        _check_part(caller, part)
-    return parts
 
 
-def _check_part(caller: Caller, part: Part) -> None:
+def _check_part(caller: Caller, part: Part, now_s: float) -> None:
     role = caller.holder.role
     _require(part.values.keys() <= part.versions.keys(), "a value is compared with its version")
     # Whether a comparison holds tells of its key too.
@@ -108,7 +118,7 @@ def _check_part(caller: Caller, part: Part) -> None:
             raise PeerFault("only a replica may delete")
         _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
         if kind.held_s:
-            _check_date(kind, _before(part, key), payload(value))
+            _check_date(kind, _before(part, key), payload(value), now_s)
         if kind.prefix == records.TOKENS:
             _before(part, records.FLOOR)  # `vetting.py` relies on these being compared.
             if _before(part, key) is None:
@@ -135,9 +145,9 @@ def _is_callers(caller: Caller, kind: Kind, key: str) -> bool:
     return layout.owner_of(key) == name
 
 
-def _check_date(kind: Kind, old: bytes | None, new: bytes) -> None:
+def _check_date(kind: Kind, old: bytes | None, new: bytes, now_s: float) -> None:
     date_s = dated.date_of(new)
-    _require(abs(date_s - time.time()) <= dated.SLACK_S, "the value is not dated by our clock")
+    _require(abs(date_s - now_s) <= dated.SLACK_S, "the value is not dated by our clock")
     is_free = old is None or date_s >= dated.date_of(old) + kind.held_s
     _require(is_free, "that value may not be replaced yet")
 

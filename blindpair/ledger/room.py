@@ -1,19 +1,19 @@
-"""Which writes a full ledger refuses. The gate enforces it, and a store sends the rest again."""
+"""Which writes a full ledger refuses. It refuses their batch, and a store sends the rest again."""
 
 import contextlib
-from collections.abc import Mapping
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout, records
+from blindpair.ledger.calls import Part, payload
 from blindpair.protocol.tickets import decode_record
 
 
-def needs_room(versions: Mapping[str, int], writes: Mapping[str, bytes | None]) -> bool:
+def needs_room(part: Part) -> bool:
     """A new charge, draw, grant or code does. A later ticket or a revocation never does."""
-    return any(
-        value and not versions.get(key) and _is_unbounded(key) and not _follows_stub(key, value)
-        for key, value in writes.items()
+    new = (
+        (key, payload(it)) for key, it in part.writes.items() if it and not part.versions.get(key)
     )
+    return any(value and _is_unbounded(key) and not _follows_stub(key, value) for key, value in new)
 
 
 def _is_unbounded(key: str) -> bool:

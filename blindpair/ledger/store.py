@@ -8,41 +8,52 @@ import asyncio
 import contextlib
 import copy
 import os
-import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple, Self, TypeVar
+from typing import NamedTuple, Protocol, Self, TypeVar
 
 import msgspec
-from aetcd import rpc
+from msgspec.structs import replace
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.ledger import layout
-from blindpair.ledger.connection import (
+from blindpair.ledger.calls import ABSENT as ABSENT
+from blindpair.ledger.calls import (
+    ATTEMPT_ID_BYTES,
     CALL_TIMEOUT_S,
+    MAX_BATCH_PARTS,
+    NO_KEY,
     PATIENCE_S,
+    Batch,
+    Denied,
     Full,
-    Replica,
-    Rotation,
-    through_log,
+    Line,
+    Listing,
+    Outcome,
+    Outcomes,
+    Page,
+    Part,
+    Request,
+    Row,
+    Watch,
+    Watched,
 )
-from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.calls import payload as payload
+from blindpair.ledger.connection import Replica
+from blindpair.ledger.etcd_line import EtcdLine
 from blindpair.ledger.room import needs_room
 
 T = TypeVar("T")
 
-NO_KEY = "/"  # Any role may read it, to learn the revision.
-ABSENT = 0  # The version of a key that does not exist.
-
 _SLICE_KEYS = 100  # Many more writes in one transaction would stall every other.
 _SLICE_BYTES = 1 << 17  # An office may be on a home line.
-_ATTEMPT_ID_BYTES = 8
 _PAGE_KEYS = 1000
 _MAX_CONFLICTS = 32
-_MAX_BATCH = 1024
 _MAX_BATCH_BYTES = 1 << 20
 _MAX_WAITING = 8192
+_WATCH_S = 10.0
 
 
 class StoreSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,9 +78,6 @@ class Change:
     before: Mapping[str, bytes] = field(default_factory=dict, repr=False)
 
 
-_NO_CHANGE = Change({}, {})
-
-
 class Contested(Unavailable):
     """Others kept changing what a transaction had read."""
 
@@ -81,28 +89,29 @@ class Overtaken(Unavailable):
 class Store:
     """Create it inside the event loop, and use it as `async with`."""
 
-    def __init__(self, settings: StoreSettings, seats: Sequence[str] = ()) -> None:
+    def __init__(
+        self, settings: StoreSettings, seats: Sequence[str] = (), line: Line | None = None
+    ) -> None:
         """`seats` are the replicas' addresses in the configuration, if we dial them at others."""
-        credentials = Credentials(settings.credentials)
-        self.name = credentials.name()  # It ends the keys that are this machine's alone.
-        places = zip(settings.replicas, seats or settings.replicas, strict=True)
-        self.replicas = [Replica(address, credentials, seat) for address, seat in places]
-        self._rotation = Rotation(self.replicas, secrets.randbelow(len(self.replicas)))
-        self._batcher = _Batcher(self._rotation)
+        self.replicas: list[Replica] = []
+        if line is None:
+            line = etcd = EtcdLine(settings.replicas, settings.credentials, seats)
+            self.replicas = etcd.replicas
+        self.name = line.name  # It ends the keys that are this machine's alone.
+        self._line, self._batcher = line, _Batcher(line)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         self._batcher.close()
-        for replica in self.replicas:
-            await replica.close()
+        await self._line.close()
 
     @contextlib.contextmanager
     def lane(self, timeout_s: float = CALL_TIMEOUT_S) -> Iterator[Self]:
         """The same store, for calls that must not queue behind any others, or need longer tries."""
         lane = copy.copy(self)
-        lane._batcher = _Batcher(self._rotation, timeout_s)
+        lane._batcher = _Batcher(self._line, timeout_s)
         try:
             yield lane
         finally:
@@ -112,15 +121,27 @@ class Store:
         return (await self.get_together([key]))[0]
 
     async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]:
-        request = rpc.TxnRequest(success=map(_read, keys))
-        reply, _ = await self._batcher.submit(request, reads=keys)
-        return [next(map(_entry, each.response_range.kvs), None) for each in reply.responses]
+        outcome, _ = await self._batcher.submit(Part(reads=[*keys]))
+        return [entry_of(row) if row else None for row in outcome.rows]
 
     async def revision(self) -> int:
         """A point in history that includes every write acknowledged so far."""
-        request = rpc.TxnRequest(success=[_read(NO_KEY)])
-        reply, _ = await self._batcher.submit(request)
-        return int(reply.responses[0].response_range.header.revision)
+        (found,) = await self.get_together([NO_KEY])
+        return found.version if found else ABSENT
+
+    async def watch(
+        self,
+        after: int,
+        keys: Sequence[str] = (),
+        prefixes: Sequence[str] = (),
+        timeout_s: float = _WATCH_S,
+    ) -> bool:
+        """Wait until one of these may have changed since revision `after`. False on a timeout.
+
+        To miss nothing, take the revision, then read, and then watch.
+        """
+        watch = Watch(after, tuple(keys), tuple(prefixes))
+        return (await _ask(self._line, watch, Watched, timeout_s))[0].has_changed
 
     async def list(
         self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S
@@ -142,40 +163,29 @@ class Store:
         etcd walks all that is left of the range for each page, and holds up writes meanwhile. So
         keep a range to some tens of thousands of keys.
         """
-        request = rpc.RangeRequest(
-            key=first,
-            range_end=end,
-            revision=revision,
-            serializable=True,  # History never changes, so any replica that has it may answer.
-            limit=_PAGE_KEYS,
-            min_mod_revision=least_version,
-        )
-        entries: dict[str, Entry] = {}
-        while True:
-            page, _ = await self._rotation.call(
-                lambda each: each.keys.Range, request, page_timeout_s
-            )
-            # Only a replica can get any other key past the gate.
-            pairs = (pair for pair in page.kvs if pair.key.isascii())
-            entries.update((pair.key.decode(), _entry(pair)) for pair in pairs)
-            if not page.more:
-                return entries
-            request.key = page.kvs[-1].key + b"\0"
+        listing = Listing(first, end, revision, _PAGE_KEYS, least_version)
+        pages = self._pages(listing, page_timeout_s)
+        return {key: entry_of(row) async for page in pages for key, row in page.rows.items()}
 
     async def first_key(self, first: bytes, end: bytes, timeout_s: float) -> bytes | None:
         """From `first` up to `end`, without it. etcd walks all of that range even so."""
-        revision = await self.revision()
-        request = rpc.RangeRequest(
-            key=first, range_end=end, revision=revision, serializable=True, limit=1
-        )
-        page, _ = await self._rotation.call(lambda each: each.keys.Range, request, timeout_s)
-        return bytes(page.kvs[0].key) if page.kvs else None
+        async for page in self._pages(Listing(first, end, await self.revision(), 1), timeout_s):
+            if page.rows:
+                return min(page.rows).encode()
+        return None
 
     async def count(self, first: bytes, end: bytes, timeout_s: float) -> int:
         """Likewise. It may be stale, so it serves only to plan a reading."""
-        request = rpc.RangeRequest(key=first, range_end=end, serializable=True, count_only=True)
-        page, _ = await self._rotation.call(lambda each: each.keys.Range, request, timeout_s)
-        return int(page.count)
+        pages = self._pages(Listing(first, end, is_count=True), timeout_s)
+        return sum([page.count async for page in pages])
+
+    async def _pages(self, listing: Listing, timeout_s: float) -> AsyncIterator[Page]:
+        while True:
+            page, _ = await _ask(self._line, listing, Page, timeout_s)
+            yield page
+            if page.rest is None:
+                return
+            listing = replace(listing, first=page.rest)
 
     async def compare_and_set(self, key: str, version: int, value: bytes | None) -> bool:
         return await self.commit(Change({key: version}, {key: value}))
@@ -186,10 +196,9 @@ class Store:
 
     async def commit(self, change: Change) -> bool:
         """True if the change was applied, False if it certainly was not."""
-        attempt_id = os.urandom(_ATTEMPT_ID_BYTES)
-        request = _transaction(change, attempt_id)
-        reply, repeated = await self._batcher.submit(request, change.expect, change)
-        if reply.succeeded or _bears(reply, attempt_id):
+        attempt_id = os.urandom(ATTEMPT_ID_BYTES)
+        outcome, repeated = await self._batcher.submit(part_of(change, attempt_id))
+        if outcome.holds or _bears(outcome, attempt_id):
             return True
         if repeated:
             raise Overtaken("the ledger did not say whether a write was saved")
@@ -236,10 +245,14 @@ class Store:
         return answers.index(True) if any(answers) else None
 
 
+class Reader(Protocol):
+    async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]: ...
+
+
 class Transaction:
     """Put what is to be written in `write`. It commits only if all that was read is unchanged."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Reader) -> None:
         self._store = store
         self._seen: dict[str, Entry | None] = {}
         self.expect: dict[str, int] = {}
@@ -263,10 +276,8 @@ class Transaction:
 
 
 class _Call(NamedTuple):
-    transaction: Any
-    reads: Collection[str]
-    change: Change
-    reply: asyncio.Future[tuple[Any, bool]]
+    part: Part
+    reply: asyncio.Future[tuple[Outcome, bool]]
 
 
 class _Batcher:
@@ -275,18 +286,16 @@ class _Batcher:
     It keeps one batch in flight. Whatever arrives meanwhile goes next.
     """
 
-    def __init__(self, rotation: Rotation, timeout_s: float = CALL_TIMEOUT_S) -> None:
-        self._rotation, self._timeout_s = rotation, timeout_s
+    def __init__(self, line: Line, timeout_s: float = CALL_TIMEOUT_S) -> None:
+        self._line, self._timeout_s = line, timeout_s
         self._waiting: deque[_Call] = deque()
         self._sender: asyncio.Task[None] | None = None
 
-    async def submit(
-        self, transaction: Any, reads: Collection[str] = (), change: Change = _NO_CHANGE
-    ) -> tuple[Any, bool]:
+    async def submit(self, part: Part) -> tuple[Outcome, bool]:
         """The transaction's own reply, and whether it had to be sent more than once."""
         if len(self._waiting) >= _MAX_WAITING:
             raise Unavailable("too many calls are waiting for the ledger")
-        call = _Call(transaction, reads, change, asyncio.get_running_loop().create_future())
+        call = _Call(part, asyncio.get_running_loop().create_future())
         self._waiting.append(call)
         if self._sender is None or self._sender.done():
             self._sender = asyncio.create_task(self._drain())
@@ -303,21 +312,27 @@ class _Batcher:
 
     async def _drain(self) -> None:
         while batch := self._take_batch():
-            with contextlib.suppress(Unavailable):  # Each caller's own deadline has passed by then.
+            try:
                 try:
                     await self._send(batch, is_repeat=False)
                 except Full:
                     if rest := _refuse_new_records(batch):
                         await self._send(rest, is_repeat=True)
+            except Denied as denial:
+                for call in batch:
+                    if not call.reply.done():
+                        call.reply.set_exception(denial)
+            except Unavailable:  # Each caller's own deadline has passed by then.
+                pass
 
     async def _send(self, batch: Sequence[_Call], *, is_repeat: bool) -> None:
-        request = through_log([call.transaction for call in batch])
-        reply, repeated = await self._rotation.call(
-            lambda each: each.keys.Txn, request, self._timeout_s
-        )
-        for call, response in zip(batch, reply.responses, strict=True):
-            if not call.reply.done():
-                call.reply.set_result((response.response_txn, repeated or is_repeat))
+        request = Batch([call.part for call in batch])
+        reply, repeated = await _ask(self._line, request, Outcomes, self._timeout_s)
+        for call, outcome in zip(batch, reply.parts, strict=True):
+            if call.part.reads and not (call.part.writes or outcome.rows):  # See `Outcome`.
+                self._waiting.append(call)
+            elif not call.reply.done():
+                call.reply.set_result((outcome, repeated or is_repeat))
 
     def _take_batch(self) -> list[_Call]:
         """Take calls from the front, up to the first that depends on an earlier one.
@@ -328,10 +343,10 @@ class _Batcher:
         batch: list[_Call] = []
         written: set[str] = set()
         size_bytes = read_bytes = 0
-        while self._waiting and len(batch) < _MAX_BATCH:
+        while self._waiting and len(batch) < MAX_BATCH_PARTS:
             call = self._waiting[0]
-            size_bytes += call.transaction.ByteSize()
-            touched = {*call.reads, *call.change.write}
+            size_bytes += len(encode(call.part))
+            touched = {*call.part.reads, *call.part.versions, *call.part.writes}
             is_independent = written.isdisjoint(touched)
             read_bytes += layout.most_bytes({NO_KEY, *touched})
             is_too_large = size_bytes > _MAX_BATCH_BYTES or read_bytes > layout.MOST_READ_BYTES
@@ -339,14 +354,21 @@ class _Batcher:
                 break
             if not self._waiting.popleft().reply.done():
                 batch.append(call)
-                written.update(call.change.write)
+                written.update(call.part.writes)
         return batch
+
+
+async def _ask(line: Line, request: Request, kind: type[T], timeout_s: float) -> tuple[T, bool]:
+    reply, repeated = await line.call(request, timeout_s)
+    if not isinstance(reply, kind):
+        raise Unavailable("the ledger's reply does not fit the request")
+    return reply, repeated
 
 
 def _refuse_new_records(batch: Sequence[_Call]) -> list[_Call]:
     """Returns the calls that a full ledger takes."""
     for call in batch:
-        if not call.reply.done() and needs_room(call.change.expect, call.change.write):
+        if not call.reply.done() and needs_room(call.part):
             call.reply.set_exception(Full())
     return [call for call in batch if not call.reply.done()]
 
@@ -369,44 +391,16 @@ def span_of(prefix: str) -> tuple[bytes, bytes]:
     return prefix.encode() or b"\0", prefix.encode() + b"\xff"
 
 
-def _transaction(change: Change, attempt_id: bytes) -> Any:
-    return rpc.TxnRequest(
-        compare=[
-            *(_has_version(key, version) for key, version in change.expect.items()),
-            *(_has_value(key, stored) for key, stored in change.before.items()),
-        ],
-        success=[_write(key, value, attempt_id) for key, value in change.write.items()],
-        failure=[_read(key) for key, value in change.write.items() if value is not None],
-    )
+def part_of(change: Change, attempt_id: bytes) -> Part:
+    writes = {key: it if it is None else attempt_id + it for key, it in change.write.items()}
+    written = [key for key, stored in writes.items() if stored is not None]
+    return Part(dict(change.expect), dict(change.before), written, writes)
 
 
-def _has_version(key: str, version: int) -> Any:
-    return rpc.Compare(key=key.encode(), target=rpc.Compare.MOD, mod_revision=version)
-
-
-def _has_value(key: str, stored: bytes) -> Any:
-    return rpc.Compare(key=key.encode(), target=rpc.Compare.VALUE, value=stored)
-
-
-def _read(key: str) -> Any:
-    return rpc.RequestOp(request_range=rpc.RangeRequest(key=key.encode()))
-
-
-def _write(key: str, value: bytes | None, attempt_id: bytes) -> Any:
-    if value is None:
-        return rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key.encode()))
-    return rpc.RequestOp(request_put=rpc.PutRequest(key=key.encode(), value=attempt_id + value))
-
-
-def _bears(reply: Any, attempt_id: bytes) -> bool:
+def _bears(outcome: Outcome, attempt_id: bytes) -> bool:
     """Whether the conditions failed only because an earlier try of this very change applied."""
-    pairs = (pair for response in reply.responses for pair in response.response_range.kvs)
-    return any(pair.value.startswith(attempt_id) for pair in pairs)
+    return any(row and row.stored.startswith(attempt_id) for row in outcome.rows)
 
 
-def _entry(pair: Any) -> Entry:
-    return Entry(payload(stored := pair.value), pair.mod_revision, stored)
-
-
-def payload(stored: bytes) -> bytes:
-    return stored[_ATTEMPT_ID_BYTES:]
+def entry_of(row: Row) -> Entry:
+    return Entry(payload(row.stored), row.version, row.stored)

@@ -1,93 +1,52 @@
-"""The gate's check of tokens' records, so that a gateway can write only what a holder has signed.
+"""The check of tokens' records, so that a gateway can write only what a holder has signed.
 
 An honest gateway can send a record that fails, as when its token key has just left the roster. It
 repeats a batch that is refused, so that one token would hold up all the others for good. Instead,
-the transaction with that record is changed into one that cannot apply, and the rest go ahead.
+the transaction with that record fails as if a comparison had, and the rest go ahead.
 """
 
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
-
-from aetcd import rpc
+from collections.abc import Mapping
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, ClientFault, PeerFault
-from blindpair.ledger import layout, records, stubs
+from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.ledger import records, stubs
+from blindpair.ledger.calls import Part, payload
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.shapes import Part
-from blindpair.ledger.store import NO_KEY, payload, span_of
-from blindpair.protocol.config import Config
 from blindpair.protocol.privacy_pass import TokenKey, keyring
-from blindpair.protocol.roster import Publication, Roster, decode_signed_roster
+from blindpair.protocol.roster import Publication
 from blindpair.protocol.tickets import Record, Stub, decode_record, follows
 
-Look = Callable[[Any], Awaitable[Sequence[Any]]]
-"""Takes a `RangeRequest` to this replica's own etcd, and returns the pairs found."""
+Keys = Mapping[tuple[int, bytes], TokenKey]
+"""The token keys that the registries have published, by their numbers and ids."""
 
 
-class TokenKeys:
-    """The token keys that the registries have published, by their numbers.
+class UnknownKey(ClientFault):
+    """A later roster may have it."""
 
-    A replica follows no roster. But each registry leaves one in the ledger whenever the keys
-    change, and it is signed, so it does not matter who put it there.
+
+def keys_in(publication: Publication) -> Keys:
+    ring = keyring(publication)
+    numbered = (*((ring.key_epoch(key), key) for key in ring.keys), *ring.retired.items())
+    return {(epoch, key.id): key for epoch, key in numbered}
+
+
+def vet(part: Part, keys: Keys, now_s: float) -> bool:
+    """Whether a transaction that `rights.check_batch` has passed may write.
+
+    False if a ticket has not opened, which a gateway leaves to us. A bad record raises
+    `ClientFault`. A misdated charge raises `PeerFault`, which refuses the whole batch: that is no
+    token's fault, and if the wrong clock is ours, the gateway then goes on to another replica.
     """
-
-    def __init__(self, look: Look, config: Callable[[], Config]) -> None:
-        self._look, self._config = look, config
-        self._keys: dict[tuple[int, bytes], TokenKey] = {}
-        self._versions_read: dict[bytes, int] = {}
-
-    def get(self, epoch: int, key_id: bytes) -> TokenKey | None:
-        return self._keys.get((epoch, key_id))
-
-    def add(self, publication: Publication) -> None:
-        ring = keyring(publication)
-        self._keys |= {(ring.key_epoch(key), key.id): key for key in ring.keys}
-        self._keys |= {(epoch, key.id): key for epoch, key in ring.retired.items()}
-
-    async def refresh(self) -> None:
-        """Only rosters that have changed are read, since a gateway can make us look at will."""
-        first, end = span_of(layout.HANDOVERS)
-        for listed in await self._look(rpc.RangeRequest(key=first, range_end=end, keys_only=True)):
-            if self._versions_read.get(listed.key) == listed.mod_revision:
-                continue
-            for pair in await self._look(rpc.RangeRequest(key=listed.key)):
-                self._versions_read[pair.key] = pair.mod_revision
-                with contextlib.suppress(BlindpairError):
-                    roster = Roster(self._config(), decode_signed_roster(payload(pair.value)))
-                    self.add(roster.listing.publication)
-
-
-async def vet(batch: Any, parts: Sequence[Part], keys: TokenKeys, now_s: float) -> list[str]:
-    """Disarm each transaction with a bad record, in `batch` and `parts`. Returns what was wrong.
-
-    `parts` are what `rights.check_batch` made of the batch.
-
-    A misdated charge raises `PeerFault`, which refuses the whole batch. That is no token's
-    fault, and if the wrong clock is ours, the gateway then goes on to another replica.
-    """
-    complaints = []
-    has_refreshed = False
-    for operation, part in zip(batch.success, parts, strict=True):
-        try:
-            for token, old, new in _steps(part):
-                if old is None and not new.is_dated(now_s):
-                    raise PeerFault("a charge is not dated by this replica's clock")
-                if old and _is_early(old, now_s):  # That is no fault: a gateway leaves it to us.
-                    _disarm(operation.request_txn, part)
-                    break
-                is_known = isinstance(old, Record) or keys.get(token.epoch, new.token.key_id)
-                if not (is_known or has_refreshed):
-                    await keys.refresh()
-                    has_refreshed = True
-                if old is None:
-                    _check_floor(token, part)
-                _check(token, old, new, keys, now_s)
-        except ClientFault as fault:
-            complaints.append(str(fault))
-            _disarm(operation.request_txn, part)
-    return complaints
+    for token, old, new in _steps(part):
+        if old is None and not new.is_dated(now_s):
+            raise PeerFault("a charge is not dated by this replica's clock")
+        if old and _is_early(old, now_s):
+            return False
+        if old is None:
+            _check_floor(token, part)
+        _check(token, old, new, keys, now_s)
+    return True
 
 
 def _is_early(old: Record | Stub, now_s: float) -> bool:
@@ -131,7 +90,7 @@ def _check_floor(token: TokenId, part: Part) -> None:
 
 
 def _check(
-    token: TokenId, old: Record | Stub | None, new: Record, keys: TokenKeys, now_s: float
+    token: TokenId, old: Record | Stub | None, new: Record, keys: Keys, now_s: float
 ) -> None:
     if not follows(old, new, now_s):
         raise ClientFault("a record does not add the next ticket, as its holder signed it")
@@ -140,15 +99,7 @@ def _check(
         raise ClientFault("a ticket names one machine twice")
     if not isinstance(old, Record):
         # Under any other name, or another key's number, a spent token would look unused.
-        key = keys.get(token.epoch, new.token.key_id)
+        key = keys.get((token.epoch, new.token.key_id))
         if key is None or token.digest != new.token.id:
-            raise ClientFault("a charge is not filed under its token and a published key")
+            raise UnknownKey("a charge is not filed under its token and a published key")
         key.verify(new.token, new.holder)
-
-
-def _disarm(transaction: Any, part: Part) -> None:
-    """No key has a version below zero, so its caller hears that the comparison failed."""
-    del transaction.success[:]
-    del transaction.compare[:]
-    transaction.compare.add(key=NO_KEY.encode(), target=rpc.Compare.MOD, mod_revision=-1)
-    part.writes.clear()

@@ -121,11 +121,11 @@ class FaultPlayer:
     _slow = _cut
 
     async def _no_majority(self, _: Machine, fault: ScheduledFault) -> None:
-        self._world.etcd.down_until_s = self._world.now_s + fault.for_s
+        self._world.ledger.down_until_s = self._world.now_s + fault.for_s
         await asyncio.sleep(fault.for_s)
 
     async def _lost_replies(self, _: Machine, fault: ScheduledFault) -> None:
-        self._world.etcd.mute_until_s = self._world.now_s + fault.for_s
+        self._world.ledger.mute_until_s = self._world.now_s + fault.for_s
         await asyncio.sleep(fault.for_s)
 
     async def _replay(self, victim: Machine, _: ScheduledFault) -> None:

@@ -104,7 +104,7 @@ class Scenario:
         world.boot()
         if not await _until(self._is_ready, _BOOT_S):
             raise Unavailable("the federation did not start")
-        world.etcd.around_tickets = self._read_books
+        world.ledger.around_tickets = self._read_books
         await self._play(world.now_s + _LEAD_S)
         await _until(lambda: not any(map(self._is_awaited, world.living("volunteer"))), _SETTLE_S)
         await asyncio.sleep(_LOOK_EVERY_S)  # A registry frees a convict's victims at its next tick.
@@ -124,7 +124,7 @@ class Scenario:
     def _read_books(self) -> None:
         """Around every ticket's write, so the checker sees every state and its exact span."""
         now_s = self._world.now_s
-        add_reading(self._books, books_of(self._world.etcd.audit(), now_s, now_s, ORIGIN_UNIX_S))
+        add_reading(self._books, books_of(self._world.ledger.audit(), now_s, now_s, ORIGIN_UNIX_S))
 
     def _is_ready(self) -> bool:
         cores = [machine.gateway for machine in self._world.living("gateway")]
@@ -242,7 +242,7 @@ class Scenario:
         for name, what in self._leaks:
             yield Violation(Kind.LEAK, name, f"still has {what}")
         tickets = sum(len(charge.tickets) for charge in self._books[-1].charges.values())
-        if (writes := self._world.etcd.token_writes) != tickets:
+        if (writes := self._world.ledger.token_writes) != tickets:
             yield Violation(Kind.DOUBLE_CHARGE, "the ledger", f"took {writes} writes for {tickets}")
 
     # Reporting
@@ -256,7 +256,7 @@ class Scenario:
         tally["in parts"] = sum(bool(each.parts) for each in tries)
         tally["stopped by the device"] = sum(len(each.stops) for each in tries)
         tally["swindles"] = len(history.misreported)
-        tally["ledger writes"] = self._world.etcd.token_writes
+        tally["ledger writes"] = self._world.ledger.token_writes
         tally["attempts started"] = sum(map(len, history.starts.values()))
         tickets = (len(charge.tickets) for charge in history.books[-1].charges.values())
         tally["tokens with 7 tickets used"] = sum(count >= 7 for count in tickets)

@@ -7,13 +7,14 @@ calls it, and that child opens no socket and exits when its schedule is over.
 import os
 import random
 import time
+from functools import partial
 from typing import Any
 from unittest import mock
 
 from blindpair.base.signing import Signer
 from blindpair.net import clock, links
 from blindpair.net.calls import Caller
-from blindpair_lab.simulation.etcd import Credentials, Etcd
+from blindpair_lab.simulation.ledger import Ledger, Line
 from blindpair_lab.simulation.loops import Scheduler
 from blindpair_lab.simulation.wires import Wires
 
@@ -43,10 +44,11 @@ def replace_clock(scheduler: Scheduler) -> None:
     substitute(clock, now_s=lambda: scheduler.now_s)
 
 
-def replace_network(wires: Wires, etcd: Etcd) -> None:
+def replace_network(wires: Wires, ledger: Ledger) -> None:
     _replace_links(wires)
     _replace_http(wires)
-    substitute("blindpair.ledger.store", Replica=lambda *_: etcd, Credentials=Credentials)
+    substitute("blindpair.ledger.store", EtcdLine=partial(Line, ledger))
+    substitute("blindpair.ledger.books.members", signer=ledger.signer)
 
 
 def _replace_links(wires: Wires) -> None:

@@ -36,7 +36,7 @@ from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
 from blindpair_lab.local.taps import noting_deals
 from blindpair_lab.local.waits import watch_waits
-from blindpair_lab.simulation import etcd, seams
+from blindpair_lab.simulation import ledger, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.sketch import sketch_engine
@@ -46,7 +46,7 @@ from blindpair_lab.trial.history import Corruption, Wait
 MODEL = "tiny"
 MEMBER_CODE = "simulated"
 _SERVICES = {"gateway": 2, "relay": 2, "issuer": 1, "judge": 9}
-_LEDGER = (f"{etcd.NAME}:1",)
+_LEDGER = (f"{ledger.NAME}:1",)
 _CREDIT = 1000
 
 
@@ -84,7 +84,7 @@ class World:
         self.schedule, self._folder = schedule, folder
         self.scheduler, self.random = Scheduler(), Random(f"world {schedule.seed}")
         self.wires = Wires(self.scheduler, self.random, schedule.delay_s)
-        self.etcd = etcd.Etcd(self.wires, self.random)
+        self.ledger = ledger.Ledger(self.wires, self.random)
         self.machines: dict[str, Machine] = {}
         self.named: list[tuple[float, str, Choice]] = []  # when, and by which client
         self.waits: list[Wait] = []
@@ -97,7 +97,7 @@ class World:
             for site in (self._site(role, f"{role}-{number}") for number in range(count))
         }
         self.config = self._found()
-        self.etcd.learn(self.config, _publication())
+        self.ledger.found(self.config, folder)
 
     @property
     def now_s(self) -> float:
@@ -110,7 +110,7 @@ class World:
         ]
 
     def boot(self) -> None:
-        self.launch(etcd.NAME, "ledger", _grant_credit())
+        self.launch(ledger.NAME, "ledger", _grant_credit())
         for name in self._sites:
             self.start(name)
 
@@ -193,7 +193,7 @@ class World:
         seams.substitute(Shortlist, choose=note_choice)
         seams.replace_chance(self.schedule.seed)
         seams.replace_clock(self.scheduler)
-        seams.replace_network(self.wires, self.etcd)
+        seams.replace_network(self.wires, self.ledger)
         seams.substitute("blindpair.gateway.node", Core=note_gateway)
         seams.substitute("prometheus_client.REGISTRY", register=lambda _: None)
         seams.substitute(volunteer.Node, _trim_heap=lambda _: asyncio.sleep(0))

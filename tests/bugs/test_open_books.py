@@ -13,10 +13,11 @@ from blindpair.ledger.folding import fold_settled_records
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import ABSENT, Change, Store, _transaction
+from blindpair.ledger.store import ABSENT, Change, Store
 from tests.ledger.test_gate import DRAW, is_allowed, step
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
 

@@ -10,12 +10,12 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from blindpair_lab.simulation.etcd import Etcd
 
 from blindpair.base.codec import encode
 from blindpair.gateway.core import Core
 from blindpair.ledger import records
 from blindpair.protocol.tickets import Record
-from blindpair_lab.simulation.etcd import Etcd
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.seams import substitute

@@ -68,7 +68,7 @@ async def test_a_full_ledger_takes_what_was_paid_for_and_refuses_the_rest_as_ful
         async with asyncio.timeout(PATIENCE_S):
             for index in range(3):  # Each gate weighs its own database.
                 while True:
-                    gateway._rotation._current = index
+                    gateway._line.rotation._current = index
                     if await enter(gateway, issued()) == [Void.NO_ROOM]:
                         break
 

@@ -15,13 +15,14 @@ from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger import layout, records, rights, stubs
+from blindpair.ledger import layout, records, shapes, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.connection import call_once, through_log
 from blindpair.ledger.credentials import Holder
+from blindpair.ledger.etcd_line import reading as _read
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.replica.disk import Disk
@@ -29,7 +30,7 @@ from blindpair.ledger.replica.etcd import _FIXED_FLAGS, quota_bytes
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
-from blindpair.ledger.store import Change, Store, _read, _transaction
+from blindpair.ledger.store import Change, Store
 from blindpair.protocol.config import MAX_REGISTRIES
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.rotation import BALLOTS
@@ -37,6 +38,7 @@ from blindpair.protocol.tickets import CLOCK_SLACK_S, OPENS_AFTER_S, TICKETS, Re
 from blindpair_lab.bench.books import Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys, seat, with_quota
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, LocalLedger
 from tests.support.ledger_fuzz import CLIENTS, fuzz
@@ -51,7 +53,7 @@ OURS, THEIRS = "1" * 64, "2" * 64
 
 def is_allowed(role: str, *parts: Any) -> bool:
     with contextlib.suppress(PeerFault):
-        rights.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts))
+        shapes.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts))
         return True
     return False
 

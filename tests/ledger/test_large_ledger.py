@@ -10,7 +10,7 @@ import pytest
 from aetcd import rpc
 
 from blindpair.base.codec import encode
-from blindpair.ledger import backup, layout, records, rights
+from blindpair.ledger import backup, layout, records, rights, shapes
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import OFFICE
@@ -102,6 +102,6 @@ def test_full_pages_reach_an_office_on_a_home_line_in_time(prefix: str) -> None:
     """A flood of complaints fills every registry's. The line of 10 Mbit/s has time to spare."""
     first, end = span_of(prefix)
     request = rpc.RangeRequest(key=first, range_end=end, limit=1000)
-    rights.check_listing(rights.Caller(OFFICE, ""), request)
+    shapes.check_range(rights.Caller(OFFICE, ""), request)
     (kind,) = (kind for kind in layout.KINDS if kind.prefix == prefix)
     assert request.limit * kind.most_bytes * 8 / 10e6 < backup.PAGE_TIMEOUT_S / 2

@@ -17,9 +17,10 @@ from blindpair.ledger import records, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import Credentials, replica_name
-from blindpair.ledger.store import ABSENT, Change, Store, _transaction
+from blindpair.ledger.store import ABSENT, Change, Store
 from blindpair.ops.sites import LEDGER_CLIENTS
 from blindpair_lab.bench.books import Book
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.ledger import LocalLedger
 
 RECORD = records.token_key(records.TokenId(0, bytes(32)))

@@ -11,11 +11,12 @@ from blindpair.ledger import records, rights, shapes, stubs
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
-from blindpair.ledger.store import Change, _transaction
-from blindpair.ledger.vetting import TokenKeys, vet
+from blindpair.ledger.shapes import TokenKeys, vet
+from blindpair.ledger.store import Change
 from blindpair.protocol.tickets import TICKETS, NotNow, Stub, Ticket, enter, follows
 from blindpair_lab.bench.books import MEMBERS
 from tests.support.charges import issued, publication
+from tests.support.etcd_calls import transaction as _transaction
 
 BOOK = issued()
 STUB = BOOK.record(charged_at_s=100).stub
@@ -55,7 +56,7 @@ async def passes_the_gate(record, versions):
     sheet = {SHEET: bytes(8) + stubs.added(None, BOOK.id, STUB)} if versions.get(SHEET) else {}
     change = Change({RECORD: 0, records.FLOOR: 0, **versions}, {RECORD: encode(record)}, sheet)
     batch = through_log([_transaction(change, bytes(8))])
-    parts = rights.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
+    parts = shapes.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
     await vet(batch, parts, keys, 5000)
     return bool(shapes.read_batch(batch)[0].writes)
 

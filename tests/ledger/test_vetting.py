@@ -14,12 +14,13 @@ from blindpair.ledger import layout, records, rights, shapes
 from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import Change, _transaction
+from blindpair.ledger.shapes import TokenKeys, vet
+from blindpair.ledger.store import Change
 from blindpair.ledger.stubs import sheet_key
-from blindpair.ledger.vetting import TokenKeys, vet
 from blindpair.protocol.tickets import CLOCK_SLACK_S, Record
 from blindpair_lab.bench.books import MEMBERS, Book
 from tests.support.charges import issued, signed_roster
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.ledger import LocalLedger
 
 NOW_S = 10
@@ -46,7 +47,7 @@ class Gate:
     async def passes(self, *transactions: Any, now_s: int = NOW_S) -> list[bool]:
         """Whether each would still write, as etcd is sent it."""
         batch = through_log(transactions)
-        parts = rights.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
+        parts = shapes.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
         await vet(batch, parts, self._keys, now_s)
         return [bool(part.writes) for part in shapes.read_batch(batch)]
 

@@ -11,17 +11,18 @@ from pathlib import Path
 from typing import Any
 
 from blindpair.base.codec import encode
-from blindpair.ledger import records, rights, stubs
+from blindpair.ledger import records, rights, shapes, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.store import ABSENT, Change, Store, _transaction, span_of
-from blindpair.ledger.vetting import TokenKeys, vet
+from blindpair.ledger.shapes import TokenKeys, vet
+from blindpair.ledger.store import ABSENT, Change, Store, span_of
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import Book
 from tests.support.charges import issued, publication, publish_keys
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.ledger import PATIENCE_S, LocalLedger, patched
 
 SEATS = 5
@@ -41,7 +42,7 @@ async def _time_the_check(ledger: LocalLedger, books: list[Book]) -> str:
         changes.append(Change(expect, {key: encode(book.record())}))
     batch = through_log([_transaction(each, bytes(8)) for each in changes])
     began_s = time.process_time()
-    parts = rights.check_batch(rights.Caller(Holder("gateway", ""), ""), batch)
+    parts = shapes.check_batch(rights.Caller(Holder("gateway", ""), ""), batch)
     checked_s = time.process_time()
     assert await vet(batch, parts, keys, 0) == []
     rights_us = (checked_s - began_s) / len(books) * 1e6

@@ -34,7 +34,7 @@ from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.reports import HourlyReport, post_report, read_reports
-from blindpair.ledger.store import Change, Entry, Store, _transaction
+from blindpair.ledger.store import Change, Entry, Store
 from blindpair.ops.accounts import verdicts
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import TICKETS, Members, Record, decode_record
@@ -43,6 +43,7 @@ from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
 from tests.support.backups import copy_of
 from tests.support.charges import issued, publish_keys, token_key
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.ledger import LocalLedger
 
 CLIENTS = ("gateway", "issuer", "registry")

@@ -17,6 +17,7 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
 from blindpair.ledger import layout, rights
+from blindpair.ledger.calls import Part, Proof
 from blindpair.ledger.connection import (
     CALL_TIMEOUT_S,
     FULL,
@@ -31,7 +32,7 @@ from blindpair.ledger.connection import (
     empty_batch,
 )
 from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
-from blindpair.ledger.membership import Membership, Proof, decode_proof
+from blindpair.ledger.membership import Membership, decode_proof
 from blindpair.ledger.payroll import Payroll
 from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.disk import Disk
@@ -44,10 +45,9 @@ from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_q
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.room import needs_room
 from blindpair.ledger.seals import Sealer
-from blindpair.ledger.shapes import Part
+from blindpair.ledger.shapes import TokenKeys, check_batch, check_range, vet
 from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import payload, span_of
-from blindpair.ledger.vetting import TokenKeys, vet
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.protocol.roster import decode_signed_roster
@@ -78,15 +78,10 @@ def _touches_data(request: Any) -> bool:
     return isinstance(request, rpc.RangeRequest | rpc.TxnRequest) and request != empty_batch()
 
 
-def _needs_room(part: Part) -> bool:
-    writes = {key: stored and payload(stored) for key, stored in part.writes.items()}
-    return needs_room(part.versions, writes)
-
-
 _SERVICES = {
     "etcdserverpb.KV": {
-        "Txn": _Call(rpc.TxnRequest, rights.check_batch, PATIENCE_S),
-        "Range": _Call(rpc.RangeRequest, rights.check_listing, WALK_TIMEOUT_S),
+        "Txn": _Call(rpc.TxnRequest, check_batch, PATIENCE_S),
+        "Range": _Call(rpc.RangeRequest, check_range, WALK_TIMEOUT_S),
     },
     "etcdserverpb.Maintenance": {
         "Status": _Call(rpc.StatusRequest, rights.check_upkeep),
@@ -267,7 +262,7 @@ class _Gate:
                 raise PeerFault("the configuration does not give its group that role")
             caller = await self._caller(holder, name_of(certificate))
             parts = call.check(caller, request) or ()
-            if self._is_full and any(map(_needs_room, parts)):
+            if self._is_full and any(map(needs_room, parts)):
                 self._note_refusal(holder, str(Full()))
                 await context.abort(FULL)
             if parts:

@@ -13,8 +13,8 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger.calls import Part
 from blindpair.ledger.connection import CALL_TIMEOUT_S, empty_batch
-from blindpair.ledger.shapes import Part
 from blindpair.ledger.shares import Shares
 
 ENTRY_BYTES = 1 << 14

@@ -85,12 +85,16 @@ export const Group = growing({
   mirrorUrl: Address,
 });
 export const Registry = growing({ key: id, address: Address, operator: Name });
-export const Replica = growing({
-  operator: Name,
-  client: Address,
-  supervisor: Address,
-  peers: tuple(Address, Address),
-});
+export const Replica = growing(
+  {
+    operator: Name,
+    client: Address,
+    supervisor: Address,
+    peers: tuple(Address, Address),
+    key: bytes(),
+  },
+  { key: new Uint8Array() },
+);
 export const Config = growing({
   name: text(),
   registries: list(Registry),

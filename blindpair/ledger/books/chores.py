@@ -1,0 +1,84 @@
+"""The folds of `folding.py`, a slice with each block. Nobody asks for them, so nobody has a say."""
+
+import contextlib
+from collections.abc import Callable, Coroutine
+from functools import partial
+from itertools import groupby
+from typing import Any
+
+from blindpair.base.codec import encode
+from blindpair.ledger import folding, layout, records
+from blindpair.ledger.books import members
+from blindpair.ledger.books.table import OWN, Draft
+from blindpair.ledger.records import TokenId
+from blindpair.ledger.store import Transaction
+
+_LAST_CHARGE = OWN + "charged/"  # for each epoch
+_SWEPT = OWN + "swept"  # the last record that was looked at for a stub
+_END = "\x80"
+
+
+def note_charge(draft: Draft, key: str, value: bytes) -> None:
+    """For every write, so that no search is needed to know when an epoch may be folded."""
+    if key.startswith((records.TOKENS, records.STUBS)):
+        last = _LAST_CHARGE + key.split("/")[2]
+        # A date from a wrong clock must not hold the fold up for years.
+        at_s = min(folding._charged_at_s(key, value), draft.now_s)
+        if at_s > records.number(draft.value(last)):
+            draft.put({last: encode(at_s)})
+
+
+def fold(most: int, draft: Draft) -> None:
+    """The oldest retired epoch, once its tokens have had their tickets for a key's life."""
+    floor = records.number(draft.value(records.FLOOR))
+    epoch = records.totals(draft.value(records.TOTALS)).folded_below
+    age_s = draft.now_s - records.number(draft.value(last := f"{_LAST_CHARGE}{epoch}"))
+    if epoch >= floor or abs(age_s) < members.members(draft).latest.rules.token_key_s:
+        return
+    for prefix in (f"{each}{epoch}/" for each in records.BY_EPOCH):
+        if keys := draft.keys(prefix, prefix + _END, most):
+            _run(draft, partial(folding._fold, epoch, keys))
+            return
+    following = min(each for each in (floor, *_epochs(draft)) if each > epoch)
+    if _run(draft, partial(folding._fold, epoch, [], following=following)):
+        draft.put({last: None})
+
+
+def make_room(most: int, draft: Draft) -> None:
+    """While the ledger is crowded, it goes round the records, and old ones leave stubs."""
+    if draft.used_bytes <= folding.CROWDED_SHARE * members.terms(draft).quota_bytes:
+        return
+    first = (draft.value(_SWEPT) or records.TOKENS.encode()).decode()
+    keys = draft.keys(first + "\0", records.TOKENS + _END, most)
+    draft.put({_SWEPT: keys[-1].encode() if keys else None})
+
+    def is_settled(key: str) -> bool:
+        age_s = draft.now_s - folding._charged_at_s(key, draft.value(key) or b"")
+        return layout.kind_of(key) is not None and age_s >= folding.SETTLED_AFTER_S
+
+    for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
+        _run(draft, partial(folding._leave_stubs, epoch, list(some)))
+
+
+def _epochs(draft: Draft) -> list[int]:
+    """Those that have a record. An amendment can raise the floor by billions."""
+    found = []
+    for prefix in records.BY_EPOCH:
+        first = prefix
+        while keys := draft.keys(first, prefix + _END, 1):
+            name, slash, _ = keys[0].removeprefix(prefix).partition("/")
+            found += [int(name)] if name.isdigit() else []
+            first = f"{prefix}{name}/{_END}" if slash else keys[0] + "\0"
+    return found
+
+
+def _run(draft: Draft, body: Callable[[Transaction], Coroutine[Any, Any, bool]]) -> bool:
+    """`body` was written for a store that is far away. Here it never has to wait."""
+    transaction = Transaction(draft)
+    with contextlib.closing(body(transaction)) as steps:
+        try:
+            steps.send(None)
+        except StopIteration as end:
+            draft.put(transaction.write)
+            return bool(end.value)
+    raise RuntimeError("a fold has waited for something")
