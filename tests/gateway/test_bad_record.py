@@ -10,11 +10,12 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from blindpair_lab.simulation.etcd import Etcd
 
 from blindpair.base.codec import encode
 from blindpair.gateway.core import Core
 from blindpair.ledger import records
+from blindpair.ledger.books.checkpoint import Kept
+from blindpair.ledger.books.table import Table
 from blindpair.protocol.tickets import Record
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Schedule
@@ -28,18 +29,18 @@ from tests.support.tokens import mint
 
 def _with_record(schedule: Schedule, value: bytes) -> Schedule:
     spoilt: list[bytes] = []
-    enqueue, read = Core._enqueue, Etcd._at
+    enqueue, read = Core._enqueue, Table.get
 
     def note(core: Core, attempt: Any) -> None:
         if not spoilt:
             spoilt.append(records.token_key(attempt.token).encode())
         enqueue(core, attempt)
 
-    def stored(etcd: Etcd, key: bytes, revision: int) -> Any:
-        return (1, bytes(8) + value) if key in spoilt else read(etcd, key, revision)
+    def stored(table: Table, key: bytes) -> Any:
+        return Kept(key, 1, 0, bytes(8) + value) if key in spoilt else read(table, key)
 
     substitute(Core, _enqueue=note)
-    substitute(Etcd, _at=stored)
+    substitute(Table, get=stored)
     asks = [(1.0, Ask("bait", 16, 0, 0)), (60.0, Ask("question", 16, 0, 0))]
     return dataclasses.replace(_with_one_ask(schedule), asks=asks)
 

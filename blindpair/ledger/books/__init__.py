@@ -8,9 +8,10 @@ on the order of a set, and any change to these rules needs a new protocol number
 """
 
 from blindpair.ledger.books.books import Applied, Books, first_checkpoint
-from blindpair.ledger.books.checkpoint import Damaged, hash_of, head_of
+from blindpair.ledger.books.checkpoint import hash_of, head_of
 from blindpair.ledger.books.members import Terms
 from blindpair.ledger.books.table import Snapshot
+from blindpair.ledger.database import Damaged
 
 __all__ = [
     "Applied",

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
+from itertools import islice, zip_longest
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,7 +16,7 @@ from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, ClientFault, PeerFault, Unavailable
 from blindpair.ledger import calls, layout, records, rights, shares, vetting
 from blindpair.ledger.books import checkpoint, chores, members
-from blindpair.ledger.books.checkpoint import Damaged, Kept
+from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.books.members import Terms
 from blindpair.ledger.books.table import OWN, Draft, Snapshot, Table
 from blindpair.ledger.calls import (
@@ -46,6 +46,7 @@ from blindpair.ledger.calls import (
     payload,
 )
 from blindpair.ledger.credentials import NOBODY, Holder
+from blindpair.ledger.database import Damaged
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.room import needs_room
 from blindpair.protocol import receipts
@@ -122,9 +123,10 @@ class Books:
 
     @property
     def due_seats(self) -> Seats:
-        """Those of the configuration in force. They take over after a block that names them."""
+        """They take over after a block that names them. If two amendments have come into force
+        since the last change, the first has its turn, since only one seat may change at a time."""
         with self._reading() as draft:
-            return Seats.of(members.members(draft).in_force)
+            return _next_seats(self._table.state.head.seats, members.members(draft).in_force)
 
     def load(self, path: Path, name: bytes) -> None:
         """A checkpoint, in place of all that they hold. If it is damaged, they are left empty."""
@@ -139,12 +141,6 @@ class Books:
         with self._reading() as draft:
             return members.signer(draft, certificate, signature, message)
 
-    def admit(self, entry: bytes) -> tuple[bytes, Call]:
-        """A call and its name. Raises `PeerFault` for one that a block would pass over."""
-        name = (call := calls.decode_call(entry)).name(self._ledger)
-        self.caller(call.certificate, call.signature, name)
-        return name, call
-
     def answer(self, caller: Caller, request: Request) -> Reply:
         """To a request that needs no block, as of the last one."""
         with self._reading() as draft:
@@ -156,13 +152,6 @@ class Books:
                 raise
             except Exception as error:
                 return _refusal(error)
-
-    def recall(self, call: Call) -> Reply | None:
-        """What became of a call that `admit` has passed. None if a block may yet carry it out."""
-        with self._reading() as draft:
-            name = call.name(self._ledger)
-            caller = members.signer(draft, call.certificate, call.signature, name)
-            return _recall(draft, caller, call, name, self._table.state.head.height + 1)
 
     def apply(self, body: bytes) -> Applied:
         """The next block. Raises `PeerFault` if no honest seat would have voted for it."""
@@ -288,6 +277,15 @@ class Books:
         new = (row for row in found if row.version >= listing.least_version)
         rows = {row.key.decode(): Row(row.version, row.stored) for row in new}
         return Page({} if listing.is_count else rows, len(rows), rest)
+
+
+def _next_seats(seated: Seats, config: Config) -> Seats:
+    due = Seats.of(config)
+    places = enumerate(zip_longest(seated.members, due.members))
+    if len(differing := [at for at, (old, new) in places if old != new]) <= 1:
+        return due
+    at = differing[0]
+    return Seats(seated.version + 1, (*due.members[: at + 1], *seated.members[at + 1 :]))
 
 
 def _batch(draft: Draft, caller: Caller, batch: Batch, complaints: list[str]) -> Outcomes:

@@ -14,15 +14,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from blindpair.base.codec import Count, Decoder, encode
-from blindpair.base.errors import BlindpairError
 from blindpair.ledger.calls import Head, Number
+from blindpair.ledger.database import Damaged
 
 _MOST_FRAME_BYTES = 16 << 20
 _SYNC_EVERY_BYTES = 16 << 20  # One sync of gigabytes would hold up the journal's on the same disk.
-
-
-class Damaged(BlindpairError):
-    """A checksum, a hash or SQLite itself says that a file is not as it was written."""
 
 
 class Kept(NamedTuple):

@@ -2,12 +2,9 @@
 
 That *past* lets a listing or a checkpoint read the rows as of one revision, a page at a time, while
 blocks go on. It differs from seat to seat, so no block's effect may depend on it.
-
-There is one connection, since before version 3.51.3 two can corrupt a database between them.
 """
 
 import contextlib
-import sqlite3
 import threading
 import weakref
 import zlib
@@ -19,8 +16,9 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.ledger.books import checkpoint
-from blindpair.ledger.books.checkpoint import Damaged, Kept
+from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.calls import ATTEMPT_ID_BYTES, Denied, Head, Reason, Row, payload
+from blindpair.ledger.database import Damaged, open_database, verdicts
 from blindpair.ledger.store import Entry, entry_of
 
 OWN = "\xfe"
@@ -30,18 +28,17 @@ PAST_S = 300
 _ROW_BYTES = 128  # that SQLite adds to each
 _PAGE_KEYS, _PAGE_BYTES = 1000, 1 << 20  # of a checkpoint
 _EXTRA_PRUNED = 64  # rows of the past with each block, beyond as many as it added
-_VERDICTS = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}
 
 # A crash may lose the last blocks' effects, but never part of one. The seat's journal has them.
 _SETTINGS = """
-pragma journal_mode = wal; pragma synchronous = normal; pragma secure_delete = fast;
+pragma synchronous = normal; pragma secure_delete = fast;
 pragma cache_size = -65536; pragma journal_size_limit = 67108864;
 """
 _SCHEMA = """
-create table if not exists state (one integer primary key, sum, state);
-create table if not exists rows (key blob primary key, version, at_s, sum, stored);
-create table if not exists past (died, died_s, key blob, version, at_s, sum, stored);
-create index if not exists by_key on past (key, died);
+create table state (one integer primary key, sum, state);
+create table rows (key blob primary key, version, at_s, sum, stored);
+create table past (died, died_s, key blob, version, at_s, sum, stored);
+create index by_key on past (key, died);
 """
 _AS_OF = """
 select key, version, at_s, stored, sum from rows
@@ -77,10 +74,8 @@ class Table:
         self._lock, self._snapshots = threading.RLock(), weakref.WeakSet["Snapshot"]()
         self._unpruned = 0  # rows that this block has added to the past
         self.saved: State | None = None  # None while it is empty
+        self._db = open_database(path, _SCHEMA, _SETTINGS)
         with self.held():
-            self._db = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-            self._db.text_factory = bytes
-            self._db.executescript(_SETTINGS + _SCHEMA)
             if found := self._db.execute("select sum, state from state").fetchone():
                 if not isinstance(found[1], bytes) or zlib.crc32(found[1]) != found[0]:
                     raise Damaged("the books' head fails its checksum")
@@ -92,12 +87,8 @@ class Table:
 
     @contextlib.contextmanager
     def held(self) -> Iterator[None]:
-        with self._lock:
-            try:
-                yield
-            except sqlite3.DatabaseError as error:
-                is_damage = getattr(error, "sqlite_errorcode", 0) & 0xFF in _VERDICTS
-                raise (Damaged if is_damage else OSError)(f"SQLite says: {error}") from None
+        with self._lock, verdicts():
+            yield
 
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:

@@ -14,7 +14,7 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
-from blindpair.ledger.connection import through_log
+from blindpair.ledger.connection import Rotation, through_log
 from blindpair.ledger.store import Store
 from blindpair.net import links
 from blindpair.net.files import Files
@@ -202,7 +202,7 @@ async def test_a_key_that_is_not_text_stops_no_registry(
         put = rpc.PutRequest(key=archive.PREFIX.encode() + b"\x80", value=bytes(8))
         write = rpc.TxnRequest(success=[rpc.RequestOp(request_put=put)])
         with contextlib.suppress(Unavailable):  # The gate may refuse it.
-            await store._line.rotation.call(lambda it: it.keys.Txn, through_log([write]))
+            await Rotation(store.replicas, 0).call(lambda it: it.keys.Txn, through_log([write]))
     await asyncio.sleep(archive.REREAD_S + 5)
     dead = {
         at: registries._tasks.pop(at).exception() for at in range(3) if registries._tasks[at].done()
