@@ -123,7 +123,7 @@ def take_roster(draft: Draft, value: bytes) -> None:
     if signed.chain:
         take_proof(draft, Proof(signed.chain, signed.certificate))
     with contextlib.suppress(PeerFault):  # A key may be malformed.
-        take_publication(draft, roster.listing.publication)
+        _take_publication(draft, roster.listing.publication)
     # A holder can name anybody in a ticket, so a fold pays only those who have a payout. It is open
     # before its machine can work, since a registry gives a roster out only after leaving it here.
     if roster.listing.machines:
@@ -132,14 +132,10 @@ def take_roster(draft: Draft, value: bytes) -> None:
         draft.put({key: value for key, value in opened.items() if not draft.row(key)})
 
 
-def take_publication(draft: Draft, publication: Publication) -> None:
-    """A key stays until its records are folded. The floor waits for charges that are under way."""
+def _take_publication(draft: Draft, publication: Publication) -> None:
+    """No roster takes a key away: the floor does, once charges under way have had their time."""
     known = {**token_keys(draft), **vetting.keys_in(publication)}
-    folded_below = records.totals(draft.value(records.TOTALS)).folded_below
-    kept = sorted(
-        (epoch, key.encoded) for (epoch, _), key in known.items() if epoch >= folded_below
-    )
-    draft.put({_KEYS: encode(kept)})
+    draft.put({_KEYS: encode(sorted((epoch, key.encoded) for (epoch, _), key in known.items()))})
     if publication.token_key_floor > _coming_floor(draft)[0]:
         due_s = draft.now_s + int(members(draft).latest.rules.deadline_s)
         draft.put({_FLOOR: encode((publication.token_key_floor, due_s))})

@@ -1,0 +1,199 @@
+"""What follows from signed rosters and amendments, and from the passing of the blocks' time."""
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.base.signing import Signer
+from blindpair.ledger import folding, layout, records
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.audit import take_audit
+from blindpair.ledger.books import Books, first_checkpoint
+from blindpair.ledger.calls import Amend, Denied, Proof, Refusal, Seats, Versions
+from blindpair.ledger.charging import Void
+from blindpair.protocol.config import Group, Role
+from blindpair.protocol.roster import Listing
+from blindpair.protocol.tickets import Record, Stub
+from blindpair_lab.bench.books import LENGTH, MEMBERS
+from tests.support.amending import amended, roster_under
+from tests.support.books import BareLedger, seat_of
+from tests.support.charges import issued, publication
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    return BareLedger(tmp_path)
+
+
+def roster_of(ledger, config, chain, signer="registry"):
+    listing = Listing(1, 0, 0, bytes(32), publication(0), (), (), ())
+    return roster_under(config, chain, listing, [ledger.signers[signer]])
+
+
+async def enforce(ledger, config, chain, signer="registry"):
+    roster = encode(roster_of(ledger, config, chain, signer))
+    await ledger.registry.store.put(layout.HANDOVERS + ledger.registry.name, roster)
+
+
+def with_new_seat(config, at):
+    seat = seat_of(f"keeper-{at}", Signer.generate().public)
+    return (*config.replicas[:at], seat, *config.replicas[at + 1 :])
+
+
+async def test_seats_change_only_once_a_block_has_shown_their_amendment_in_force(ledger):
+    first = ledger.head.seats
+    config, chain = amended(
+        ledger.config, ledger.signers.values(), replicas=with_new_seat(ledger.config, 3)
+    )
+    assert ledger.registry.ask(Amend(Proof(chain, None))) == Versions(1, 2)
+    await enforce(ledger, config, chain, signer="gateway")
+    with pytest.raises(PeerFault, match="no signed amendment"):
+        ledger.apply(seats=Seats.of(config))
+    await enforce(ledger, config, chain)
+    assert (ledger.head.seats, ledger.books.due_seats) == (first, Seats.of(config))
+    assert ledger.apply(seats=Seats.of(config)).is_checkpoint_due
+    with pytest.raises(PeerFault, match="no signed amendment"):
+        ledger.apply(seats=first)
+
+
+async def test_two_amendments_at_once_change_one_seat_after_the_other(ledger):
+    signers = ledger.signers.values()
+    second, chain = amended(ledger.config, signers, replicas=with_new_seat(ledger.config, 3))
+    third, chain = amended(second, signers, chain, replicas=with_new_seat(second, 7))
+    await enforce(ledger, third, chain)
+    for config in (second, third, third):
+        assert ledger.apply(seats=ledger.books.due_seats).head.seats == Seats.of(config)
+
+
+def test_an_amendment_needs_its_signatures_and_an_old_one_changes_nothing(ledger):
+    ask, signers = ledger.registry.ask, ledger.signers.values()
+    assert isinstance(ask(Amend(Proof(amended(ledger.config, [*signers][:2])[1], None))), Refusal)
+    second, old = amended(ledger.config, signers)
+    third, new = amended(second, signers, old)
+    for config, chain in ((third, new), (second, old)):
+        certificate = roster_of(ledger, config, chain).certificate
+        assert ask(Amend(Proof(chain, certificate))) == Versions(3, 3)
+    assert ask(Amend()) == Versions(3, 3)
+
+
+async def test_a_newcomer_may_bring_its_own_amendment_and_a_leaver_finishes_its_tickets(ledger):
+    former, ledger.signers["gateway"] = ledger.signers["gateway"], Signer.generate()
+    group = Group("gateway", ledger.signers["gateway"].public, (Role.GATEWAY,))
+    signers, groups = [former, *ledger.signers.values()], ledger.config.groups
+    groups = (group, *groups[2:])
+    ledger.config, chain = amended(ledger.config, signers, groups=groups)
+    newcomer = ledger.member("gateway", "new")
+
+    async def admitted():
+        found = []
+        for member in (newcomer, ledger.gateway, ledger.issuer):
+            try:
+                found.append(bool(await member.store.revision()))
+            except Denied:
+                found.append(False)
+        return found
+
+    assert await admitted() == [False, True, True]
+    newcomer.ask(Amend(Proof(chain, None)))
+    assert await admitted() == [True, True, True]
+    await enforce(ledger, ledger.config, chain)
+    ledger.wait(2 * ledger.config.rules.deadline_s - 1)
+    assert await admitted() == [True, True, False]
+    ledger.wait(1)
+    assert await admitted() == [True, False, False]
+
+
+async def test_token_keys_come_only_from_signed_rosters_and_an_old_one_takes_none_away(ledger):
+    await ledger.publish(0, 1, signer="gateway")
+    assert await ledger.enter(issued(1)) == [None]
+    await ledger.publish(0, 1)
+    await ledger.publish(0)
+    assert isinstance((await ledger.enter(issued(1)))[0], Record)
+
+
+async def test_the_floor_rises_once_charges_under_way_have_had_their_time(ledger):
+    await ledger.publish(0, 1)
+    await ledger.publish(1)
+    ledger.wait(ledger.config.rules.deadline_s - 1)
+    assert isinstance((await ledger.enter(book := issued()))[0], Record)
+    await ledger.publish(0, 1)
+    ledger.wait(1)
+    assert await ledger.enter(issued()) == [Void.EXPIRED]
+    assert len((await ledger.enter(book, number=1))[0].entries) == 2
+
+
+async def charged(ledger, count):
+    await Accounts(ledger.office.store).grant("alder", 1000, b"")
+    await ledger.publish(0, 1, seated=MEMBERS[:3])
+    await Accounts(ledger.issuer.store).draw("alder", count, b"", 0)
+    await ledger.enter(*(books := [issued() for _ in range(count)]))
+    return books
+
+
+async def test_a_retired_key_is_folded_in_slices_when_its_tickets_have_had_their_time(ledger):
+    await charged(ledger, 250)
+    await ledger.publish(1)
+    ledger.wait(ledger.config.rules.token_key_s - 1)
+    assert len((await take_audit(ledger.office.store)).tokens) == 250
+    ledger.now_s += 1
+    left = []
+    while ledger.apply().is_folding:
+        audit = await take_audit(ledger.office.store)
+        assert (audit.violations(), audit.charged) == ([], 250)
+        left.append(len(audit.tokens))
+    assert left[:3] == [150, 50, 0]
+    assert (audit.folded.folded_below, audit.draws) == (1, [])
+    assert audit.payouts == dict.fromkeys(MEMBERS[:3], 250 * LENGTH)
+    assert audit.unlisted == 250 * LENGTH
+
+
+async def test_a_floor_that_rises_by_billions_takes_few_blocks(ledger):
+    await charged(ledger, 2)
+    roster = Listing(1, 0, 0, bytes(32), replace(publication(1), token_key_floor=2**31), (), (), ())
+    signed = encode(roster_under(ledger.config, None, roster, [ledger.signers["registry"]]))
+    await ledger.registry.store.put(layout.HANDOVERS + ledger.registry.name, signed)
+    ledger.wait(ledger.config.rules.token_key_s)
+    assert (await take_audit(ledger.office.store)).folded.folded_below == 2**31
+    assert ledger.head.height < 20
+
+
+async def test_a_crowded_ledger_keeps_stubs_of_old_records_and_voids_no_token(tmp_path):
+    ledger = BareLedger(tmp_path, quota_bytes=2_000_000)
+    book, *_ = await charged(ledger, 20)
+    ledger.wait(folding.SETTLED_AFTER_S)
+    await ledger.enter(young := issued())
+    assert len((await take_audit(ledger.office.store)).tokens) == 21
+    await ledger.office.store.put("ballast", bytes(1_000_000))
+    ledger.wait(0)
+    audit = await take_audit(ledger.office.store)
+    assert (list(audit.tokens), audit.charged, audit.contradictions()) == ([young.id], 21, [])
+    assert isinstance((await ledger.enter(book))[0], Stub)
+    assert isinstance((await ledger.enter(book, number=1))[0], Record)
+
+
+async def test_a_fold_that_cannot_go_on_stops_no_block(ledger):
+    await charged(ledger, 1)
+    await ledger.office.store.put(records.TOTALS, b"junk")
+    applied = ledger.apply()
+    assert (len(applied.complaints), applied.is_folding) == (1, False)
+    await ledger.publish(1, 2)
+    assert isinstance((await ledger.enter(issued(2)))[0], Record)
+
+
+async def test_the_first_checkpoint_knows_the_keys_and_charges_of_an_earlier_ledger(ledger):
+    await charged(ledger, 3)
+    entries, revision = await ledger.office.store.list(""), ledger.head.revision
+    rows = [(key, each.version, each.stored) for key, each in entries.items()]
+    arguments = ledger.config, ledger.terms
+    ledger.name = first_checkpoint(ledger.first, *arguments, rows, revision, ledger.now_s)
+    other = ledger.folder / "other"
+    assert first_checkpoint(other, *arguments, rows[::-1], revision, ledger.now_s) == ledger.name
+    ledger.books = Books(":memory:", ledger.name)
+    ledger.books.load(other, ledger.name)
+    assert await ledger.office.store.list("") == entries
+    assert isinstance((await ledger.enter(issued(1)))[0], Record)
+    await ledger.publish(1)
+    for wait_s, left in ((ledger.config.rules.token_key_s - 1, 4), (1, 1)):
+        ledger.wait(wait_s)
+        assert len((await take_audit(ledger.office.store)).tokens) == left
