@@ -82,7 +82,7 @@ async def _floor_and_totals(store: Store) -> tuple[int, Totals]:
 async def _young_charge(store: Store, epoch: int, life_s: float, likely: str) -> str:
     def is_young(key: str, value: bytes) -> bool:
         """A date from a wrong clock must not hold the fold up for years."""
-        return abs(time.time() - _charged_at_s(key, value)) < life_s
+        return abs(time.time() - charged_at_s(key, value)) < life_s
 
     if (
         f"/{epoch}/" in likely
@@ -92,11 +92,11 @@ async def _young_charge(store: Store, epoch: int, life_s: float, likely: str) ->
         return likely
     async for values in _parts(store, epoch, (records.TOKENS, records.STUBS)):
         if young := [key for key in values if is_young(key, values[key])]:
-            return max(young, key=lambda key: _charged_at_s(key, values[key]))
+            return max(young, key=lambda key: charged_at_s(key, values[key]))
     return ""
 
 
-def _charged_at_s(key: str, value: bytes) -> int:
+def charged_at_s(key: str, value: bytes) -> int:
     with contextlib.suppress(PeerFault):
         if key.startswith(records.STUBS):
             return stubs.last_charged_at_s(value)

@@ -4,9 +4,9 @@ from pathlib import Path
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
-from blindpair.ledger import calls, layout
+from blindpair.ledger import calls, layout, records, stubs
 from blindpair.ledger.books import Applied, Books, Terms, first_checkpoint
-from blindpair.ledger.calls import Block, Call, Refusal, Reply, Request, Seats
+from blindpair.ledger.calls import Block, Call, Part, Refusal, Reply, Request, Seats
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import OFFICE, Authority, Credentials, Holder, holder_in
 from blindpair.ledger.store import Store, StoreSettings
@@ -19,6 +19,14 @@ KEEPERS = [f"keeper-{at}" for at in range(7)]
 
 def seat_of(name: str, key: bytes) -> Replica:
     return Replica(name, f"{name}:1", f"{name}:2", (f"{name}:3", f"{name}:4"), key)
+
+
+def charge(book, use, at_s=START_S, floor=None) -> Part:
+    """As a gateway writes it, once it has read that `floor`."""
+    key, record = records.token_key(book.id), book.record(use, charged_at_s=at_s)
+    versions = {key: 0, stubs.sheet_key(book.id): 0, records.FLOOR: floor.version if floor else 0}
+    values = {records.FLOOR: floor.stored} if floor else {}
+    return Part(versions, values, [key], {key: bytes(8) + encode(record)})
 
 
 class Member:

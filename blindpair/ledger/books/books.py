@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, ClientFault, PeerFault, Unavailable
-from blindpair.ledger import calls, layout, records, rights, shares, vetting
+from blindpair.ledger import calls, layout, records, returning, rights, shares, vetting
 from blindpair.ledger.books import checkpoint, chores, members
 from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.books.members import Terms
@@ -444,11 +444,16 @@ def first_checkpoint(
     value. The versions are kept, since the log's places and the issuers' codes go by them.
     """
 
-    def kept(key: str, version: int, stored: bytes) -> Kept:
-        if not (key.isascii() and 0 < len(key) <= calls.MAX_KEY_BYTES and 0 < version <= revision):
-            raise BadInput("the earlier ledger has a key or a version that no ledger can hold")
-        chores.note_charge(dates, key, payload(stored))
-        return Kept(key.encode(), version, 0, stored)
+    def pages() -> Iterator[list[Kept]]:
+        left = iter(rows)
+        while page := list(islice(left, 1000)):
+            for key, version, stored in page:
+                is_key = key.isascii() and 0 < len(key) <= calls.MAX_KEY_BYTES
+                if not (is_key and 0 < version <= revision):
+                    raise BadInput("the earlier ledger has a key or a version that none can hold")
+                chores.note_charge(dates, key, payload(stored))
+            opening.update({key: payload(stored) for key, _, stored in page})
+            yield [Kept(key.encode(), version, 0, stored) for key, version, stored in page]
 
     with (
         tempfile.TemporaryDirectory(dir=path.parent) as scratch,
@@ -456,12 +461,13 @@ def first_checkpoint(
     ):
         head = Head(0, b"", revision, Seats.of(config))
         table.fill(head, [])
-        dates, each = Draft(table, now_s), (kept(*row) for row in rows)
-        table.fill(head, iter(lambda: list(islice(each, 1000)), []))
+        dates, opening = Draft(table, now_s), returning.Opening()
+        table.fill(head, pages())
         with table.changing():
             draft = Draft(table, now_s)
             members.found(draft, config, terms)
             draft.put({key: dates.value(key) for key in dates.written})
+            draft.put(opening.writes(is_restored=bool(draft.row(records.EXCESS))))
             first = layout.HANDOVERS
             while keys := draft.keys(first, layout.HANDOVERS + OWN, 1):
                 members.take_roster(draft, draft.value(keys[0]) or b"")

@@ -23,7 +23,7 @@ def note_charge(draft: Draft, key: str, value: bytes) -> None:
     if key.startswith((records.TOKENS, records.STUBS)):
         last = _LAST_CHARGE + key.split("/")[2]
         # A date from a wrong clock must not hold the fold up for years.
-        at_s = min(folding._charged_at_s(key, value), draft.now_s)
+        at_s = min(folding.charged_at_s(key, value), draft.now_s)
         if at_s > records.number(draft.value(last)):
             draft.put({last: encode(at_s)})
 
@@ -37,10 +37,10 @@ def fold(most: int, draft: Draft) -> None:
         return
     for prefix in (f"{each}{epoch}/" for each in records.BY_EPOCH):
         if keys := draft.keys(prefix, prefix + _END, most):
-            _run(draft, partial(folding._fold, epoch, keys))
+            _run(draft, partial(folding.fold_slice, epoch, keys))
             return
     following = min(each for each in (floor, *_epochs(draft)) if each > epoch)
-    if _run(draft, partial(folding._fold, epoch, [], following=following)):
+    if _run(draft, partial(folding.fold_slice, epoch, [], following=following)):
         draft.put({last: None})
 
 
@@ -53,11 +53,11 @@ def make_room(most: int, draft: Draft) -> None:
     draft.put({_SWEPT: keys[-1].encode() if keys else None})
 
     def is_settled(key: str) -> bool:
-        age_s = draft.now_s - folding._charged_at_s(key, draft.value(key) or b"")
+        age_s = draft.now_s - folding.charged_at_s(key, draft.value(key) or b"")
         return layout.kind_of(key) is not None and age_s >= folding.SETTLED_AFTER_S
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
-        _run(draft, partial(folding._leave_stubs, epoch, list(some)))
+        _run(draft, partial(folding.leave_stubs, epoch, list(some)))
 
 
 def _epochs(draft: Draft) -> list[int]:

@@ -38,7 +38,7 @@ from blindpair.ledger.store import span_of
 from blindpair.protocol.config import Config, Registry, Rules
 from blindpair_lab.bench.books import MEMBERS
 from tests.support.amending import amended
-from tests.support.books import BareLedger
+from tests.support.books import BareLedger, charge
 from tests.support.charges import issued
 
 REPLAY = """
@@ -245,7 +245,7 @@ def test_a_flipped_bit_in_either_file_is_noticed_or_harmless(tmp_path):
 
 def mangled(random, value):
     """One field of a decoded message, at any depth, is changed."""
-    if isinstance(value, list | dict) and value and random.random() < 0.85:
+    if isinstance(value, list | dict) and value and random.random() < 0.95:
         place = random.choice(range(len(value)) if isinstance(value, list) else list(value))
         value[place] = mangled(random, value[place])
         return value
@@ -264,7 +264,8 @@ async def test_no_call_raises_or_spoils_the_accounts(tmp_path):
     calls = [each for each in calls if len(each.request) < 10_000]
     reads = Listing(*span_of(layout.VOTES), 1), Watch(1, (records.FLOOR,)), WantCheckpoint()
     calls += [member.signed(each) for member in members for each in reads]
-    replies = []
+    floor = await ledger.office.store.get(records.FLOOR)
+    replies, charged = [], (await take_audit(ledger.office.store)).charged
     for _ in range(150):
         ledger.now_s += 60  # so that no share is used up
         entries = []
@@ -272,8 +273,15 @@ async def test_no_call_raises_or_spoils_the_accounts(tmp_path):
             member = random.choice([senders[call.certificate]] * 9 + [random.choice(members)])
             signed = member.signed(mangled(random, msgpack.decode(call.request)))
             entries += [signed, encode(mangled(random, msgpack.decode(encode(call))))]
+        part = charge(book := issued(1), book.use(), ledger.now_s, floor)
+        key = records.token_key(book.id)
+        record = mangled(random, msgpack.decode(part.writes[key][8:]))
+        forged = replace(part, writes={key: bytes(8) + encode(record)})
+        entries.append(ledger.gateway.signed(Batch([forged])))
         applied = ledger.apply(*entries)
         assert "a bug" not in str(applied.complaints)
         replies += (decode_reply(encode(each)) for each in applied.replies.values())
     assert 300 < sum(isinstance(each, Refusal) for each in replies) < len(replies) - 100
-    assert (await take_audit(ledger.office.store)).violations() == []
+    audit = await take_audit(ledger.office.store)
+    assert audit.contradictions() == []
+    assert audit.charged < charged + 50  # No signature covers a record's nonce.

@@ -197,3 +197,11 @@ async def test_the_first_checkpoint_knows_the_keys_and_charges_of_an_earlier_led
     for wait_s, left in ((ledger.config.rules.token_key_s - 1, 4), (1, 1)):
         ledger.wait(wait_s)
         assert len((await take_audit(ledger.office.store)).tokens) == left
+
+
+async def test_what_an_earlier_release_has_folded_is_returned_with_the_next_fold(tmp_path):
+    old = {records.TOTALS: (1, 10, 4, 0), records.FLOOR: 1, records.GROUPS + "alder": (20, 10)}
+    ledger = BareLedger(tmp_path, [(key, 1, bytes(8) + encode(old[key])) for key in old], 1)
+    await ledger.publish(2)
+    ledger.wait(ledger.config.rules.deadline_s)
+    assert await Accounts(ledger.office.store).balance("alder") == 16

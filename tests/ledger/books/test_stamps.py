@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.signing import Signer
-from blindpair.ledger import records, stubs
+from blindpair.ledger import records
 from blindpair.ledger.calls import Batch, Part
 from blindpair.protocol import receipts
 from blindpair.protocol.receipts import GOOD_FOR_S, LedgerReceipt, Tree, is_paid
 from blindpair_lab.bench.books import MEMBERS, Book
-from tests.support.books import KEEPERS, START_S, BareLedger
+from tests.support.books import KEEPERS, START_S, BareLedger, charge
 from tests.support.charges import issued
 
 SAID = bytes(32)
@@ -19,12 +19,6 @@ SAID = bytes(32)
 @pytest.fixture
 def ledger(tmp_path):
     return BareLedger(tmp_path)
-
-
-def charge(book, use):
-    key, record = records.token_key(book.id), book.record(use, charged_at_s=START_S)
-    versions = dict.fromkeys((key, stubs.sheet_key(book.id), records.FLOOR), 0)
-    return Part(versions, reads=[key], writes={key: bytes(8) + encode(record)})
 
 
 def receipt_for(entry, stamps, signers):
