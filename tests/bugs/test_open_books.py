@@ -13,10 +13,11 @@ from blindpair.ledger.folding import fold_settled_records
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import ABSENT, Change, Store, _transaction
+from blindpair.ledger.store import ABSENT, Change, Store
 from tests.ledger.test_gate import DRAW, is_allowed, step
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
 
@@ -53,6 +54,7 @@ def test_an_issuer_cannot_spend_covers_balance():
     steps = {
         records.GROUPS + COVER_ACCOUNT: (Group(10, 0), Group(10, 10)),
         records.MANDATES + COVER_ACCOUNT: (None, None),
+        records.FLOOR: (None, None),
         DRAW: (None, Transfer(COVER_ACCOUNT, 10)),
     }
     assert not is_allowed("issuer", step(steps)), "on the issuer's word alone"

@@ -15,13 +15,14 @@ from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger import layout, records, rights, stubs
+from blindpair.ledger import layout, records, shapes, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.connection import call_once, through_log
 from blindpair.ledger.credentials import Holder
+from blindpair.ledger.etcd_line import reading as _read
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.replica.disk import Disk
@@ -29,7 +30,7 @@ from blindpair.ledger.replica.etcd import _FIXED_FLAGS, quota_bytes
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
-from blindpair.ledger.store import Change, Store, _read, _transaction
+from blindpair.ledger.store import Change, Store
 from blindpair.protocol.config import MAX_REGISTRIES
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.rotation import BALLOTS
@@ -37,6 +38,7 @@ from blindpair.protocol.tickets import CLOCK_SLACK_S, OPENS_AFTER_S, TICKETS, Re
 from blindpair_lab.bench.books import Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys, seat, with_quota
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, LocalLedger
 from tests.support.ledger_fuzz import CLIENTS, fuzz
@@ -51,7 +53,7 @@ OURS, THEIRS = "1" * 64, "2" * 64
 
 def is_allowed(role: str, *parts: Any) -> bool:
     with contextlib.suppress(PeerFault):
-        rights.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts))
+        shapes.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts))
         return True
     return False
 
@@ -85,11 +87,14 @@ async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_pat
         (Group(11, 7), (None, Transfer("a", 5)), False),
         (Group(10, 11), (None, Transfer("a", 9)), False),
         (Group(10, 1), (None, Transfer("a", -1)), False),
+        (Group(10, 7, 1), (None, Transfer("a", 5)), False),
     ],
 )
 def test_an_account_changes_only_by_new_draws(after: Group, draw: Any, may: bool) -> None:
     steps = {ACCOUNT: (Group(10, 2), after), DRAW: draw, MANDATE: (None, None)}
-    assert is_allowed("issuer", step(steps)) == may
+    assert is_allowed("issuer", step(steps | {records.FLOOR: (None, None)})) == may
+    assert not is_allowed("issuer", step(steps | {records.FLOOR: (1, None)}))
+    assert not is_allowed("issuer", step(steps))
 
 
 def test_one_comparison_cannot_vouch_for_two_writes() -> None:
@@ -143,6 +148,9 @@ def test_a_registry_has_only_so_many_keys_and_can_touch_no_others() -> None:
         ({ACCOUNT: (Group(10, 2), Group(15, 2)), GRANT: (None, Transfer("a", 5))}, True),
         ({ACCOUNT: (Group(10, 2), Group(15, 0)), GRANT: (None, Transfer("a", 5))}, False),
         ({ACCOUNT: (Group(10, 2), Group(2, 2))}, False),
+        ({ACCOUNT: (Group(10, 2), Group(10, 2, 1))}, False),
+        ({ACCOUNT: (Group(10, 2, 1), Group(15, 2, 1)), GRANT: (None, Transfer("a", 5))}, True),
+        ({ACCOUNT: (Group(10, 2, 1), Group(15, 2)), GRANT: (None, Transfer("a", 5))}, False),
         ({GRANT: (Transfer("a", 5), Transfer("a", 1))}, False),
         ({RECORD: (None, BOOK.record())}, False),
         ({records.FLOOR: (0, 7)}, False),
@@ -409,5 +417,5 @@ def test_an_issuer_cannot_spend_a_balance_on_a_draw_that_no_member_made() -> Non
     spent = step({ACCOUNT: (Group(10, 0), Group(10, 10)), DRAW: (None, Transfer("a", 10))})
     assert not is_allowed("issuer", spent), "on the issuer's word alone"
     mandate = records.Mandate((BOOK.holder.public,), has_short_codes=False)
-    spent.compare.extend(step({MANDATE: (mandate, None)}).compare)
+    spent.compare.extend(step({MANDATE: (mandate, None), records.FLOOR: (None, None)}).compare)
     assert not is_allowed("issuer", spent), "on the issuer's word alone"
