@@ -144,6 +144,7 @@ async def test_health_follows_whether_a_question_could_be_asked(front, tmp_path,
             await front.wallet.give_back(credit)
             await becomes(200, "ok")
 
+            monkeypatch.setattr("blindpair.client.mirror._LEAST_GAP_S", 0)
             front.removals = dict.fromkeys(client.mirror.roster.dealers, Removal.GONE)
             await client.mirror.refresh()
             await becomes(503, "too few volunteers")
