@@ -149,7 +149,7 @@ CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aar
 
 # Homes behind real NAT are made of these, in network namespaces.
 ROUTERS := iproute2 nftables
-.tools/routers:
+.tools/routers: | .tools/kernel-checkers
 	mkdir -p .tools
 	( PATH=$$PATH:/usr/sbin; for each in ip tc nft; do command -v $$each >/dev/null || exit 1; done ) \
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(ROUTERS) >/dev/null ) \
