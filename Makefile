@@ -15,7 +15,7 @@ APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install wheel demo develop peers bytecode test suite light thorough lint quiet-lint format page pin
+.PHONY: install wheel demo develop peers bytecode test suite light quick thorough lint quiet-lint format page pin
 
 install: .venv/.package .tools/etcd
 
@@ -51,6 +51,10 @@ suite: peers bytecode
 # Only the files that start no federation and no ledger.
 light: peers bytecode
 	PYTHONHASHSEED=0 $(PYTEST) --light $(TESTS)
+
+# The tests nearest to the uncommitted and unpushed changes, in under three minutes.
+quick: peers bytecode
+	@files=$$($(BIN)/python -m tests.support.suite.nearest) && PYTHONHASHSEED=0 $(PYTEST) $$files $(TESTS)
 
 # The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what

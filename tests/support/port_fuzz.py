@@ -333,6 +333,13 @@ class Fuzzer:
         link.post(frame := prepared[-1] if prepared else self._forger.frame(kind))
         self._noted(prepared.pop() if prepared else frame)
 
+    def _newest(self, kind: Any) -> bytes:
+        """A frame with a type that no node has had, if there is one, so that none needs luck."""
+        forger = self._forger
+        if census.declared_in(type_of(kind)) <= self.sent:
+            return forger.frame(kind)
+        return next(each for each in forger.covering(kind) if forger.contents[each] - self.sent)
+
     def _plenty(self, kind: Any) -> list[bytes]:
         return [*self._forger.covering(kind), *(self._forger.frame(kind) for _ in range(2))]
 
@@ -647,7 +654,7 @@ class Fuzzer:
         operator, own = config.registries[position].operator, Credentials(node.dir).name()
         forger.speaker = self._turncoats[self._committee.hosts[0]]
         forger.take_as_example(votes.Vote((), (), ()))
-        vote = forger.frame(votes.Vote)
+        vote = self._newest(votes.Vote)
         with contextlib.suppress(PeerFault):
             agreed = agenda.decode_agenda(current)
             epoch, opening = agreed.opening.epoch + 1, agreed.opening.digest()
@@ -659,7 +666,7 @@ class Fuzzer:
         kinds = (agenda.Wish, agenda.Call, agenda.Receipt, agenda.Reveal, agenda.Opinion)
         claims = map(forger.make, kinds)
         signed = [agenda.sign_claim(config, signer, position, claim) for claim in claims]
-        beside = forger.frame(shelf.Copy)
+        beside = self._newest(shelf.Copy)
         yield (
             f"{layout.VOTES}{operator}:0/0",
             shelf._record(vote) + shelf._record(beside),
@@ -672,7 +679,7 @@ class Fuzzer:
         )
         yield f"{layout.STATEMENTS}{operator}:{table}", statement
         for prefix, kind in ((layout.NOTICES, Lasting), (layout.UPHELD, Upheld)):
-            items = [forger.frame(kind) for _ in range(3)]
+            items = [self._newest(kind), forger.frame(kind), forger.frame(kind)]
             yield f"{prefix}{own}/0", encode(items), *items
         slot = f"{layout.ORDER}{operator}:{self._rng.randrange(layout.ORDER_SLOTS)}"
         yield slot, dated(time.time(), self._rng.randbytes(self._rng.randrange(1000)))
