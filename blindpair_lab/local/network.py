@@ -352,7 +352,7 @@ def _addresses(nodes: Iterable[Mapping[str, str]]) -> set[str]:
 async def _start_wiring(stack: contextlib.AsyncExitStack, plan: Plan) -> Wiring:
     world = stack.enter_context(internet()) if plan.has_homes else None
     ports = stack.enter_context(contextlib.closing(Ports(world.backbone if world else None)))
-    count = 1 if plan.uplink_mbit_s and not world else math.ceil(cores() / _CORES_PER_WIRE)
+    count = math.ceil(cores() / _CORES_PER_WIRE)
     wires = [await _start_helper(stack, "blindpair_lab.local.wire") for _ in range(count)]
     return HomeWiring(wires, ports, plan, world) if world else Wiring(wires, ports, plan)
 

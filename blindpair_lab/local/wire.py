@@ -8,12 +8,12 @@ is treated like everything else. See journal/local-network.md.
 import asyncio
 import contextlib
 import ctypes
+import os
 import socket
 import struct
 from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 import uvloop
@@ -63,7 +63,7 @@ class Watch:
 
 @dataclass(frozen=True)
 class CapUplinks:
-    """Of that network's volunteers. Only a wire that carries all of its ports can do so."""
+    """Of that network's volunteers. Only a wire that carries all they send can do so."""
 
     layout: Layout
     mbit_s: float
@@ -185,7 +185,8 @@ class _Connection:
 
     def _cap_uplinks(self) -> None:
         if cap := self.wire.cap:
-            self.caller.send_through(self.wire.uplink(cap, _calling_node(self, cap.layout)))
+            home = _calling_node(self, cap.layout, "volunteer")
+            self.caller.send_through(self.wire.uplink(cap, home))
             self._callee.send_through(self.wire.uplink(cap, self.forward.node))
 
     @property
@@ -293,17 +294,25 @@ def _socket_owners(nodes: dict[str, Process]) -> dict[str, str]:
     return owners
 
 
-def _calling_node(connection: _Connection, layout: Layout) -> str:
+def _calling_node(connection: _Connection, layout: Layout, role: str = "") -> str:
+    """Among the nodes of that role, or all. Nothing is forwarded meanwhile, and a network that
+    starts makes a thousand connections, so this must be quick."""
     socket_name = _caller_socket(connection)
-    nodes = layout.census().nodes
+    nodes = (node for node in layout.census().nodes if role in ("", node.role))
     return next((node.name for node in nodes if socket_name in _open_files(node.process.pid)), "")
 
 
-def _open_files(pid: int) -> Iterable[str]:
-    with contextlib.suppress(OSError):
-        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-            with contextlib.suppress(OSError):
-                yield str(descriptor.readlink())
+def _open_files(pid: int) -> list[str]:
+    """Without pathlib or a context for each, which take most of the time."""
+    names = []
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, folder := os.open(f"/proc/{pid}/fd", os.O_RDONLY))
+        for descriptor in os.listdir(folder):
+            try:
+                names.append(os.readlink(descriptor, dir_fd=folder))
+            except OSError:
+                continue
+    return names
 
 
 def _caller_socket(connection: _Connection) -> str:

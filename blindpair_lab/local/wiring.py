@@ -24,13 +24,15 @@ _LOOK_EVERY_S = 0.2
 class Wiring:
     def __init__(self, wires: list[Helper], ports: Ports, plan: Plan) -> None:
         self.wires, self._ports, self._plan = wires, ports, plan
-        self._in_turn = itertools.cycle(wires)
+        # A volunteer's uplink is one queue, so one wire carries whatever a volunteer may dial. The
+        # ledger, which it never does, has the others.
+        self._capped = wires[0] if plan.uplink_mbit_s and not plan.has_homes else None
+        self._in_turn = itertools.cycle((wires[1:] or wires) if self._capped else wires)
 
     async def prepare(self, layout: Layout) -> None:
         """Before any port is made."""
-        if self._plan.uplink_mbit_s:
-            (wire,) = self.wires
-            await wire.call(CapUplinks(layout, self._plan.uplink_mbit_s))
+        if self._capped:
+            await self._capped.call(CapUplinks(layout, self._plan.uplink_mbit_s))
 
     def unwired_port(self, node: str) -> str:
         """For the lab's own traffic, which is neither counted nor cut."""
@@ -42,7 +44,8 @@ class Wiring:
         public, private = (split_address(each)[1] for each in (port.address, port.listen))
         # Only partners, dealers and the registries' probes dial a volunteer.
         one_way_s = self._plan.round_trip_ms / 2000 if role == "volunteer" else 0
-        await next(self._in_turn).call(Forward(node, public, private, one_way_s, name))
+        wire = self._capped if self._capped and role != "ledger" else next(self._in_turn)
+        await wire.call(Forward(node, public, private, one_way_s, name))
         return port
 
     def namespace_of(self, node: str) -> Namespace | None:
