@@ -5,8 +5,10 @@ Each is the real node, with its own keys and links, around the sketch of the eng
 
 import asyncio
 import contextlib
+import time
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -18,6 +20,7 @@ from blindpair.model import tokenizer
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.mpc.transcript import ROUND_HASH_BYTES, Transcript
+from blindpair.net import slots
 from blindpair.net.member import STATUS_FILE
 from blindpair.ops.roles import run_until_signalled
 from blindpair.ops.sites import SETTINGS_FILE, read_settings
@@ -63,6 +66,10 @@ class Troupe:
 
         with (
             patch.object(directory, "Roster", shared),
+            # A volunteer sleeps up to each of its slots, and these share one thread.
+            patch.object(
+                slots, "time", SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: None)
+            ),
             patch.object(volunteer.Node, "_trim_heap", lambda _: asyncio.sleep(0)),
         ):
             run_until_signalled("volunteer", self._run())

@@ -307,7 +307,7 @@ def _open_files(pid: int) -> list[str]:
     names = []
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         stack.callback(os.close, folder := os.open(f"/proc/{pid}/fd", os.O_RDONLY))
-        for descriptor in os.listdir(folder):
+        for descriptor in os.listdir(folder):  # noqa: PTH208
             try:
                 names.append(os.readlink(descriptor, dir_fd=folder))
             except OSError:
