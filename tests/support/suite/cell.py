@@ -99,10 +99,11 @@ class Cell:
         on_disk = os.open(self.folder, os.O_RDONLY)
         if self._is_walled:
             _wall_in(self.folder)
+        # Ctrl-C is for the runner alone. And Linux may share the processor among sessions first:
+        # cells that had one between them would get no more than one network, which has its own.
+        os.setsid()
         if self._is_patient:
             _give_way()
-        else:
-            os.setpgid(0, 0)  # Ctrl-C is for the runner alone.
         if not (worker := os.fork()):
             os.close(on_disk)
             _exit_after(lambda: self._work(job))
@@ -191,9 +192,7 @@ def _check(result: int) -> None:
 
 
 def _give_way() -> None:
-    """Linux may share the processor among sessions first, and each network starts its own."""
     os.nice(_LOW_PRIORITY)
-    os.setsid()
     with contextlib.suppress(OSError):
         Path("/proc/self/autogroup").write_text(str(_LOW_PRIORITY))
 
