@@ -112,6 +112,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - **Overturned** in part by [H1](bug-h1-an-answer-died-with-its-gateway.md) and [H2](bug-h2-one-token-bought-eight-answers.md): the spare, and what is given back, in [the meter](the-meter.md) and [the debit is the pay](the-debit-is-the-pay.md).
 - **Overturned** in part by [F9](bug-f9-h3-evictions-lapsed.md): verdicts that lapse, in [amendments](amendments.md). By [F3](bug-f3-made-up-names.md): a federation of eight groups, in [founding in three commands](founding-in-three-commands.md).
 - **Overturned** in part by [L3](bug-l3-one-write-spoilt-the-ledger.md) and [L9](bug-l9-a-certificate-outlived-its-role.md): rights by role and prefix alone, in [a gate before etcd](a-gate-before-etcd.md).
+- [Daily backups](daily-backups.md): checked before earlier ones go, and missed by the status when they stop.
 
 ## Measurements
 

@@ -186,6 +186,13 @@ class Restore:
                 await _write(patient, part)
             return await patient.transact(partial(self._finish, max(self._floor, known_floor)))
 
+    def rehearse(self) -> list[str]:
+        """What would be wrong with the accounts that `run` leaves."""
+        flaws = read_audit(0, self._values).contradictions()
+        if any(read_audit(0, part).spoilt for part in _best_tokens(self._alike)):
+            flaws.append("a token's record cannot be read")
+        return flaws
+
     async def has_begun(self, store: Store) -> bool:
         entry = await store.get(layout.RESTORED_FROM)
         return entry is not None and entry.value.startswith(self._name)

@@ -27,12 +27,14 @@ from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.metrics import STEP
 from blindpair.ops import (
     accounts,
+    daily_backups,
     founding,
     group,
     odds,
     office,
     page,
     probes,
+    review,
     roles,
     volunteering,
 )
@@ -169,6 +171,9 @@ async def _of_federation(ours: office.Office) -> Status:
         assess_roster(status, roster)
     if status.figures["ledger_replicas"]:
         await _read_ledger(status, ours, config)
+    genesis = ours.bundle().genesis if ours.bundle_file.exists() else config
+    founded_at_s = genesis.expires_at_s - review.LIFETIME_S
+    assess_backups(status, daily_backups.last_at_s(ours.path), founded_at_s)
     return status
 
 
@@ -211,6 +216,21 @@ def assess_ledger(status: Status, sizes: Sequence[int]) -> None:
             f"The ledger holds {max(sizes) / 1e9:.1f} GB. At 4.3 it refuses new questions. "
             "Lower the rule token_key_s, so that it forgets old tokens sooner."
         )
+
+
+def assess_backups(status: Status, saved_at_s: int | None, founded_at_s: int) -> None:
+    advice = "Run `blindpair office backup` every day."
+    if saved_at_s is None:
+        status.figures["backup_age_hours"] = None
+        if status.at_s - founded_at_s > daily_backups.MOST_AGE_S:
+            status.problems["backup"] = f"This office has never noted a backup. {advice}"
+        return
+    age_s = status.at_s - saved_at_s
+    status.figures["backup_age_hours"] = max(0, age_s // 3600)
+    if age_s > daily_backups.MOST_AGE_S:
+        status.problems["backup"] = f"The last backup is {age_s // 86400} days old. {advice}"
+    elif age_s < -daily_backups.MOST_AGE_S:
+        status.problems["backup"] = f"The last backup was dated by a wrong clock. {advice}"
 
 
 def assess_roster(status: Status, roster: Roster) -> None:

@@ -101,6 +101,16 @@ def test_a_grant_made_just_before_the_restore_is_refused_or_kept(apart: Apart) -
     assert left(apart) == 1500
 
 
+def test_the_daily_backup_restores_and_the_status_knows_its_age(apart: Apart) -> None:
+    assert apart.status().figures["backup_age_hours"] is None
+    apart.office("backup")
+    (file,) = (apart.root / "office/backups").iterdir()
+    assert apart.status().figures["backup_age_hours"] == 0
+    begin_restoring(apart)
+    apart.office("restore", file)
+    assert left(apart) == 1000
+
+
 def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> None:
     """The issuers cannot reach the new ledger yet, so they never hear of it either."""
     code = apart.office("codes", "alder").strip()

@@ -211,13 +211,26 @@ def evictions(folder: Folder) -> None:
 
 
 @app.command()
-def backup(file: Annotated[Path, typer.Argument(help="Where to write.")], folder: Folder) -> None:
-    """Save all that the ledger holds, with the amendments and the token keys. Keep it private."""
+def backup(
+    folder: Folder,
+    file: Annotated[
+        Path | None, typer.Argument(help="By default, today's among the office's `backups`.")
+    ] = None,
+) -> None:
+    """Save all that the ledger holds, with the amendments and the token keys. Keep it private.
+
+    With no file, it also checks that the backup restores, and then thins out the earlier ones.
+    """
+    from blindpair.ops import daily_backups
     from blindpair.ops.backups import writing
 
-    with writing(file) as draft:
+    path = file or daily_backups.todays_file(_office(folder).path)
+    with writing(path) as draft:
         _in_ledger(folder, lambda treasurer: treasurer.back_up(draft))
-    typer.echo(f"Saved {file}.")
+    if not file:
+        daily_backups.thin_out(daily_backups.check(path))
+    daily_backups.note(folder, draft.taken_at_s)
+    typer.echo(f"Saved {path}.")
     if draft.former:
         typer.echo(f"What it held before is in {draft.former}.")
 

@@ -1,0 +1,94 @@
+"""Earlier copies stay until a later one has been seen to restore, and a lack of them shows."""
+
+from datetime import date, timedelta
+
+import pytest
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BadInput, Unavailable
+from blindpair.ledger import records
+from blindpair.ops import daily_backups
+from blindpair.ops.backups import writing
+from blindpair.ops.status import Status, assess_backups
+
+MONDAY, DAY_S = date(2027, 1, 4), 86400
+TOKEN = records.token_key(records.TokenId(0, bytes(32)))
+
+
+def accounts(*grants):
+    values = {records.GRANTS + it * 64: encode(records.Transfer("alder", 5)) for it in grants}
+    alder = records.Group(5 * len(grants))
+    return values | {records.GROUPS + "alder": encode(alder), records.FLOOR: encode(0)}
+
+
+def save(folder, day, values):
+    with writing(file := folder / f"{MONDAY + timedelta(day)}.backup") as draft:
+        draft.update(values)
+    return file
+
+
+def days_in(folder):
+    return sorted((date.fromisoformat(it.name[:10]) - MONDAY).days for it in folder.iterdir())
+
+
+def run(folder, days, values):
+    for day in days:
+        daily_backups.thin_out(daily_backups.check(save(folder, day, values)))
+
+
+def test_the_last_week_is_kept_and_one_of_each_week_before(tmp_path):
+    run(tmp_path, [0, *range(60)], accounts("a"))  # The first day's has a `.previous` too.
+    assert days_in(tmp_path) == [28, 35, 42, 49, *range(53, 60)]
+
+
+def test_a_long_stop_or_a_clock_that_is_behind_costs_no_more_copies(tmp_path):
+    run(tmp_path, [*range(7), 900], accounts("a"))
+    assert days_in(tmp_path) == [*range(7), 900]
+    run(tmp_path, [*range(901, 960), -5], accounts("a"))
+    assert {-5, *range(953, 960)} <= set(days_in(tmp_path))
+
+
+def test_another_ledgers_copy_and_other_files_are_never_deleted(tmp_path):
+    other = save(tmp_path, 1, accounts("a", "b"))
+    (notes := tmp_path / f"{MONDAY + timedelta(2)}.backup").write_text("notes")
+    run(tmp_path, [0, *range(3, 60)], accounts("a"))
+    assert other.exists()
+    assert notes.read_text() == "notes"
+
+
+@pytest.mark.parametrize(
+    ("change", "flaw"),
+    [
+        ({records.GROUPS + "alder": encode(records.Group(6))}, "grants do not match"),
+        ({TOKEN: b"rot"}, "cannot be read"),
+    ],
+)
+def test_a_copy_of_unsound_accounts_is_kept_but_fails_its_check(tmp_path, change, flaw):
+    file = save(tmp_path, 0, accounts("a") | change)
+    with pytest.raises(Unavailable, match=flaw):
+        daily_backups.check(file)
+    assert file.exists()
+
+
+def test_a_copy_that_the_disk_has_damaged_fails_its_check(tmp_path):
+    file = save(tmp_path, 0, accounts("a"))
+    file.write_bytes(file.read_bytes().replace(b"alder", b"elder"))
+    with pytest.raises(BadInput, match="damaged"):
+        daily_backups.check(file)
+
+
+@pytest.mark.parametrize(
+    ("founded_days", "saved_days", "words"),
+    [
+        (1, None, None),
+        (3, None, "never"),
+        (90, 1.5, None),
+        (90, 3, "3 days old"),
+        (90, -3, "clock"),
+    ],
+)
+def test_the_status_fails_without_a_recent_backup(founded_days, saved_days, words):
+    status = Status("test")
+    saved_at_s = None if saved_days is None else status.at_s - int(saved_days * DAY_S)
+    assess_backups(status, saved_at_s, status.at_s - founded_days * DAY_S)
+    assert words in status.problems["backup"] if words else not status.problems
