@@ -444,7 +444,7 @@ The decisions, reviews and runs that go with them:
 ### The list
 
 - [K-1](bug-k-1-a-large-model-was-not-checked.md): under a model of over 4 MiB, a forged answer was shown as good. Fixed.
-- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Not reached.*
+- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Unfixable.*
 - [K-3](bug-k-3-late-output-is-unpaid.md): a committee is not paid for output that reaches the asker after the next ticket is signed. Fixed.
 - [K-4](bug-k-4-an-understated-receipt.md): a changed client can take a committee's pay. **Partly fixed.** *Unfixable:* at another gateway.
 - [K-5](bug-k-5-a-full-ledger-voided-tokens.md): a full ledger voided tokens that were paid for. Fixed.

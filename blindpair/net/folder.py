@@ -17,8 +17,8 @@ class Folder:
         self.path = Path(path)
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
-    def signer(self) -> Signer:
-        return Signer(self.secret("signing"))
+    def signer(self, name: str = "signing") -> Signer:
+        return Signer(self.secret(name))
 
     def secret(self, name: str) -> bytes:
         """32 random bytes, made on first use and the same ever after."""

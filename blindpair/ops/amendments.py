@@ -18,7 +18,7 @@ from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.model import catalogue
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically
-from blindpair.ops import founding, page, review, sites
+from blindpair.ops import founding, old_launchers, page, review, sites
 from blindpair.ops.rules import amend_rules, upgrade_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
@@ -89,6 +89,7 @@ def propose(
         raise Unavailable("a relay left the chain of amendments out of the roster; try again")
     present = _open(known, earlier)
     config, files = _successor(present, changes, registry)
+    config = replace(config, retires_launchers=old_launchers.may_exist(earlier))
     rules = {}
     for name, _, value in (change.partition("=") for change in changes):
         if name == "page":
@@ -130,6 +131,7 @@ def examine(
     """What a group is shown before it signs. `BadInput` for an amendment that it should not."""
     lines, present = list(describe(known, amendment)), _open(known, amendment.earlier)
     review.check_amendment(present, amendment.config)
+    old_launchers.check(amendment.earlier, present, amendment.config)
     if signer:
         review.check_own_entries(signer, present, amendment.config)
     return lines
@@ -165,6 +167,8 @@ def _remarks(present: Config, config: Config) -> Iterator[str]:
         yield f"The page is {'' if is_ours else 'NOT '}the one in your release of Blindpair."
     if present.awaits_upgrade:
         yield "Once it is published, no node of the earlier release can serve again."
+    if config.retires_launchers and not present.retires_launchers:
+        yield "No launcher that members have saved will work again. Hand out the new ones."
     if config.rules.is_pilot and not present.rules.is_pilot:
         yield "It marks the federation as a pilot, with few lending groups. Every asker is told."
     if names := review.changed_groups(present, config):

@@ -28,9 +28,10 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, page, review, sites
+from blindpair.ops import amendments, founding, old_launchers, page, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
 from blindpair.ops.office import Anchored
+from blindpair.ops.roles import is_running
 from blindpair.ops.sign_in import CARD_FILE, Card
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
@@ -67,6 +68,22 @@ class GroupFolder(Anchored):
             raise BadInput(f"{path} is not a group's folder; `blindpair group apply` makes one")
         self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
         self.path, self.application = path, self.record.application
+
+    def renew_registry(self) -> Application:
+        """Give the stopped registry a new key, for the upgrade. Returns the new application."""
+        folder = self.path / "registry"
+        if "registry" not in self.application.roles:
+            raise BadInput("this group runs no registry")
+        chain = amendments.stored_chain(folder)
+        if not (self.config.awaits_upgrade and chain and old_launchers.may_exist(chain)):
+            raise BadInput("a new key is only for upgrading what 0.5.0 or earlier founded")
+        if is_running(folder):
+            raise BadInput("stop this group's `blindpair run` first")
+        key = old_launchers.renew_key(folder, self.config)
+        self.application = msgspec.structs.replace(self.application, registry_key=key)
+        self.record.application = self.application
+        write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
+        return self.application
 
     def duties(self) -> list[str]:
         """The roles that the group applied for, and that the configuration gives it."""

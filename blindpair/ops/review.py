@@ -38,7 +38,7 @@ _CLOCK_SLACK_S = 7 * 24 * 3600
 
 def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
     # A launcher of 0.5.0 trusts the first root that a configuration names, and all that follows.
-    if genesis.previous or genesis.former_groups or genesis.pardons:
+    if genesis.previous or genesis.former_groups or genesis.pardons or genesis.retires_launchers:
         raise BadInput("the bundle's first configuration claims a past")
     if len(genesis.replicas) < FULL_SEATS:
         raise BadInput(f"at least {FULL_SEATS} groups must run a ledger")

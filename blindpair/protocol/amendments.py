@@ -30,14 +30,15 @@ class Quorum(msgspec.Struct, frozen=True):
     threshold: int
 
 
-class Root(msgspec.Struct, frozen=True):
+class Root(msgspec.Struct, frozen=True, omit_defaults=True):
     previous: str | None  # the hash of the root that this one amends
     config: str  # its digest
     groups: Quorum  # they sign the next root
-    registries: Quorum  # they endorse pages
+    registries: Quorum  # they endorse pages, unless there are `endorsers`
     expires_at_s: int  # Unix time
     protocol: int
     release: str  # one that speaks that protocol, for whoever must be told what to install
+    endorsers: Quorum | None = None  # the registries, where no launcher before 0.7.0 finds them
 
 
 class SignedRoot(msgspec.Struct, frozen=True):
@@ -62,14 +63,16 @@ _decode_config: Decoder[Config] = Decoder(Config)
 @lru_cache(maxsize=16)
 def root_of(config: Config) -> str:
     """The text of its root."""
+    registries = Quorum(tuple(each.key.hex() for each in config.registries), config.majority)
     root = Root(
         previous=config.previous[-1].hex() if config.previous else None,
         config=config.digest().hex(),
         groups=Quorum(tuple(group.key.hex() for group in config.groups), config.threshold),
-        registries=Quorum(tuple(each.key.hex() for each in config.registries), config.majority),
+        registries=Quorum((), 1) if config.retires_launchers else registries,
         expires_at_s=config.expires_at_s,
         protocol=config.rules.protocol_version,
         release=config.release,
+        endorsers=registries if config.retires_launchers else None,
     )
     return msgspec.json.encode(root).decode()
 
@@ -137,7 +140,7 @@ def last_root(known: Config, chain: Chain) -> Root:
     # Links that we already know are checked too, since we may pass them on.
     for earlier, later in pairwise(signed):
         _check_link(earlier, later)
-    last = _read(signed[-1])
+    last = read_root(signed[-1])
     if last.config != digest("config", chain.config).hex():
         raise PeerFault("the groups signed another configuration")
     return last
@@ -163,18 +166,18 @@ def _config_in(chain: Chain, last: Root) -> Config:
 
 
 def _check_link(earlier: SignedRoot, later: SignedRoot) -> None:
-    if _read(later).previous != root_hash(earlier.text).hex():
+    if read_root(later).previous != root_hash(earlier.text).hex():
         raise PeerFault("an amendment does not follow the configuration before it")
     if later.signatures != _genuine_signatures(earlier, later):
         raise PeerFault("an amendment has a signature that does not count")
-    for quorum in (_read(earlier).groups, _read(later).groups):
+    for quorum in (read_root(earlier).groups, read_root(later).groups):
         if (count := len(later.signatures.keys() & quorum.keys)) < quorum.threshold:
             raise PeerFault(f"{quorum.threshold} groups must sign an amendment, and {count} have")
 
 
 def _genuine_signatures(earlier: SignedRoot, later: SignedRoot) -> dict[str, str]:
     statement, genuine = root_hash(later.text).hex().encode(), {}
-    for key in sorted({*_read(earlier).groups.keys, *_read(later).groups.keys}):
+    for key in sorted({*read_root(earlier).groups.keys, *read_root(later).groups.keys}):
         with contextlib.suppress(KeyError, ValueError):
             signature = bytes.fromhex(later.signatures[key])
             if is_signed(bytes.fromhex(key), signature, _PURPOSE, statement):
@@ -182,7 +185,7 @@ def _genuine_signatures(earlier: SignedRoot, later: SignedRoot) -> dict[str, str
     return genuine
 
 
-def _read(signed: SignedRoot) -> Root:
+def read_root(signed: SignedRoot) -> Root:
     try:
         return msgspec.json.decode(signed.text, type=Root)
     except (msgspec.DecodeError, RecursionError):

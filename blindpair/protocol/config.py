@@ -256,6 +256,8 @@ class Config(Message, cache_hash=True, dict=True):
     # Every entry of `groups` that an amendment has removed or changed. Saved launchers and old
     # records outlast any amendment, so no group may ever change sides.
     former_groups: tuple[Group, ...] = ()
+    # Set by the upgrade of a federation that 0.5.0 or earlier founded. See ops/old_launchers.py.
+    retires_launchers: bool = False
 
     def __post_init__(self) -> None:
         _require_distinct([registry.key for registry in self.registries], "registry's key")

@@ -21,7 +21,7 @@ import msgspec
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
-from blindpair.base.signing import is_signed
+from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
 from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder, write_atomically
@@ -120,9 +120,7 @@ class Upholder:
     async def _sign(self) -> None:
         for convict, verdict in list(self._directory.verdicts.items()):
             if convict not in self._ours:
-                signature = self._signer.sign(_PURPOSE, encode(verdict))
-                word = encode(Upheld(verdict, self._signer.public, signature))
-                self._ours[convict] = self._unwritten[convict] = word
+                self._ours[convict] = self._unwritten[convict] = _word(self._signer, verdict)
         with contextlib.suppress(OSError):  # Then we try again.
             for convict, word in list(self._unwritten.items()):
                 if not (path := self._folder / convict.hex()).exists() or path.read_bytes() != word:
@@ -154,6 +152,14 @@ def saved_words(folder: Path) -> list[bytes]:
     return [path.read_bytes() for path in sorted((folder / _FOLDER).glob("[0-9a-f]*"))]
 
 
+def sign_again(folder: Path, former: Signer, signer: Signer) -> None:
+    """A registry that changes its key stands by its verdicts."""
+    for word in _genuine(saved_words(folder)):
+        if word.registry == former.public:
+            path = folder / _FOLDER / word.verdict.conviction.key.hex()
+            write_atomically(path, _word(signer, word.verdict))
+
+
 def upheld(config: Config, values: Iterable[bytes], known: Container[bytes] = ()) -> list[Verdict]:
     """The verdicts for which more registries have signed than a majority could leave out.
 
@@ -170,6 +176,10 @@ def upheld(config: Config, values: Iterable[bytes], known: Container[bytes] = ()
     return [
         max(each, key=each.count) for each in held if len(each) > len(registries) - config.majority
     ]
+
+
+def _word(signer: Signer, verdict: Verdict) -> bytes:
+    return encode(Upheld(verdict, signer.public, signer.sign(_PURPOSE, encode(verdict))))
 
 
 def _genuine(values: Iterable[bytes], known: Container[bytes] = ()) -> Iterator[Upheld]:

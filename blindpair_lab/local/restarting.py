@@ -8,6 +8,7 @@ Each step is chosen from what the folder holds, so a start that is interrupted c
 import contextlib
 import time
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,13 +16,13 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.client import settings as client_settings
-from blindpair.ledger.credentials import Authority
+from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.founding import equip_replica
 from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.net.member import State, read_config, read_status
-from blindpair.ops import page, sites
+from blindpair.ops import old_launchers, page, sites
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE
 from blindpair.protocol.config import PROTOCOLS, Config, Replica
 from blindpair_lab.local import amending
@@ -58,7 +59,8 @@ def _upgrade(network: Network) -> Config:
     layout = network.layout
     config, _, _ = amending.latest(layout)
     if config.awaits_upgrade:
-        amendment = amending.signed(layout, [f"protocol_version={max(PROTOCOLS)}"])
+        changes = [f"protocol_version={max(PROTOCOLS)}"]
+        amendment = amending.signed(layout, changes, partial(_with_renewed_keys, network))
         config = amending.publish(layout, amendment)
     # As `amendment publish` does in each group's folder. Volunteers hear of it by themselves.
     servers = (node.site.folder for node in network.nodes if node.role != "volunteer")
@@ -68,6 +70,21 @@ def _upgrade(network: Network) -> Config:
     launcher = page.render_launcher(config, config.mirrors)
     write_atomically(layout.office / page.LAUNCHER_FILE, launcher)
     return config
+
+
+def _with_renewed_keys(network: Network, config: Config) -> Config:
+    """As `group renew-registry`, `office admit` and `group accept` do, for all but the first."""
+    if not config.retires_launchers:
+        return config
+    office, (kept, *others) = network.layout.office, config.registries
+    folders = {node.site.operator: node.site.folder for node in network.of_role("registry")}
+    renewed = []
+    for registry in others:
+        key = old_launchers.renew_key(folder := folders[registry.operator], config)
+        holder = holder_in(config, "registry", registry.operator, key)
+        Authority(office).admit_client(folder, holder, group_signer(office, registry.operator))
+        renewed.append(replace(registry, key=key))
+    return replace(config, registries=(kept, *renewed))
 
 
 async def _place_seats(network: Network, config: Config) -> list[Node]:

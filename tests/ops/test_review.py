@@ -180,7 +180,36 @@ def upgrade(apart: Apart, tmp_path: Path) -> tuple[Config, amendments.Amendment]
     unsaid = {"protocol_version": 5, "is_pilot": False, "reach_tokens": 1024}
     old = replace(genesis, rules=replace(with_model(genesis.rules, model), **unsaid), page=b"old")
     chain = extend(None, old, {})
-    return old, amendments.propose(old, chain, ["protocol_version=8"], tmp_path)
+    proposed = amendments.propose(old, chain, ["protocol_version=8"], tmp_path)
+    return old, replace(proposed, config=keeping_keys(old, 1)(proposed.config))
+
+
+def keeping_keys(old: Config, count: int) -> Edit:
+    renewed = (replace(each, key=each.key[::-1]) for each in old.registries[count:])
+    return changed(registries=(*old.registries[:count], *renewed))
+
+
+@pytest.mark.parametrize(("kept", "complaint"), [(4, "2 more"), (3, "1 more"), (0, "must keep")])
+def test_an_upgrade_replaces_most_registries_keys_but_not_all(upgrade, kept, complaint):
+    old, amendment = upgrade
+    amendments.examine(old, replace(amendment, config=keeping_keys(old, 2)(amendment.config)))
+    unsound = replace(amendment, config=keeping_keys(old, kept)(amendment.config))
+    with pytest.raises(BadInput, match=complaint):
+        amendments.examine(old, unsound)
+
+
+def test_no_later_amendment_brings_old_launchers_back(upgrade):
+    old, first = upgrade
+    signers = [Signer(bytes([at]) * 32) for at in range(len(old.groups))]
+    groups = tuple(replace(it, key=by.public) for it, by in zip(old.groups, signers, strict=True))
+    old = replace(old, groups=groups)
+    new = {name: getattr(first.config, name) for name in ("registries", "rules", "page")}
+    present, chain = amended(old, signers, retires_launchers=True, **new)
+    renewal = amendments.propose(present, chain, [])
+    amendments.examine(present, renewal)
+    for edit in (keeping_keys(old, 3), changed(retires_launchers=False)):
+        with pytest.raises(BadInput, match="launcher"):
+            amendments.examine(present, replace(renewal, config=edit(renewal.config)))
 
 
 def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
@@ -190,6 +219,7 @@ def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
     shown = "\n".join(amendments.examine(old, amendment))
     assert f"reach_tokens: 1024 -> {sight.reach(models.model('one layer'))}" in shown
     assert "is_pilot: False -> True" in shown
+    assert "No launcher that members have saved" in shown
 
 
 @pytest.mark.parametrize(
@@ -199,6 +229,7 @@ def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
         (seats_for("olive"), "later amendment"),
         (rules(reach_tokens=1024), "misdescribe"),
         (rules(is_pilot=False), "pilot"),
+        (changed(retires_launchers=False), "launchers are retired"),
         (rules(protocol_version=5), "protocol_version=8"),
     ],
 )

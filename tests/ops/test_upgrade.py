@@ -75,6 +75,15 @@ def run_here(apart: Apart, words: list[str]) -> str:
         return command(*words, *["--yes"] * (words[1] == "sign"))
 
 
+def renew_registries(apart: Apart, groups: list[str]) -> list[str]:
+    """By the guide. Returns the proposal that then takes the place of the usual one."""
+    *steps, propose = commands_in(GUIDE, "## Retire", "## On a local")
+    for group, words in itertools.product(groups, steps):
+        run_here(apart, [word.replace("birch", group) for word in words])
+    assert propose[-len(groups) :] == [f"join={each}/{each}.application" for each in groups]
+    return propose
+
+
 @pytest.fixture(scope="module")
 def apart(tmp_path_factory: pytest.TempPathFactory, earlier: EarlierRelease) -> Iterator[Apart]:
     """Founded by the commands of 0.4.0's own guide, and running that release."""
@@ -191,6 +200,9 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     earlier.output(*backup, within=apart.root)
     apart.stop("alder")
     apart.stop(*SERVERS[1:])
+    with pytest.raises(BadInput, match="2 more run `blindpair group renew-registry`"):
+        run_here(apart, propose)
+    propose = renew_registries(apart, ["birch", "cedar", "gorse"])
     no_sockets = shutil.ignore_patterns("sockets")
     shutil.copytree(apart.root / "birch", before.saved / "birch", ignore=no_sockets)
 
@@ -247,13 +259,15 @@ def test_old_cards_codes_and_invitations_work(apart: Apart, before: Before) -> N
     apart.stop("gone")
 
 
-async def test_a_saved_launcher_runs_the_new_page(apart: Apart, before: Before) -> None:
+async def test_a_saved_launcher_is_retired_for_a_new_one(apart: Apart, before: Before) -> None:
     async with chromium(before.saved) as driver:
-        await driver.open((before.saved / "launcher.html").as_uri())
+        await driver.open((apart.root / "alder/launcher.html").as_uri())
         await driver.until("$('welcome')?.hidden === false")
         await driver.evaluate(f"$('code').value = '{before.unused_code}', $('enter').click()")
         await driver.ask("Hello?", 1, 300)
         assert await driver.answer() == reference.answer(TINY, "Hello?", 1, 300)
+        await driver.open((before.saved / "launcher.html").as_uri())
+        await driver.until("document.body.dataset.state === 'changed'")
 
 
 async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None:
@@ -292,7 +306,7 @@ async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None
 
 def add_seat(apart: Apart, group: str, roles: str) -> None:
     own = {"ledger,registry,judge": roles, "gorse.example.org": host_of(apart, group)}
-    for line in commands_in(GUIDE, "## Grow", "## On a local"):
+    for line in commands_in(GUIDE, "## Grow", "## Retire"):
         words = [own.get(word, word.replace("gorse", group)) for word in line]
         signers = (group, *LENDERS, "alder", "birch") if words[1] == "sign" else ("alder",)
         for each in signers:

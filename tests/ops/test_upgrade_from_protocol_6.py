@@ -14,8 +14,12 @@ from blindpair.ledger import records
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue, reference
+from blindpair.net.folder import Folder
+from blindpair.ops.amendments import stored_chain
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
+from blindpair.protocol.amendments import roots_of
+from blindpair.protocol.launching import Proof
 from blindpair.protocol.tickets import Entry, Receipt, Ticket, Use, pay
 from blindpair_lab.bench.books import MEMBERS
 from tests.ops.test_upgrade import (
@@ -28,16 +32,20 @@ from tests.ops.test_upgrade import (
     commits,
     for_group,
     join,
+    renew_registries,
     run_here,
 )
 from tests.support.apart import GROUPS, LENDERS, Apart, command
 from tests.support.drivers import chromium
 from tests.support.earlier_release import EarlierRelease
+from tests.support.mirrors import endorsements, mirror_of
 from tests.support.network import COMMAND, blindpair
 from tests.support.waiting import PATIENCE_S, wait_until
 
 ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
 KEEPERS = [group for group, roles in GROUPS.items() if "ledger" in roles]
+REGISTRIES = [group for group, roles in GROUPS.items() if "registry" in roles]
+CHANGED_PAGE = b"<body><script>document.body.dataset.state = 'ran'</script>"
 LATE = "hazel"  # Its replica goes on running the old release.
 BACKUP, PROPOSE, SIGN, PUBLISH, *_ = commands_in(GUIDE, "## From", "## Grow")
 
@@ -55,7 +63,11 @@ def test_an_upgrade_loses_nothing(tmp_path_factory, at_scale, release):
         life.check_the_accounts()
         life.check_old_programs()
         life.check_the_wallet(life.member)
-        asyncio.run(life.check_the_launcher())
+        if release == "0.6.0":
+            asyncio.run(life.check_the_launcher("launcher.html"))
+        else:
+            asyncio.run(life.check_the_launcher("alder/launcher.html"))
+            asyncio.run(life.check_the_old_launcher_is_retired())
         asyncio.run(life.go_on_with_the_charged_token())
         life.restore_the_old_backup()
 
@@ -138,7 +150,13 @@ class Life:
         apart.stop("alder")
         apart.stop(*punctual[1:])
         apart.program = COMMAND
-        assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, PROPOSE)
+        self.old_keys, propose = self.registries_keys(), PROPOSE
+        if self.old.protocol == 6:
+            propose = renew_registries(apart, REGISTRIES[1:])
+        else:
+            with pytest.raises(BadInput, match="only for upgrading"):
+                run_here(apart, ["group", "renew-registry", "--dir=birch"])
+        assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, propose)
         for words in (SIGN, PUBLISH):
             for group in (*punctual, *LENDERS):
                 run_here(apart, for_group(words, group))
@@ -153,6 +171,12 @@ class Life:
         run_here(apart, for_group(PUBLISH, LATE))
         apart.supervise(LATE)
         wait_until(self.is_well)
+
+    def registries_keys(self):
+        """All that are in their folders."""
+        folders = (self.apart.root / group / "registry" for group in REGISTRIES)
+        files = (file for each in folders for file in each.glob("*.key"))
+        return [Folder(it.parent).signer(it.stem) for it in files if it.stat().st_size == 32]
 
     def store(self, keeper, caller):
         address = GroupFolder(self.apart.root / keeper).application.addresses("ledger")["client"]
@@ -182,12 +206,30 @@ class Life:
         (spent,) = asyncio.run(audit(self.apart)).tokens.keys() - before
         assert spent.digest in self.credits
 
-    async def check_the_launcher(self):
+    async def check_the_launcher(self, file):
         async with chromium(self.apart.root) as driver:
-            await driver.open((self.apart.root / "launcher.html").as_uri())
+            await driver.open((self.apart.root / file).as_uri())
             await driver.until("$('welcome')?.hidden === false")
             await driver.evaluate(f"$('code').value = '{self.code}', $('enter').click()")
             await driver.until("!$('compose').hidden")
+
+    async def check_the_old_launcher_is_retired(self):
+        """Every registry endorses a changed page, and a mirror ends the chain where it likes."""
+        roots = roots_of(stored_chain(self.apart.root / "alder/registry"))
+        ended = "document.body?.dataset.state?.replace('opening', '')"
+
+        async def outcome(chain, keys):
+            proof = Proof(chain, endorsements(CHANGED_PAGE, chain[-1], keys))
+            async with mirror_of(CHANGED_PAGE, proof) as url:
+                await driver.evaluate(f"$('address').value = '{url}', $('retry').click()")
+                return await driver.until(ended)
+
+        async with chromium(self.apart.root) as driver:
+            await driver.open((self.apart.root / "launcher.html").as_uri())
+            assert await driver.until(ended) == "changed"
+            for chain in (roots[:1], roots):
+                assert await outcome(chain, self.registries_keys()) == "changed"
+            assert await outcome(roots[:1], self.old_keys) == "ran"
 
     async def go_on_with_the_charged_token(self):
         charged = (await audit(self.apart)).tokens.items()

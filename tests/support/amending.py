@@ -69,6 +69,7 @@ def chains(federation: Federation, listing: Listing) -> dict[str, SignedRoster]:
     return {
         "good: one amendment": roster((second, chain)),
         "good: two amendments": roster(amended(second, groups, chain, name="third")),
+        "good: old launchers are retired": roster(amended(genesis, enough, retires_launchers=True)),
         "good: every key is replaced": roster(handover, thieves),
         "one group too few": roster(amended(genesis, enough[1:])),
         "only the new groups signed": roster(amended(genesis, thieves, **seized), thieves),

@@ -3,10 +3,13 @@
 import asyncio
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
+
+if TYPE_CHECKING:
+    from blindpair.ops.founding import Application
 
 app = typer.Typer(no_args_is_help=True, help="For a member group, on its own machine.")
 
@@ -49,16 +52,11 @@ def apply(
     ] = False,
 ) -> None:
     """Make the group's keys, and an application to send to the office."""
-    from blindpair.net.folder import write_atomically
     from blindpair.ops import founding, group
 
     roles = run.replace(",", " ").split()
     made = group.apply(folder, name, roles, host, listen, str(tls.absolute()) if tls else "", later)
-    write_atomically(
-        path := folder / f"{name}.application", msgspec.json.format(msgspec.json.encode(made))
-    )
-    typer.echo(f"Send {path} to the office. It holds no secret.")
-    typer.echo(f"Its fingerprint, to read out to them: {made.fingerprint()}")
+    _hand_over(folder, made)
     if ports := [str(n) for (role, _), n in founding.PORT_NUMBERS.items() if role in roles]:
         typer.echo(f"Open these TCP ports: {', '.join(ports)}.")
     if "cover" in roles:
@@ -67,6 +65,23 @@ def apply(
         typer.echo(
             "Without --tls, members' codes travel in the clear and browsers refuse the page."
         )
+
+
+@app.command()
+def renew_registry(folder: Folder) -> None:
+    """Replace the registry's key for the upgrade, so that no old launcher can be misled."""
+    from blindpair.ops.group import GroupFolder
+
+    _hand_over(folder, GroupFolder(folder).renew_registry())
+
+
+def _hand_over(folder: Path, made: "Application") -> None:
+    from blindpair.net.folder import write_atomically
+
+    path = folder / f"{made.name}.application"
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(made)))
+    typer.echo(f"Send {path} to the office. It holds no secret.")
+    typer.echo(f"Its fingerprint, to read out to them: {made.fingerprint()}")
 
 
 @app.command()

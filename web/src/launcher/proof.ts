@@ -45,7 +45,9 @@ function weigh(trusted: Id, proof: Proof, content: Bytes, nowS: number): Finding
       )
       .map((each) => each.expires_at_s);
   const isEndorsedAt = (atS: number) =>
-    isMet(root.registries, (key) => expiries(key).some((expiresAtS) => atS < expiresAtS));
+    isMet(root.endorsers ?? root.registries, (key) =>
+      expiries(key).some((expiresAtS) => atS < expiresAtS),
+    );
   if (!isEndorsedAt(0)) return "changed";
   if (!isEndorsedAt(nowS)) return "expired";
   // The registries only say that a page is current. What it is, the groups have said.

@@ -91,19 +91,23 @@ export const Replica = growing({
   supervisor: Address,
   peers: tuple(Address, Address),
 });
-export const Config = growing({
-  name: text(),
-  registries: list(Registry),
-  groups: list(Group),
-  rules: Rules,
-  replicas: list(Replica),
-  page: bytes(),
-  pardons: list(id),
-  previous: list(id),
-  expiresAtS: count,
-  release: Name,
-  formerGroups: list(Group),
-});
+export const Config = growing(
+  {
+    name: text(),
+    registries: list(Registry),
+    groups: list(Group),
+    rules: Rules,
+    replicas: list(Replica),
+    page: bytes(),
+    pardons: list(id),
+    previous: list(id),
+    expiresAtS: count,
+    release: Name,
+    formerGroups: list(Group),
+    retiresLaunchers: flag,
+  },
+  { retiresLaunchers: false },
+);
 
 /** A configuration, and as JSON the signed roots that lead to it from the genesis. */
 export const Chain = message({ config: bytes(), roots: bytes() });
@@ -137,14 +141,16 @@ function rootOf(config: Config): string {
     keys: members.map(({ key }) => key),
     threshold: Math.floor((members.length + beyondHalf) / 2),
   });
+  const registries = quorum(config.registries, 2);
   return JSON.stringify({
     previous: config.previous.at(-1) ?? null,
     config: toHex(config.digest),
     groups: quorum(config.groups, 3),
-    registries: quorum(config.registries, 2),
+    registries: config.retiresLaunchers ? { keys: [], threshold: 1 } : registries,
     expires_at_s: config.expiresAtS,
     protocol: config.rules.protocolVersion,
     release: config.release,
+    endorsers: config.retiresLaunchers ? registries : undefined,
   });
 }
 

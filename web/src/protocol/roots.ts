@@ -20,6 +20,8 @@ export interface Root {
   registries: Quorum;
   expires_at_s: number | null;
   protocol: number;
+  /** The registries, where no launcher before 0.7.0 finds them. See ops/old_launchers.py. */
+  endorsers?: Quorum;
 }
 
 export interface SignedRoot {
