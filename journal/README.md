@@ -155,7 +155,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 104 | 5 | 5 | 18 |
-| Of 0.5.0 | 237 | 167 | 4 | 2 | 64 |
+| Of 0.5.0 | 237 | 167 | 5 | 2 | 63 |
 
 ### Wrong answers, and who can read
 
