@@ -32,7 +32,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/routers .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/routers .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -136,12 +136,15 @@ ROUTERS := iproute2 nftables
 		|| { echo "Install ip, tc and nft (Debian: apt install $(ROUTERS))."; exit 1; }
 	touch $@
 
-.tools/nginx:
-	mkdir -p .tools
-	cp "$$(PATH=$$PATH:/usr/sbin command -v nginx)" $@ 2>/dev/null \
-		|| ( $(call unpack,nginx,.tools/nginx-package) && usr/sbin/nginx -v && cp usr/sbin/nginx .. ) \
-		|| { echo "Install nginx (Debian: apt install nginx)."; exit 1; }
-	rm -rf .tools/nginx-package
+# A module loads only into the very build that it was made for.
+NGINX_FILES := usr/sbin/nginx usr/lib/nginx/modules/ngx_stream_module.so
+.tools/nginx-with-stream:
+	rm -rf $@.new && mkdir -p $@.new
+	cp $(addprefix /,$(NGINX_FILES)) $@.new 2>/dev/null \
+		|| ( $(call unpack,libnginx-mod-stream,$@.new/package) && $(APT) download nginx \
+			&& dpkg-deb -x nginx_*.deb . && usr/sbin/nginx -v && cp $(NGINX_FILES) .. ) \
+		|| { echo "Install nginx (Debian: apt install nginx libnginx-mod-stream)."; exit 1; }
+	rm -rf $@.new/package && mv $@.new $@
 
 .tools/promtool:
 	mkdir -p .tools

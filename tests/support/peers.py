@@ -19,6 +19,7 @@ from tests.support.federation import Federation
 from tests.support.web import PATIENCE_S, self_signed
 
 _ROOT = Path(__file__).parents[2]
+_NGINX = _ROOT / ".tools/nginx-with-stream/nginx"
 _DEPLOY = _ROOT / "deploy/relay"
 
 
@@ -53,20 +54,19 @@ async def nginx_before(folder: Path, relay_port: int) -> AsyncIterator[tuple[int
     """As deploy/ sets it up. Yields its plain port and its TLS port."""
     with contextlib.closing(Ports()) as ports:
         port, tls_port = ports.reserve(), ports.reserve()
-        _configure(folder, port, tls_port, relay_port)
+        _configure(folder, port, tls_port, ports.reserve(), relay_port)
         command = ["-p", str(folder), "-c", "nginx.conf", "-e", "stderr"]
-        alone = ["-g", "daemon off; master_process off;"]
-        process = await asyncio.create_subprocess_exec(_ROOT / ".tools/nginx", *command, *alone)
+        process = await asyncio.create_subprocess_exec(_NGINX, *command, "-g", "daemon off;")
         try:
             await _until_started(folder, process)
             yield port, tls_port
         finally:
             with contextlib.suppress(ProcessLookupError):
-                process.kill()
+                process.terminate()  # A kill would leave its workers behind.
             await process.wait()
 
 
-def _configure(folder: Path, port: int, tls_port: int, relay_port: int) -> None:
+def _configure(folder: Path, port: int, tls_port: int, inner_port: int, relay_port: int) -> None:
     """Edit what an operator would."""
     shutil.copytree(_DEPLOY, folder)
     self_signed(folder / "tls.pem")
@@ -75,6 +75,8 @@ def _configure(folder: Path, port: int, tls_port: int, relay_port: int) -> None:
         "/etc/letsencrypt/live/relay.example.org/fullchain.pem": "tls.pem",
         "/etc/letsencrypt/live/relay.example.org/privkey.pem": "tls.pem",
         "127.0.0.1:7409": f"127.0.0.1:{relay_port}",
+        "127.0.0.1:7419": f"127.0.0.1:{inner_port}",
+        "/usr/lib/nginx/modules/": f"{_NGINX.parent}/",
     }
     for path in (folder / "listen.conf", folder / "nginx.conf"):
         text = path.read_text()
