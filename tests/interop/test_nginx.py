@@ -109,11 +109,12 @@ async def test_unfinished_requests_count_against_their_address(tmp_path, is_tls)
 
 
 async def test_slow_readers_behind_nginx_hold_none_of_the_relays_connections(home) -> None:
-    """To the relay they are all one address. Its limit is lowered only to make the test quick."""
+    """To the relay they are all one address. Its limit is lowered only to make the test quick, and
+    each further worker would keep an idle connection of its own."""
     routes, limits = [Route("GET", MIRROR_PATH, serve_roster)], Limits(per_source=4)
     async with (
         serve("127.0.0.1", 0, routes, None, limits) as relay_port,
-        nginx_before(home / "relay", relay_port) as (port, _),
+        nginx_before(home / "relay", relay_port, workers=1) as (port, _),
     ):
         with contextlib.ExitStack() as stack:
             for _ in range(2 * limits.per_source):

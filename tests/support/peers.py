@@ -50,11 +50,13 @@ async def nginx(folder: Path, gateway: bytes, gateway_port: int) -> AsyncIterato
 
 
 @contextlib.asynccontextmanager
-async def nginx_before(folder: Path, relay_port: int) -> AsyncIterator[tuple[int, int]]:
+async def nginx_before(
+    folder: Path, relay_port: int, workers: int = 4
+) -> AsyncIterator[tuple[int, int]]:
     """As deploy/ sets it up. Yields its plain port and its TLS port."""
     with contextlib.closing(Ports()) as ports:
         port, tls_port = ports.reserve(), ports.reserve()
-        _configure(folder, port, tls_port, ports.reserve(), relay_port)
+        _configure(folder, port, tls_port, ports.reserve(), relay_port, workers)
         command = ["-p", str(folder), "-c", "nginx.conf", "-e", "stderr"]
         process = await asyncio.create_subprocess_exec(_NGINX, *command, "-g", "daemon off;")
         try:
@@ -66,7 +68,9 @@ async def nginx_before(folder: Path, relay_port: int) -> AsyncIterator[tuple[int
             await process.wait()
 
 
-def _configure(folder: Path, port: int, tls_port: int, inner_port: int, relay_port: int) -> None:
+def _configure(
+    folder: Path, port: int, tls_port: int, inner_port: int, relay_port: int, workers: int
+) -> None:
     """Edit what an operator would."""
     shutil.copytree(_DEPLOY, folder)
     self_signed(folder / "tls.pem")
@@ -76,6 +80,7 @@ def _configure(folder: Path, port: int, tls_port: int, inner_port: int, relay_po
         "/etc/letsencrypt/live/relay.example.org/privkey.pem": "tls.pem",
         "127.0.0.1:7409": f"127.0.0.1:{relay_port}",
         "127.0.0.1:7419": f"127.0.0.1:{inner_port}",
+        "worker_processes auto;": f"worker_processes {workers};",
         "/usr/lib/nginx/modules/": f"{_NGINX.parent}/",
     }
     for path in (folder / "listen.conf", folder / "nginx.conf"):
