@@ -28,6 +28,7 @@ import os
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from fractions import Fraction
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
@@ -124,7 +125,7 @@ class Ask:
         self.lines, self.sent, self.name = lines, lines[0], f"ask {lines[0]['ask']}"
         self.end = self.first("end")
         self.outcome = self.end.get("outcome", "unended")
-        self.tokens = [line["token"] for line in self.every("token")]  # two for a second opinion
+        self.tokens = [line["token"] for line in self.every("token")]  # two if the first was bad
         self.accepted = self.first("accepted") or self._continued()
         self.was_served = self.outcome in ("answered", "left")
         self.is_thief = any(line.get("replay") for line in self.every("token"))
@@ -264,7 +265,7 @@ def endings(record: Record) -> Iterator[str]:
 
 
 def _longest_accepted_s(ask: Ask) -> float:
-    """Only an answer in parts has a deadline for each. A second opinion has one for both halves."""
+    """Only an answer in parts has a deadline for each."""
     spans = ask.parts() if ask.is_in_parts else [(ask.accepted, ask.end)]
     return max((end["at"] - start["at"] for start, end in spans if start and end), default=0.0)
 
@@ -380,7 +381,7 @@ def charges(record: Record) -> Iterator[str]:
     for prompt, tries in record.tries.items():
         first, last = tries[0], tries[-1]
         paid = {token for ask in tries for token in record.paid_by(ask)}
-        if len(paid) > (2 if first.sent.get("second_opinion") else 1):
+        if len(paid) > 1:
             yield f"charge: the question of {first.name} was charged {len(paid)} times"
         if any(line["token"] not in paid for ask in tries for line in ask.every("charged")):
             yield f"charge: the question of {first.name} was told of a charge, and never charged"
@@ -530,8 +531,15 @@ def durability(record: Record) -> Iterator[str]:
                     yield f"durability: {key} vanished, or lost or changed a ticket"
                 if new and not old and _key_epoch(key) < earlier_floor:
                     yield f"durability: {key} was charged after its key was retired"
-            elif old and _has_gone_back(old, new):
+            elif key.startswith(("draw/", "share/")) and not new and _key_epoch(key) < floor:
+                continue  # It is folded, and `refunds` accounts for it.
+            elif old and _has_gone_back(*(_lasting(key, each) for each in (old, new))):
                 yield f"durability: {key} went back from {old} to {new}"
+
+
+def _lasting(key: str, value: Any) -> Any:
+    """The totals' pools close, and `refunds` accounts for them."""
+    return value[:4] if key == "totals" and value else value
 
 
 def _has_gone_back(old: Any, new: Any) -> bool:
@@ -549,10 +557,59 @@ def _follows(old: Any, new: Any) -> bool:
 def credit(record: Record) -> Iterator[str]:
     groups = [entry for key, entry in record.ledger.items() if key.startswith("group/")]
     used = record.books.keys() | {token for ask in record.asks for token in ask.tokens}
-    if len(used) > sum(drawn for _, drawn in groups) + _forgotten_draws(record):
+    if len(used) > sum(drawn for _, drawn, *_ in groups) + _forgotten_draws(record):
         yield "credit: more tokens exist than were paid for"
-    if any(drawn > granted for granted, drawn in groups):
+    if any(_balance(each) < 0 for each in groups):
         yield "credit: a group is overdrawn"
+
+
+def _balance(account: list[int]) -> int:
+    granted, drawn, *returned = account
+    return granted - drawn + sum(returned)
+
+
+def refunds(record: Record) -> Iterator[str]:
+    """What was drawn under a folded key and never charged goes back, in proportion to the draws."""
+    state: dict[str, Any] = {}
+    for line in record.of["ledger"]:
+        state = {key: value for key, value in (state | line["changed"]).items() if value}
+        if missing := _unaccounted(state):
+            yield f"credit: {missing} of what was granted is nowhere"
+            return
+    if record.of["restored"]:
+        return
+    draws: dict[int, Counter[str]] = defaultdict(Counter)
+    for key, (group, count, *_) in _under("draw/", record.ledger).items():
+        draws[_key_epoch(key)][group] += count
+    charges = Counter(map(_key_epoch, _under("token/", record.ledger)))
+    folded = [at for at in draws if at < record.ledger.get("totals", [0])[0]]
+    unspent = {at: max(0, draws[at].total() - charges[at]) for at in folded}
+    got = {key: sum(account[2:]) for key, account in _under("group/", record.ledger).items()}
+    if sum(got.values()) != sum(unspent.values()):
+        yield f"credit: {sum(got.values())} came back, and {sum(unspent.values())} expired unspent"
+    for key, count in got.items():
+        name = key.removeprefix("group/")
+        parts = [Fraction(unspent[at] * draws[at][name], draws[at].total()) for at in folded]
+        if not sum(map(math.floor, parts)) <= count <= sum(map(math.ceil, parts)):
+            yield f"credit: {key} got back {count}, which is not its part"
+
+
+def _unaccounted(state: dict[str, Any]) -> int:
+    """Grants, less balances, charges, and what is drawn and uncharged under the keys in use."""
+    match state.get("totals"):
+        case [first, _, charged, _, [pools, _, unpaid, cancelled]]:
+            accounts = _under("group/", state).values()
+            drawn = sum(draw[1] for draw in _under("draw/", state).values())
+            pooled = (pool for at, pool in pools.items() if int(at) >= first)
+            unspent = drawn + sum(pool[0] - pool[1] - pool[3] for pool in pooled)
+            # A record that is not folded yet would count as a charge, and against the draws.
+            held = sum(map(_balance, accounts)) + charged - cancelled + unspent
+            return int(sum(account[0] for account in accounts) + unpaid - held)
+    return 0
+
+
+def _under(prefix: str, accounts: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in accounts.items() if key.startswith(prefix)}
 
 
 def _forgotten_draws(record: Record) -> int:
@@ -598,19 +655,6 @@ def restores(record: Record) -> Iterator[str]:
         for key, old in before.items():
             if old and key.startswith("group/") and (after[key] or [0])[0] < old[0]:
                 yield f"restore: {key} lost a grant"
-
-
-def opinions(record: Record) -> Iterator[str]:
-    for tries in record.tries.values():
-        halves = defaultdict[str, set[str]](set)  # by token, the operators that had the question
-        for ask in tries:
-            for line in ask.every("attempt"):
-                if ask.ticket(line) in record.saved[line["token"]]:
-                    operators = (record.listed.get(key, [key])[0] for key in line["committee"])
-                    halves[line["token"]].update(operators)
-        is_twice = tries[0].sent.get("second_opinion") and len(halves) > 1
-        if is_twice and set.intersection(*halves.values()):
-            yield f"opinion: the committees of {tries[0].name} share an operator"
 
 
 def rejections(record: Record) -> Iterator[str]:
@@ -664,7 +708,7 @@ def revocations(record: Record) -> Iterator[str]:
         key = f"group/{revoked['group']}"
         known = None  # A restore removes the account for a while, and brings it back.
         for before, line in pairwise([{"began": -math.inf}, *record.of["ledger"]]):
-            account = line["changed"].get(key) or known
+            account = (line["changed"].get(key) or [])[:2] or known  # A return is no draw.
             if account != known and before["began"] > revoked["at"] + REVOCATION_S:
                 yield f"revocation: {key} changed after its code was revoked"
             known = account
@@ -924,10 +968,9 @@ def evicted_work(record: Record) -> Iterator[str]:
 
 
 def work_in_hand_s(record: Record) -> dict[str, float]:
-    """The record does not say which committee gave a piece of a second opinion."""
     lasted_s: dict[str, float] = {}
     evicted = evicted_at(record)
-    for ask in (each for each in record.asks if len(each.tokens) == 1):
+    for ask in record.asks:
         since = math.inf
         for line in ask.lines:
             if line["is"] == "attempt":
@@ -1055,10 +1098,10 @@ def judge(record: Record, reference: Reference) -> list[str]:
     accounts = (charges, continuations, bound, tickets, durability, credit, revocations, majority)
     exclusions = (cheaters, stallers, evicted_work, rosters, epochs, amendments, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
-    checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
+    checks = (substance, privacy, endings, survival, committees, payouts, earnings)
     checks += (wages, parts, rejections, forgers, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
-    checks += (restores, backups)
+    checks += (restores, backups, refunds)
     found = [*answers(record, reference), *pages(record, reference)]
     return found + [each for check in checks for each in check(record)]
 

@@ -92,6 +92,17 @@ AGAIN = {"at": 192, "prompt": "why?", "again": True}
 FOLDED = {"floor": 1, "totals": [1], "token/0/t1": None} | {
     f"payout/{member}": 16 for member in COMMITTEE
 }
+
+
+def returned(account, **more):
+    """Of two tokens, one was charged before their key was folded."""
+    folded = {"draw/0/d": None, "totals": [1, 2, 1, 16, [{}, 0, 0, 0]], "group/g": account}
+    return {
+        "read": {"changed": ACCOUNTS | {"draw/0/d": ["g", 2, None]}},
+        "reread": {"changed": FOLDED | folded | more},
+    }
+
+
 STOLEN = {"token": "t1", "replay": True}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
@@ -202,8 +213,7 @@ def colluding(*ring: str) -> dict[str, Any]:
 
 
 CANARY = {"is": "canary", "at": 112, "committee": COMMITTEE}
-OPINION: dict[str, Any] = {
-    "sent": {"second_opinion": True},
+TWO_TOKENS: dict[str, Any] = {
     "second": SECOND,
     "its committee": ATTEMPT | {"token": "t3", "committee": OTHERS[1], "manifest": "n"},
     "read": {"changed": ACCOUNTS | {"group/g": [9, 3], "token/0/t3": book((0, 16, OTHERS[1]))}},
@@ -319,7 +329,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("before the ledger had ticket 1", {"r": MOVED, "more": SOUND["fetched"] | {"manifest": "r"}}),
     ("ask 2 was told of a charge, and never charged", HALF),
     ("ask 1 was told of a charge, and never charged", {"other half": CHARGED | {"token": "t3"}}),
-    ("ask 1 was charged 2 times", OPINION | {"sent": {"second_opinion": False}}),
+    ("ask 1 was charged 2 times", TWO_TOKENS),
     ("refused, and charged", {"end": {"outcome": "failed", "said": "nothing was charged"}}),
     ("2 honest questions", stealing(2, by=120) | {"token 2": {"token": "t1"}}),
     ("never signed", {"attempt": {"committee": ["a", "b", "c", "e"]}}),
@@ -334,7 +344,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("90.1 s after it was accepted", in_parts() | {"part": in_parts()["part"] | {"at": 191.1}}),
     (
         "90.1 s after it was accepted",
-        OPINION | {"half": ACCEPTED | {"at": 140, "token": "t3"}, "end": {"at": 191.1}},
+        TWO_TOKENS | {"half": ACCEPTED | {"at": 140, "token": "t3"}, "end": {"at": 191.1}},
     ),
     ("waited over 90 s for its next", in_parts(second_at=200.1)),
     ("was not told", in_parts() | {"told": None}),
@@ -375,10 +385,12 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
-    (
-        "share an operator",
-        OPINION | listing(a=["thorn/1", "volunteer"], a1=["thorn/1", "volunteer"]),
-    ),
+    ("overdrawn", {"reread": {"changed": {"group/g": [9, 11, 1]}}}),
+    ("0 came back, and 1 expired", returned([9, 2, 0], totals=[1])),
+    ("2 came back, and 1 expired", returned([9, 2, 2], totals=[1])),
+    ("1 of what was granted is nowhere", RESTORED | returned([9, 2, 0])),
+    ("group/h got back 1, which is not its part", returned([9, 2, 0], **{"group/h": [1, 0, 1]})),
+    ("draw/0/d went back", returned([9, 2]) | {"reread": {"changed": {"draw/0/d": None}}}),
     ("code was revoked", {"revoked": REVOKED, "reread": {"changed": {"group/g": [9, 3]}}}),
     ("10.1 s after its eviction", {"rest": {"at": 120.1}}),
     ("charged while the ledger had none", {"outage": {"at": 99}}),
@@ -419,15 +431,15 @@ def test_a_record_at_the_very_limits_passes() -> None:
     assert judged({}) == []
 
 
-def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or_eviction() -> None:
+def test_so_does_what_only_just_follows_a_revocation_or_eviction() -> None:
     drawn = {"group/g": [9, 3]}
-    assert judged(OPINION) == []
     assert judged({"revoked": REVOKED | {"at": 144}, "reread": {"changed": drawn}}) == []
     assert judged({"rest": {"at": 120}}) == []
 
 
 def test_so_does_what_a_promise_itself_excepts() -> None:
     assert judged({"moved": MOVED}) == []
+    assert judged(returned([9, 2, 1])) == []
     assert judged(RESTORED | {"page": PAGE}) == []
     assert judged(BACKED_UP | {"reread": {"changed": FOLDED | {"group/g": [9, 2]}}}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
