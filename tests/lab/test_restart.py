@@ -35,7 +35,7 @@ OLD_ANSWER = reference.answer(catalogue.load("tiny-0.4"), "Hello?", 1, 30)
 
 def output(*arguments: object) -> str:
     done = blindpair(*arguments)
-    assert done.returncode == 0, done.stderr
+    assert done.returncode == 0, done.stderr or done.stdout
     return done.stdout
 
 
