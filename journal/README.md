@@ -113,6 +113,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - **Overturned** in part by [H1](bug-h1-an-answer-died-with-its-gateway.md) and [H2](bug-h2-one-token-bought-eight-answers.md): the spare, and what is given back, in [the meter](the-meter.md) and [the debit is the pay](the-debit-is-the-pay.md).
 - **Overturned** in part by [F9](bug-f9-h3-evictions-lapsed.md): verdicts that lapse, in [amendments](amendments.md). By [F3](bug-f3-made-up-names.md): a federation of eight groups, in [founding in three commands](founding-in-three-commands.md).
 - **Overturned** in part by [L3](bug-l3-one-write-spoilt-the-ledger.md) and [L9](bug-l9-a-certificate-outlived-its-role.md): rights by role and prefix alone, in [a gate before etcd](a-gate-before-etcd.md).
+- [Daily backups](daily-backups.md): checked before earlier ones go, and missed by the status when they stop.
 
 ## Measurements
 
@@ -159,7 +160,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 2 | 2 | 61 |
+| Of 0.5.0 | 237 | 172 | 3 | 2 | 60 |
 
 ### Wrong answers, and who can read
 
@@ -448,7 +449,7 @@ The decisions, reviews and runs that go with them:
 ### The list
 
 - [K-1](bug-k-1-a-large-model-was-not-checked.md): under a model of over 4 MiB, a forged answer was shown as good. Fixed.
-- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Not reached.*
+- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Unfixable.*
 - [K-3](bug-k-3-late-output-is-unpaid.md): a committee is not paid for output that reaches the asker after the next ticket is signed. Fixed.
 - [K-4](bug-k-4-an-understated-receipt.md): a changed client can take a committee's pay. **Partly fixed.** *Unfixable:* at another gateway.
 - [K-5](bug-k-5-a-full-ledger-voided-tokens.md): a full ledger voided tokens that were paid for. Fixed.
