@@ -34,7 +34,7 @@ from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.reports import HourlyReport, post_report, read_reports
-from blindpair.ledger.store import Change, Entry, Store, _transaction
+from blindpair.ledger.store import Change, Entry, Store
 from blindpair.ops.accounts import verdicts
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import TICKETS, Members, Record, decode_record
@@ -43,6 +43,7 @@ from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
 from tests.support.backups import copy_of
 from tests.support.charges import issued, publish_keys, token_key
+from tests.support.etcd_calls import transaction as _transaction
 from tests.support.ledger import LocalLedger
 
 CLIENTS = ("gateway", "issuer", "registry")
@@ -100,6 +101,8 @@ class Fuzzer:
             accounts = (key for key in writes if key.startswith(records.GROUPS))
             keys_read += [key.replace(records.GROUPS, records.MANDATES) for key in accounts]
         found = {key: self.state.get(key) for key in keys_read if random.random() < 0.9}
+        if self._role == "issuer":
+            found.setdefault(records.FLOOR, self.state.get(records.FLOOR))
         expect = {key: entry.version if entry else 0 for key, entry in found.items()}
         before = {key: entry.stored for key, entry in found.items() if entry}
         if before and random.random() < 0.2:  # It lies about what it replaces.
@@ -122,7 +125,7 @@ class Fuzzer:
             account = records.GROUPS + name
             with contextlib.suppress(BlindpairError, KeyError, OverflowError):
                 group = records.decode_group(self.state[account].value)
-                writes[account] = encode(Group(group.granted, group.drawn + count))
+                writes[account] = encode(Group(group.granted, group.drawn + count, group.returned))
             draws = [key for key in self.state if key.startswith(records.DRAWS)][:1]
             key = random.choice([*draws, *[f"{records.DRAWS}0/{random.randbytes(32).hex()}"] * 4])
             writes[key] = encode(Transfer(name, count))
@@ -256,6 +259,7 @@ def check_nothing_went_back(
             assert now.entries[: len(was.entries)] == was.entries, f"{key} lost a ticket"
         elif key.startswith(records.GROUPS):
             first, last = records.decode_group(old), records.decode_group(new)
+            assert last.returned == first.returned, key
             if role == "office":
                 assert (last.granted >= first.granted, last.drawn) == (True, first.drawn), key
             else:
