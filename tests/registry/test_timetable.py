@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable
-from functools import partial
+from functools import cache, partial
 
 import pytest
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ class Town:
         self.federation, self.directory, self.now_s = federation, Directory(federation.config), 0
         self.attendance = Attendance(self.directory, 0)
         self.outlook = Outlook(self.attendance)
+        self._credential = cache(federation.credential)  # One that returns has its invitation.
         self.wait(100)
         self.join(*federation.machines)
         self.sign_listing()
@@ -54,7 +55,7 @@ class Town:
 
     def join(self, *machines: Machine, limit: int = 100) -> None:
         for machine in machines:
-            credential = self.federation.credential(machine.operator, limit)
+            credential = self._credential(machine.operator, limit)
             enrolment = enrol(credential, self.federation.signers[machine.key], machine)
             self.attendance.join(machine.key, enrolment).reachable = True
 
