@@ -8,7 +8,7 @@ The options were weighed on paper, and only the last was built.
 
 | Option | Why not, or why |
 |---|---|
-| Homes stay closed unless their owner agrees to be listed | With a fifth open and nobody punchable, 3% of machines read 0.78%, not 0.52%. Those who agree are still public |
+| Homes stay closed unless their owner agrees to be listed | With a fifth open and nobody punchable, 3% of machines read 0.78%, against about 0.5%. Those who agree are still public |
 | A second listing for members, or one sealed under a key | Registries would have to keep it, hand it over and take it back, beside each roster |
 | Ask a registry for one address as we dial | It shows the registries who deals for whom, and stops new links while they are down |
 | **A salted hash in the listing, which registries open for listed volunteers** | Nothing new is stored. Any registry that has found the machine can open it, and the volunteer checks what it is told |
@@ -21,6 +21,20 @@ Open volunteers are veiled too. One who forwards a port by hand is as much at ho
 **What still shows.** The class, when an address changes, and which punchable machines share a router. Every listed volunteer learns all addresses, and so do the registries and the ledger, which holds their votes.
 
 **A trap in the tests.** Several asked whether a machine's whole entry was in the listing. Those that expected "no" would have passed for ever. They now compare keys.
+
+## A figure that would have risen
+
+[The draw](hosts-behind-routers.md) let two given machines be four times likelier to pair across classes, since at most half of a coalition's couples span two. That is false of two whole groups: one passes for open and the other for closed, and all their couples span. With a fifth reachable they read 2.8%, where 0.6.0 published 2.6%.
+We counted the pairs of real draws, with the dealers by formula: ten draws for two groups, and two for 3%. Each figure is for the best of four claims.
+
+| Likelier within, across | Two groups | 3% of machines | Pairs, of 1,250 |
+|---|---|---|---|
+| Everyone open | 2.14% | 0.44% | 1,250 |
+| 2, 4 | 2.97% | 0.53% | 1,185 |
+| 1.5, 2 | 2.31% | 0.56% | 1,072 |
+| 1.25, 1.5 | 2.42% | 0.55% | 998 |
+
+So the factor across classes is the one that matters, and both are now 2. `odds --reachable 0.2` then gives 2.5% and 0.54%. The price is that about 86% of the machines host there, and not 96%. The rest still deal.
 
 ## The router's port
 

@@ -83,8 +83,9 @@ def test_the_command_prints_shares_and_judges_without_a_cheater_read_nothing() -
 
 
 def test_with_a_fifth_reachable_the_best_claim_gains_colluders_little() -> None:
-    """By hand: they pass for punchable. Then 57% of the machines pair among those, and 96% host."""
-    reading = by_hand(75) * (1 / 0.57 + 4) / 5 / 0.96
+    """By hand: they pass for punchable. That is 57% of the machines, of which 47 points pair
+    among themselves. 86% of all host."""
+    reading = by_hand(75) * (0.47 / 0.57**2 + 4) / 5 / 0.86
     found = measure_at(COALITIONS[0], 0.2, 4)
     assert found.reads == pytest.approx(reading, rel=0.08)
     assert found.reads <= 0.006

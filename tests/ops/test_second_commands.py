@@ -5,12 +5,15 @@ import os
 import subprocess
 import sys
 
-import msgspec
+import msgspecimport tomllib
+
 import pytest
+from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
 from blindpair.ledger.replica.disk import Disk
 from blindpair.net.folder import Folder
+from blindpair.ops.commands.main import app
 from blindpair.ops import roles, volunteering
 from blindpair.ops.sites import CREDENTIAL_FILE
 from tests.support.apart import GROUPS, Apart
@@ -30,6 +33,17 @@ def apart(tmp_path):
 def ana(apart):
     volunteering.set_up(folder := apart.root / "ana", apart.invite("ana"), apart.new_host(), 0, {})
     return folder
+
+
+def test_a_router_is_opened_only_while_the_last_word_on_it_was_yes(ana, monkeypatch):
+    monkeypatch.setattr(volunteering, "volunteer", lambda _: None)
+
+    def opens_after(*options):
+        assert CliRunner().invoke(app, ["join", "--dir", str(ana), *options]).exit_code == 0
+        return tomllib.loads((ana / "settings.toml").read_text()).get("open_router", False)
+
+    said = [[], ["--open-router"], [], ["--no-open-router"]]
+    assert [opens_after(*each) for each in said] == [False, True, True, False]
 
 
 @contextlib.contextmanager

@@ -88,7 +88,7 @@ def test_the_ledger_is_judged_by_its_own_seats(up: int, seats: int, words: dict[
     assert all(status.problems[name].endswith(words[name]) for name in words)
 
 
-@pytest.mark.parametrize(("reachable", "percent"), [(1, 0.43), (0.2, 1.9)])
+@pytest.mark.parametrize(("reachable", "percent"), [(1, 0.43), (0.2, 0.55)])
 def test_the_odds_are_those_of_the_roster_in_force(reachable: float, percent: float) -> None:
     size = dataclasses.replace(FULL, reachable=reachable)
     roster = draw_roster(Coalition("", size, 0.03), Random(0))
