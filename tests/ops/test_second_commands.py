@@ -4,17 +4,17 @@ import contextlib
 import os
 import subprocess
 import sys
+import tomllib
 
-import msgspecimport tomllib
-
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
 from blindpair.ledger.replica.disk import Disk
 from blindpair.net.folder import Folder
-from blindpair.ops.commands.main import app
 from blindpair.ops import roles, volunteering
+from blindpair.ops.commands.main import app
 from blindpair.ops.sites import CREDENTIAL_FILE
 from tests.support.apart import GROUPS, Apart
 from tests.support.network import COMMAND
