@@ -63,6 +63,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
 - [`serve`, for real programs](serve.md): keep-alives that leave errors as errors, and what four libraries made of them.
+- [One pause for every question](one-pause-for-every-question.md): why it cannot be a batch, and three sessions for `serve`.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
@@ -160,7 +161,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 3 | 2 | 60 |
+| Of 0.5.0 | 237 | 173 | 3 | 2 | 59 |
 
 ### Wrong answers, and who can read
 
@@ -415,7 +416,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 The decisions, reviews and runs that go with them:
 
 - [A line for each question](a-line-for-each-question.md)
-- [One question at a time](one-question-at-a-time.md)
+- [One question at a time](one-question-at-a-time.md). **Overturned** in part by [one pause for every question](one-pause-for-every-question.md).
 - [A question that outlives its agent](a-question-that-outlives-its-agent.md)
 - [A restore merges what survives](a-restore-merges-what-survives.md)
 - [A review of the changed tests](a-review-of-the-changed-tests.md)
@@ -676,7 +677,7 @@ The decisions, reviews and runs that go with them:
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed, but for a gap. *Not reached.*
 - [U-desks-1](bug-u-desks-1-on-show-after-a-sleep.md): a question was on show after a sleep. Fixed.
-- [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. **Open.** *Not reached.*
+- [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. Fixed.
 - [U-turns-4](bug-u-turns-4-a-credit-lapses-in-the-queue.md): an inherited question lost its credit in a long queue. Fixed.
 - [U-receipts-1](bug-u-receipts-1-a-thief-stops-a-second-try.md): a second try fails while a thief spends the same token. **Open.** *Not reached.*
 - [U-receipts-2](bug-u-receipts-2-a-write-that-the-keyring-refused.md): a write that the keyring refused leaves the next agent behind. **Partly fixed.** *Not reached.*

@@ -9,3 +9,5 @@
 **Open.** No fix has been run. The retry's time does not follow from the first answer's end, so a gateway learns little. A pause for every question would slow all that are asked one after another.
 
 **Test.** The last in `tests/client/test_leaving.py` is expected to fail.
+
+**Fixed in 0.7.0,** where [every question pauses](one-pause-for-every-question.md), queued or not. That test now passes.

@@ -134,6 +134,10 @@ class Agent:
         if (line := await reader.readline()) == messages.CHECK:
             writer.write(await self._check())
             return
+        if line == messages.WIDEN:
+            self._client.widen()
+            writer.write(as_line(self._ready()))
+            line = await reader.readline()
         order = messages.decode_order(line)
         self._forget_old()
         if offer := offer_again(order, self._client, self._unread):
@@ -176,7 +180,8 @@ class Agent:
         earlier = [
             task for task, whose in self._fetching.items() if whose and whose == order.caller
         ]
-        answer = Answer(self._client, order, earlier)
+        like = [it.answer for it in self._readers if it.may_be_retried_by(order)]
+        answer = Answer(self._client, order, earlier, () if order.wish.now else like)
         self._fetching[answer.task] = order.caller
         answer.task.add_done_callback(self._fetching.pop)
         return answer

@@ -20,7 +20,7 @@ from typing import NamedTuple
 from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import settings, vault
 from blindpair.client.line import Line, Stuck
-from blindpair.client.messages import GONE, RELEASE, STUCK, Ready, as_line, decode_greeting
+from blindpair.client.messages import GONE, RELEASE, STUCK, WIDEN, Ready, as_line, decode_greeting
 
 SOCKET_FILE = "agent.socket"
 LOCK_FILE = "agent.lock"
@@ -59,6 +59,14 @@ def open_line(folder: Path) -> tuple[Line, Ready]:
         raise Unavailable(f"the client's folder cannot be used: {error}") from None
     log = Path(loaded.dir, LOG_FILE)
     raise Unavailable(f"the client's agent does not start; see {log}, if there is one")
+
+
+def widen(line: Line) -> Ready:
+    line.send(WIDEN)
+    said = decode_greeting(message) if (message := line.read()) else GONE
+    if not isinstance(said, Ready):
+        raise said.error()
+    return said
 
 
 def _reach(folder: Path, home: Path) -> tuple[Line, Ready] | None:

@@ -25,21 +25,31 @@ from blindpair.net.logs import log_bug
 from blindpair.protocol import lengths
 from blindpair.protocol.config import Rules
 
+LINGERS_S = 100.0  # that a like request waits for a whole answer to be read, or else given up
+
 
 class Answer:
-    """The work begins once the tasks in `after` have ended."""
+    """The work begins once the tasks in `after` have ended, and the `like` answers are read."""
 
-    def __init__(self, client: Client, order: Order, after: Collection[asyncio.Task[None]]) -> None:
+    def __init__(
+        self,
+        client: Client,
+        order: Order,
+        after: Collection[asyncio.Task[None]],
+        like: Collection["Answer"] = (),
+    ) -> None:
         self.order, self.seed = order, order.wish.seed
         self.rules = client.mirror.config.rules  # whose model answers, once the question has left
         self._mirror, self._keepsakes = client.mirror, client.keepsakes
         self.has_left = False  # The question may have reached a gateway.
         self.last_words = set[bytes]()  # of its readers, some of whom may have left in silence
         self._said: list[Said] = []
+        self._said_at_s = 0.0  # the last of those, by the loop's clock
         self._changed = asyncio.Event()
+        self._is_left = asyncio.Event()  # by a reader
         self._forgeries = 0
         self._is_in_a_part = False  # A new attempt is then a retry, and not the next part.
-        self.task = asyncio.create_task(self._work(client, after))
+        self.task = asyncio.create_task(self._work(client, after, like))
 
     @property
     def has_failed(self) -> bool:
@@ -75,6 +85,7 @@ class Answer:
 
     def hear_last_word(self, word: bytes) -> None:
         self.last_words.add(word)
+        self._is_left.set()
         if word:
             self.task.add_done_callback(self._forget)
 
@@ -97,13 +108,16 @@ class Answer:
                 async with asyncio.timeout(BEAT_S):
                     await self._changed.wait()
 
-    async def _work(self, client: Client, after: Collection[asyncio.Task[None]]) -> None:
+    async def _work(
+        self, client: Client, after: Collection[asyncio.Task[None]], like: Collection["Answer"]
+    ) -> None:
         try:
             self.order.wish.check()
             if after:
                 await asyncio.wait(after)
-                if not self.order.wish.now:
-                    await client.pause(self._hear)
+            for earlier in like:
+                self._say(notes.AFTER_A_LIKE_ONE)
+                await earlier._outwait_reader()
             self._say(await self._fetch(client))
         except BlindpairError as error:
             self._say(Result.of(error))
@@ -112,6 +126,13 @@ class Answer:
         except Exception as bug:
             log_bug(bug)
             self._say(Result(f"internal error, logged in the client's {LOG_FILE}"))
+
+    async def _outwait_reader(self) -> None:
+        """Our reader may have given up and asked again. Once it hangs up, the retry takes over."""
+        await asyncio.wait([self.task])
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(self._said_at_s + LINGERS_S):
+                await self._is_left.wait()
 
     async def _fetch(self, client: Client) -> Whole:
         wish, text = self.order.wish, ""
@@ -158,6 +179,7 @@ class Answer:
         is_repeated = isinstance(said, Note) and [said] == self._said[-1:]
         if not (self._is_over or is_repeated):
             self._said.append(said)
+            self._said_at_s = asyncio.get_running_loop().time()
             self._changed.set()
 
 
@@ -170,6 +192,10 @@ class Reader:
 
     def shares_with(self, order: Order) -> bool:
         return self.answer.has_left and order.wish.seed is not None
+
+    def may_be_retried_by(self, order: Order) -> bool:
+        """Without a seed, the same again may also be meant for another sample."""
+        return order.wish.seed is None and self.answer.serves(order)
 
     def takes_over(self, unread: Answer) -> bool:
         """In place of its own question, if that is the same and has cost nothing yet."""

@@ -61,7 +61,7 @@ class Client:
         self._replay_by = replay_by
         self._sessions = Sessions(mirror, caller, gateway)
         self.stay_online, self.hang_up = self._sessions.stay_online, self._sessions.hang_up
-        self.pause = self._sessions.pause
+        self.widen = self._sessions.widen
 
     async def __aenter__(self) -> Self:
         return self
@@ -145,11 +145,17 @@ class Client:
         With `canary`, its own replay, the question is opened to the judges if its answer is forged.
         """
         drawn_seed = secrets.randbits(SEED_BITS) if seed is None else seed
+        sent = sent or (prompt, max_tokens, temperature)
         departure = Departure(
-            self._sessions, self.wallet, on_progress, min_crowd, patience_s, hides=not now
+            self._sessions,
+            self.wallet,
+            on_progress,
+            min_crowd,
+            patience_s,
+            hides=not now,
+            sent=sent,
         )
         asked = Asked(prompt, drawn_seed, max_tokens, temperature, canary is not None, on_rules)
-        sent = sent or (prompt, max_tokens, temperature)
 
         async def fresh_query() -> Query:
             with _as_refusal():
@@ -195,6 +201,7 @@ class Client:
                             given = piece.stop
                             yield piece
                 began_at_s = clock.now_s()
+            departure.close(is_answered=True)
 
     async def _question_for(
         self, query: Query, question: Question | None, canary: Replay | None
@@ -291,7 +298,7 @@ class Client:
     ) -> Poller | None:
         """If there is no way to a gateway, its request ends with that news."""
         try:
-            poller = departure.session()
+            poller = departure.set_off()
         except Refused as refusal:
             question.request.stop(refusal.reason, refusal.retry_after_s)
             return None

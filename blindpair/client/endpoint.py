@@ -78,13 +78,22 @@ _ERROR_TYPES = {
 
 
 class Endpoint:
-    """Its options hold for every request, since many programs cannot be made to ask so."""
+    """Its options hold for every request, since many programs cannot be made to ask so.
+
+    `widens` has the agent keep several lanes, for questions that wait.
+    """
 
     def __init__(
-        self, folder: Path, *, now: bool | None = None, trims: bool = False, in_parts: bool = False
+        self,
+        folder: Path,
+        *,
+        now: bool | None = None,
+        trims: bool = False,
+        in_parts: bool = False,
+        widens: bool = False,
     ) -> None:
         self._folder, self._now, self._trims = folder, now, trims
-        self._in_parts = in_parts
+        self._in_parts, self._widens = in_parts, widens
         self._room = asyncio.Semaphore(ASKS_AT_ONCE)
         self._standing: Line | None = None  # While it is open, the agent stays online.
 
@@ -132,6 +141,8 @@ class Endpoint:
     async def hold_agent(self) -> Ready:
         """Starts one if need be. It says the rules, in which an amendment may change the model."""
         line, ready = await asyncio.to_thread(agent_socket.open_line, self._folder)
+        if self._widens:
+            ready = await asyncio.to_thread(agent_socket.widen, line)
         if self._standing:
             self._standing.close()
         self._standing = line

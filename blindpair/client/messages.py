@@ -177,6 +177,9 @@ ENOUGH = b'"enough"\n'
 CHECK = b'"check"\n'
 """In place of an `Order`: could a question be asked? The agent says this back, or a `Result`."""
 
+WIDEN = b'"widen"\n'
+"""Before any `Order`: keep lanes for several questions at once. The agent says `Ready` again."""
+
 decode_greeting = msgspec.json.Decoder(Ready | Result).decode
 decode_order = msgspec.json.Decoder(Order).decode
 _decode_said = msgspec.json.Decoder(Said).decode

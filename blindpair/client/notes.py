@@ -75,4 +75,5 @@ def of_event(event: events.Event) -> Note | None:
     return None
 
 
+AFTER_A_LIKE_ONE = Note("Waiting until your earlier answer to these words has been read.", True)
 RETRYING = Note("\n[Carrying on with other volunteers.]")

@@ -94,7 +94,7 @@ class Poller:
         self._unix_offset_s = time.time() - time.monotonic()
         first_at_s = self._now_s() + _PREPARE_S
         self._session = Session(mirror.roster, random.SystemRandom(), first_at_s, gateway, is_early)
-        self._statuses: dict[bytes, GatewayStatus] = {}
+        self.statuses: dict[bytes, GatewayStatus] = {}
         self._aboard: deque[_Aboard] = deque()
         self._boarding = set[Request]()  # They wait until our epoch is confirmed.
         self._gateway_epoch, self._heard_at_s = 0, -math.inf
@@ -120,7 +120,7 @@ class Poller:
     @property
     def status(self) -> GatewayStatus | None:
         """The anonymity set that our present gateway announces, once it has answered."""
-        return self._statuses.get(self.gateway)
+        return self.statuses.get(self.gateway)
 
     @property
     def is_answered(self) -> bool:
@@ -229,7 +229,7 @@ class Poller:
                 self._session.slowed(self._mirror.roster, route)
 
     def _hear(self, route: Route, status: GatewayStatus) -> None:
-        self._statuses[route.gateway.key] = status
+        self.statuses[route.gateway.key] = status
         self.presence.note_reply()
         if status.can_serve(self._mirror.roster.epoch):
             self._session.answered(route)

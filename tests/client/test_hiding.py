@@ -45,8 +45,10 @@ async def waits_s(client: Client, prompt: str = "why") -> list[float]:
 
 
 async def test_only_a_session_that_has_just_begun_makes_a_question_wait(
-    front: Front, asked_at_s: list[float]
+    front: Front, asked_at_s: list[float], monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    """But for the pause after another question, which test_lanes.py has."""
+    monkeypatch.setattr("blindpair.client.departure.PAUSE_POLLS", (0, 0))
     client, began_at_s = await front.client(tokens=2), time.time()
     async with background(client.stay_online()):
         await eventually(lambda: front.seen)

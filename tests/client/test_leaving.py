@@ -38,6 +38,7 @@ class Line:
         self.gateway = paper_gateway.Gateway(self.world.sealing_secrets, ANSWER[:300], pace=pace)
         self.polled_at_s, self.asked_at_s = [], []
         self.seen_at_s = defaultdict(list)  # by the gateway, of each token
+        self.sizes, self.tokens_by_session = {}, defaultdict(dict)
 
     def play(self, scene):
         async def post(shell, route, poll, at_s):
@@ -45,10 +46,12 @@ class Line:
             if self.down_s[0] <= now_s() < self.down_s[1]:
                 return None
             self.polled_at_s.append(round(now_s(), 2))
-            shell._hear(route, GatewayStatus(0, False, False, self.world.roster.epoch))
+            size = self.sizes.get(route.gateway.key, 0)
+            shell._hear(route, GatewayStatus(size, False, False, self.world.roster.epoch))
             self.asked_at_s += [now_s()] * bool(poll)
             if poll:
                 self.seen_at_s[poll.holder].append(now_s())
+                self.tokens_by_session[shell][poll.holder] = None
             return self.assembly.answer(poll, route.gateway.key, self.gateway.say) if poll else None
 
         async def online():
@@ -259,7 +262,6 @@ def test_the_wait_after_a_draw_is_no_longer_on_a_device_that_has_slept():
     assert 60 <= Line().play(scene).asked_at_s[0] <= 62
 
 
-@known_bug("U-desks-2", "it skipped the pause")
 def test_a_question_that_is_asked_again_in_its_pause_waits_for_the_rest_of_it():
     async def scene(client):
         async with background(ask_at(client, 55, "why not")):

@@ -26,6 +26,8 @@ from tests.support import agents
 from tests.support.network import COMMAND
 from tests.support.waiting import eventually
 
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
 
 @pytest.fixture
 def go(monkeypatch):
@@ -107,6 +109,7 @@ async def test_without_a_port_it_listens_only_on_its_socket(oracle, tmp_path):
     async with running(*COMMAND, "serve", "--dir", tmp_path) as server:
         assert SOCKET_FILE.encode() in await server.stderr.readline()
         assert not psutil.Process(server.pid).net_connections("inet")
+        assert oracle.widen.called  # since its questions wait
         connector = aiohttp.UnixConnector(os.fspath(tmp_path / SOCKET_FILE))
         async with aiohttp.ClientSession(connector=connector) as web:
             assert (await web.get("http://localhost/v1/models")).status == 200

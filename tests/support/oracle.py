@@ -18,6 +18,7 @@ class Oracle:
     def __init__(self):
         self.mirror, self.wallet, self.unanswered = Mock(), Mock(), Unanswered()
         self.agent, self.hides_in_s, self.keepsakes = None, 0, Mock()
+        self.widen = Mock()
         self.waiting, self.taken_back, self.charged = [], [], []
         self.may_leave, self.goes_on = asyncio.Event(), asyncio.Event()
         self.goes_on.set()

@@ -182,6 +182,7 @@ def serve(
     from blindpair.ops.roles import until_signalled
 
     is_local = settings.load(folder / settings.SETTINGS_FILE).is_local
+    waits = not (is_local if now is None else now)
 
     def say_ready(url: str, ready: Ready) -> None:
         typer.echo(f"Serving at {url}. Any API key will do.", err=True)
@@ -190,10 +191,10 @@ def serve(
             typer.echo("For a program that cannot use a socket, add --port 8741.", err=True)
         if ready.rules.is_pilot:
             typer.echo(notes.PILOT.words, err=True)
-        if ready.wait_s and not (is_local if now is None else now):
+        if ready.wait_s and waits:
             typer.echo(f"To hide them, questions wait for the next {ready.wait_s:.0f} s.", err=True)
 
-    served = endpoint.Endpoint(folder.absolute(), now=now, trims=trim, in_parts=parts)
+    served = endpoint.Endpoint(folder.absolute(), now=now, trims=trim, in_parts=parts, widens=waits)
     asyncio.run(until_signalled(endpoint.serve(served, None if socket else port, say_ready)))
 
 
