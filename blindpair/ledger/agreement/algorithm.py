@@ -45,7 +45,7 @@ from blindpair.ledger.agreement.messages import (
     quorum,
 )
 
-# In round 0. Each later round adds half as much again, so that they outgrow any network's delay.
+# In round 0. They grow with the round's square, soon to outlast a large block on a narrow link.
 TIMEOUTS_S = {Step.PROPOSE: 0.25, Step.PREVOTE: 0.1, Step.PRECOMMIT: 0.1}
 RESEND_S = 0.2
 
@@ -83,7 +83,7 @@ class Agreement:
         self._effects: list[Effect] = []
         self._heard: dict[bytes, Status] = {}  # the last from each seat, of any height
         self._blocks: dict[bytes, tuple[int, bytes, bytes]] = {}  # each seat's height, name, block
-        self._lacking: set[bytes] = set()  # who was heard since the last resend
+        self._sent_block: dict[bytes, int] = {}  # the number of our last status that had one
         self._stood: dict[bytes, tuple[int, int]] = {}  # see `_catch_up`
         self._confirmed = (0, b"")
         self._told: object = None
@@ -204,13 +204,10 @@ class Agreement:
         self._votes: dict[Step, tuple[int, bytes]] = {}  # our last of each kind: round and name
         self._progress = Progress()  # what the others are shown
         self._start_round(NO_ROUND)
-        self._heard = {seat: it for seat, it in self._heard.items() if seat in head.seats}
-        self._stood = {seat: it for seat, it in self._stood.items() if seat in head.seats}
-        self._blocks = {
-            seat: it
-            for seat, it in self._blocks.items()
-            if seat in head.seats and it[0] >= self._height
-        }
+        for by_seat in (self._heard, self._blocks, self._sent_block, self._stood):
+            for seat in by_seat.keys() - head.seats:
+                del by_seat[seat]
+        self._blocks = {seat: it for seat, it in self._blocks.items() if it[0] >= self._height}
         self._peers = {seat: it.progress for seat, it in self._heard.items() if self._is_sound(it)}
 
     def _start_round(self, number: int) -> None:
@@ -330,7 +327,8 @@ class Agreement:
             is_due = step not in self._timers and step in (self._step, Step.PRECOMMIT)
             if is_due and len(self._past(step)) >= self._quorum:
                 self._timers.add(step)
-                seconds = 0 if self._is_vain(step) else TIMEOUTS_S[step] * (1 + self._round / 2)
+                growth = 1 + self._round**2 / 4
+                seconds = 0 if self._is_vain(step) else TIMEOUTS_S[step] * growth
                 self._effects.append(Timer(step, self._height, self._round, seconds))
 
     def _is_vain(self, step: Step) -> bool:
@@ -430,8 +428,7 @@ class Agreement:
 
     def _hear(self, seat: bytes, status: Status) -> None:
         self._heard[seat] = status
-        self._lacking.add(seat)
-        if status.is_whole and self._nonce in status.echoes:
+        if status.is_whole and self._echo(status):
             valid = status.progress.valid
             standing = status.height, valid.round if valid else NO_ROUND
             self._stood[seat] = min(standing, self._stood.get(seat, standing))
@@ -442,6 +439,11 @@ class Agreement:
             self._hear_decision(status.last)
         if status.height > self._height and not self._is_forked:
             self._effects.append(Behind(seat, self._height))
+
+    def _echo(self, status: Status) -> int:
+        """The number of our last status that its sender had heard, or 0 if none since our start."""
+        nonce, number = status.echoes.get(self._me, (b"", 0))
+        return number if nonce == self._nonce else 0
 
     def _hear_decision(self, last: Certificate) -> None:
         if ours := self._head_at(last.height):
@@ -514,14 +516,17 @@ class Agreement:
         return is_behind or has_work or ahead > len(self.head.seats) - self._quorum
 
     def _resend(self) -> None:
-        """Blocks go at our own pace, so that no small message can draw a large one."""
+        """A seat gets a block only at our own pace, so that no small message can draw a large one,
+        and only once it has heard past the last, so that copies never crowd a narrow link.
+        """
         if self._is_forked or not self._is_busy():
             return
         self._send(self.head.seats, wants_reply=True)
-        heard, self._lacking = self._lacking, set()
-        for seat in (it for it in self.head.seats if it in heard and it in self._peers):
-            shown = (self._proposal, _prevotes_of(self._valid))
-            if lacked := [it.name for it in shown if it and it.name not in self._heard[seat].held]:
+        shown = [it.name for it in (self._proposal, _prevotes_of(self._valid)) if it]
+        for seat, status in self._heard.items():
+            is_clear = self._echo(status) >= self._sent_block.get(seat, 0)
+            lacked = [name for name in shown if name not in status.held]
+            if lacked and is_clear and status.height == self._height:
                 self._send((seat,), block=self._block(lacked[0]))
 
     def _send(
@@ -530,10 +535,12 @@ class Agreement:
         if to == self.head.seats:
             self._told = self._news()
         self._number += 1
+        if block is not None:
+            self._sent_block |= dict.fromkeys(to, self._number)
         status = Status(
             nonce=self._nonce,
             number=self._number,
-            echoes=tuple(it.nonce for it in self._heard.values()),
+            echoes={seat: (it.nonce, it.number) for seat, it in self._heard.items()},
             wants_reply=wants_reply,
             is_whole=self._is_whole,
             height=self._height,

@@ -91,7 +91,8 @@ class Status(Message):
 
     nonce: Bytes32  # new at each start
     number: Height  # counts up from that start
-    echoes: Annotated[tuple[Bytes32, ...], Meta(max_length=MAX_SEATS)]  # the others' nonces
+    # Those two, as last heard from each seat
+    echoes: Annotated[dict[Bytes32, tuple[Bytes32, Height]], Meta(max_length=MAX_SEATS)]
     wants_reply: bool
     is_whole: bool
     height: Height  # which it is deciding

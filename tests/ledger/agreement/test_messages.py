@@ -48,7 +48,7 @@ class Bench:
         )
 
     def status(self, **changes):
-        return replace(Status(OTHER, 0, (), False, True, 2, None, None, Progress(), ()), **changes)
+        return replace(Status(OTHER, 0, {}, False, True, 2, None, None, Progress(), ()), **changes)
 
     def packet(self, status, block=None, signer=None, ledger=LEDGER):
         content = encode(status)
@@ -130,7 +130,7 @@ def test_a_status_counts_only_from_the_seat_that_signed_it_for_this_ledger(bench
         {"height": -1},
         {"height": 2**63},
         {"nonce": b"short"},
-        {"echoes": (OTHER,) * 17},
+        {"echoes": {bytes([it]) * 32: (OTHER, 0) for it in range(17)}},
         {"held": (OTHER,) * 19},
         {"progress": Progress(-2)},
         {"progress": Progress(0, 3)},  # type: ignore[arg-type]
@@ -157,7 +157,16 @@ def test_the_largest_honest_packet_is_within_the_bounds(bench):
     progress = Progress(late, Step.PRECOMMIT, *[Vote(late, OTHER, bytes(64))] * 2, certificate)
     proposal = Proposal(late, OTHER, certificate)
     status = Status(
-        OTHER, far, (*keys[2:],), True, True, far, certificate, proposal, progress, (*keys,)
+        OTHER,
+        far,
+        dict.fromkeys(keys[2:], (OTHER, far)),
+        True,
+        True,
+        far,
+        certificate,
+        proposal,
+        progress,
+        (*keys,),
     )
     packet = bench.packet(status, bytes(messages.MAX_BLOCK_BYTES))
     assert len(packet) <= messages.MAX_PACKET_BYTES

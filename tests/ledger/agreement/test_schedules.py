@@ -110,3 +110,14 @@ def test_no_write_waits_a_second_for_two_seats_that_are_50_ms_away(pair, fault):
         world.run(0.09)
     world.run(1)
     assert max(world.record.calls[call] - at_s for call, at_s in world.calls.items()) < 1
+
+
+@pytest.mark.parametrize("killed", [0, 2])
+def test_copies_of_a_large_block_do_not_crowd_narrow_links(killed):
+    """Each link takes a second for a block, which is four times the first timeout."""
+    world = World(0)
+    world.block_s = 1
+    world.start()
+    for seat in world.running()[:killed]:
+        seat.crash()
+    assert all(world.write(5) for _ in range(7))

@@ -46,6 +46,7 @@ class Liar:
         status = decode_status(packet.status)
         self.head = self.world.record.heads.get(status.last.name) if status.last else None
         self.head = self.head or self.world.first
+        self.asker = sender
         self.answer(sender, status)
 
     def answer(self, seat, status):
@@ -99,7 +100,7 @@ class Liar:
     def status(self, theirs, **changes):
         self.number += 1
         status = Status(
-            *(self.key, self.number, (theirs.nonce,), False, True),
+            *(self.key, self.number, {self.asker: (theirs.nonce, theirs.number)}, False, True),
             *(theirs.height, None, None, Progress(), ()),
         )
         return replace(status, **changes)
@@ -207,6 +208,7 @@ class Vandal(TwoFaced):
         before = self.world.record.chain.get(head.height - 1, self.world.first)
         lies = (
             {"height": status.height + far, "nonce": draws.randbytes(32)},
+            {"nonce": draws.choice([status.nonce, *(it[0] for it in status.echoes.values())])},
             {"progress": Progress(far, Step.PRECOMMIT, *[Vote(far, name, bytes(64))] * 2)},
             {"progress": Progress(valid=self.forged(Step.PREVOTE, head, far, name))},
             {"last": self.forged(Step.PRECOMMIT, head, 0, name), "height": status.height + 1},

@@ -52,12 +52,16 @@ class SilenceShrinksTheQuorum(OtherQuorum):
     """As in a design for five seats, which one liar forked by keeping the others busy."""
 
     def __init__(self, *arguments):
-        self._silent = set()
+        self._silent, self._spoke = set(), set()
         super().__init__(*arguments)
 
     def _resend(self):
-        self._silent = set(self.head.seats) - self._lacking - {self._me}
+        self._silent, self._spoke = set(self.head.seats) - self._spoke - {self._me}, set()
         super()._resend()
+
+    def _hear(self, seat, status):
+        self._spoke.add(seat)
+        super()._hear(seat, status)
 
     def needed(self):
         return 2 * (len(self.head.seats) - min(len(self._silent), 2)) // 3 + 1
@@ -185,7 +189,9 @@ class CatchesUpInHeightOnly(Agreement):
 @planted
 class BelievesReplayedStatuses(Agreement):
     def _hear(self, seat, status):
-        super()._hear(seat, replace(status, echoes=(self._nonce,)))
+        super()._hear(
+            seat, replace(status, echoes={self._me: (self._nonce, max(self._echo(status), 1))})
+        )
 
 
 @planted

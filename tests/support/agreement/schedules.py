@@ -47,7 +47,7 @@ def present_seats(world):
 def calm(world, least_s=0.005):
     world.cut.clear()
     world.least_s, world.most_s, world.loss, world.echo = least_s, 0.03, 0.0, 0.0
-    world.on_vote = lambda seat, step: None
+    world.block_s, world.on_vote = 0.0, lambda seat, step: None
     for seat in world.seats.values():
         seat.sync_s, seat.effects_left = 0.002, None
     world.start()
@@ -56,7 +56,8 @@ def calm(world, least_s=0.005):
 def settle(world, writes=3, least_s=0.005):
     """The network behaves from now on, but the liars go on. Every write must then be confirmed."""
     calm(world, least_s)
-    most = MOST_ROUNDS + max(0, *(it.agreement._round for it in world.running()))
+    rounds = [(it.agreement._round, it.agreement._voted_round + 1) for it in world.running()]
+    most = MOST_ROUNDS + max(map(max, rounds))
     for _ in range(writes):
         call, end_s = world.call(), world.now_s + 300
         while not world.run(1, lambda: call in world.record.calls):  # noqa: B023
@@ -111,6 +112,7 @@ class Mishaps:
         world, choose = self.world, self.draws.choice
         world.most_s = choose((0.005, 0.03, 0.03, 0.15, 0.5))
         world.loss, world.echo = choose((0, 0, 0.05, 0.3)), choose((0, 0.1))
+        world.block_s = choose((0, 0, 0, 0.3))
 
     def partition(self):
         side = self.draws.sample([*self.world.seats], self.draws.randint(1, 3))

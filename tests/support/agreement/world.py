@@ -20,7 +20,7 @@ from blindpair.base.signing import Signer
 from blindpair.ledger.agreement import algorithm, messages
 from blindpair.ledger.agreement.algorithm import Agreement
 from blindpair.ledger.agreement.interface import Behind, Decided, Forked, Head, Save, Send, Timer
-from blindpair.ledger.agreement.messages import VOTE, Saved, Step, quorum
+from blindpair.ledger.agreement.messages import VOTE, Saved, Step, decode_packet, quorum
 
 LEDGER = bytes(32)
 PENDING_S = 5  # Then a call is dropped, and its caller may send it again.
@@ -349,6 +349,7 @@ class World:
         self.record = Record(self)
         self.least_s, self.most_s, self.loss, self.echo = 0.001, 0.005, 0.0, 0.0
         self.cut = {}  # until when, by sender and receiver
+        self.block_s, self._free_s = 0.0, defaultdict(float)
         self.sent, self.calls = [], {}
         self.on_vote = lambda seat, step: None
 
@@ -399,9 +400,17 @@ class World:
             if key in self.liars:
                 self.liars[key].hear(sender, data)
             elif not self.is_cut(sender, key) and self.draws.random() >= self.loss:
-                self.deliver(sender, key, data, self.delay_s())
+                self.deliver(sender, key, data, self.delay_s() + self._queue_s(sender, key, data))
                 if self.draws.random() < self.echo:
                     self.deliver(sender, key, data, self.draws.expovariate(1))
+
+    def _queue_s(self, sender, receiver, data):
+        """On a narrow link each block takes `block_s`, and all that follows waits behind it."""
+        if not self.block_s:
+            return 0
+        free_s = max(self.now_s, self._free_s[sender, receiver])
+        self._free_s[sender, receiver] = free_s + self.block_s * bool(decode_packet(data).block)
+        return self._free_s[sender, receiver] - self.now_s
 
     def deliver(self, sender, key, data, delay_s):
         self.at(delay_s, self._arrive, sender, self.seats[key], data)
