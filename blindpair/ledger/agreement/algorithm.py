@@ -3,6 +3,8 @@
 Line numbers are the paper's. It assumes gossip: whatever one honest seat receives, all do. Here a
 seat repeats its whole status while there is work, and passes on the two things that a liar could
 show to it alone and that matter: a quorum's prevotes and a quorum's precommits, with their block.
+
+The paper's 2f + 1 is `quorum`, which depends on the number of seats alone, never on who is silent.
 """
 
 from collections import defaultdict
@@ -42,8 +44,8 @@ from blindpair.ledger.agreement.messages import (
     decode_status,
     is_certified,
     is_vote,
-    quorum,
 )
+from blindpair.protocol.receipts import quorum
 
 # In round 0. They grow with the round's square, soon to outlast a large block on a narrow link.
 TIMEOUTS_S = {Step.PROPOSE: 0.25, Step.PREVOTE: 0.1, Step.PRECOMMIT: 0.1}

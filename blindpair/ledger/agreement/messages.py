@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.signing import is_signed
+from blindpair.protocol.receipts import quorum
 
 MAX_SEATS = 16
 MAX_BLOCK_BYTES = 8 << 20
@@ -20,11 +21,6 @@ STATUS, VOTE = "ledger status", "ledger vote"  # what a signature is for
 Height = Annotated[int, Meta(ge=0, lt=2**62)]
 Round = Annotated[int, Meta(ge=NO_ROUND, lt=2**32)]
 Block = Annotated[bytes, Meta(max_length=MAX_BLOCK_BYTES)]
-
-
-def quorum(seats: int) -> int:
-    """The paper's 2f + 1. It depends on the number of seats alone, never on who is silent."""
-    return 2 * seats // 3 + 1
 
 
 class Step(IntEnum):

@@ -121,3 +121,16 @@ def test_copies_of_a_large_block_do_not_crowd_narrow_links(killed):
     for seat in world.running()[:killed]:
         seat.crash()
     assert all(world.write(5) for _ in range(7))
+
+
+@pytest.mark.parametrize("seats", [1, 3, 4, 6, 7, 16])
+def test_a_ledger_of_any_size_serves_with_a_quorum_and_never_with_less(seats):
+    world = World(0, seats=seats)
+    *present, last = [*world.seats.values()][: 2 * seats // 3 + 1]
+    for seat in (*present, last):
+        seat.start()
+    assert world.write(10)
+    last.crash()
+    assert world.write(10) is None
+    last.start()
+    assert world.write(10)

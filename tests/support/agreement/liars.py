@@ -24,8 +24,8 @@ from blindpair.ledger.agreement.messages import (
     ballot,
     decode_packet,
     decode_status,
-    quorum,
 )
+from blindpair.protocol.receipts import quorum
 from tests.support.agreement.world import LEDGER, Block, name_of
 
 
@@ -169,6 +169,8 @@ class TwoFaced(Liar):
 class Staller(Liar):
     """It completes each round's prevotes in secret, and shows them to one seat just as the next
     proposal is on its way. A seat that locked on them would refuse that proposal, for ever.
+
+    It enters every round and never votes, so that the others sit out each of their timeouts.
     """
 
     def answer(self, seat, status):
@@ -182,7 +184,10 @@ class Staller(Liar):
                 self.tell(victim, self.status(status, progress=shown), quorums[-1].name)
         elif number >= 0 and self.proposer(number) == self.key and seat != honest[0]:
             name = self.block(encode((status.height, number)))
-            self.tell(seat, self.status(status, proposal=Proposal(number, name, None)), name)
+            offer = Proposal(number, name, None)
+            self.tell(seat, self.status(status, proposal=offer, progress=Progress(number)), name)
+        elif number >= 0:
+            self.tell(seat, self.status(status, progress=Progress(number)))
 
 
 class Vandal(TwoFaced):

@@ -20,7 +20,8 @@ from blindpair.base.signing import Signer
 from blindpair.ledger.agreement import algorithm, messages
 from blindpair.ledger.agreement.algorithm import Agreement
 from blindpair.ledger.agreement.interface import Behind, Decided, Forked, Head, Save, Send, Timer
-from blindpair.ledger.agreement.messages import VOTE, Saved, Step, decode_packet, quorum
+from blindpair.ledger.agreement.messages import VOTE, Saved, Step, decode_packet
+from blindpair.protocol.receipts import quorum
 
 LEDGER = bytes(32)
 PENDING_S = 5  # Then a call is dropped, and its caller may send it again.
