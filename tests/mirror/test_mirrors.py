@@ -24,6 +24,8 @@ from tests.support.drivers import chromium
 from tests.support.mirrors import mirror_of
 from tests.support.waiting import PATIENCE_S, eventually
 
+pytestmark = pytest.mark.story
+
 EPOCH_S, GRACE_S = 2, 20
 RULES = {"epoch_s": EPOCH_S, "roster_grace_s": GRACE_S, "deadline_s": 10, "aim_s": 10}
 HONEST, LIAR = "holly", "ivies"

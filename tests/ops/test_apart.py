@@ -40,6 +40,8 @@ from tests.support.monitoring import metrics_in_use
 from tests.support.network import blindpair
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.story
+
 PEOPLE = ("ana", "ben", "cy", "di")
 BEHIND_NAT = "di"
 ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)

@@ -37,6 +37,8 @@ from tests.support.earlier_release import EarlierRelease
 from tests.support.network import COMMAND, blindpair
 from tests.support.waiting import PATIENCE_S, eventually, wait_until
 
+pytestmark = pytest.mark.story
+
 GUIDE = (Path(__file__).parents[2] / "docs/guides/upgrading.md").read_text()
 INSTALL = f"install blindpair {version('blindpair')}"
 SERVERS = ("alder", "birch", "cedar", "dunes", "gorse", "hazel", "larch", "holly")

@@ -217,3 +217,20 @@ def test_a_record_measures_the_files_that_passed_and_light_then_knows_them(suite
     assert table["test_burns.py"].core_s >= 0.5
     assert suite.run("--light")[:2] == (0, "1 passed, 2 deselected")
     assert suite.run("--record", "-k", "burns")[0] == pytest.ExitCode.USAGE_ERROR
+
+
+@pytest.mark.parametrize("suite", [False], indirect=True)
+@pytest.mark.parametrize("choice", [["test_a.py::test_grown"], ["-k", "grown"]])
+def test_a_test_of_a_story_is_run_after_those_that_lead_up_to_it(suite, choice):
+    source = """
+        import pytest
+        pytestmark = pytest.mark.story
+        @pytest.fixture(scope="module")
+        def life(): return []
+        def test_born(life): life.append("born")
+        def test_grown(life): assert life == ["born"]
+        def test_old(): assert False
+    """
+    suite.write("test_a.py", source)
+    code, counts, said = suite.run("-p", "tests.support.stories", *choice)
+    assert (code, counts.split(",")[0]) == (0, "2 passed"), said
