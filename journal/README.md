@@ -103,6 +103,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## The ledger and the federation
 
 - [Amendments](amendments.md): a chain of roots that the groups sign, in force only with a roster.
+- [The agreement](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.

@@ -55,7 +55,8 @@ CAUGHT_BY = {
     "KeepsEveryBlock": ("duel", "bounded memory"),
     "IgnoresForks": ("three_bad_disks", "loud|validity"),
 }
-FIRST_SEEDS = {"TakesPrevotesForPrecommits": 57}  # to save time, where few seeds catch it
+# These save time, where few seeds catch a fault.
+FIRST_SEEDS = {"TakesPrevotesForPrecommits": 20, "UnlocksForOlderPrevotes": 20}
 
 
 @pytest.mark.parametrize("fault", PLANTED)
