@@ -55,7 +55,8 @@ CAUGHT_BY = {
     "KeepsEveryBlock": ("duel", "bounded memory"),
     "IgnoresForks": ("three_bad_disks", "loud|validity"),
 }
-FIRST_SEEDS = {"TakesPrevotesForPrecommits": 57}  # to save time, where few seeds catch it
+# These save time, where few seeds catch a fault.
+FIRST_SEEDS = {"TakesPrevotesForPrecommits": 20, "UnlocksForOlderPrevotes": 20}
 
 
 @pytest.mark.parametrize("fault", PLANTED)
@@ -110,3 +111,27 @@ def test_no_write_waits_a_second_for_two_seats_that_are_50_ms_away(pair, fault):
         world.run(0.09)
     world.run(1)
     assert max(world.record.calls[call] - at_s for call, at_s in world.calls.items()) < 1
+
+
+@pytest.mark.parametrize("killed", [0, 2])
+def test_copies_of_a_large_block_do_not_crowd_narrow_links(killed):
+    """Each link takes a second for a block, which is four times the first timeout."""
+    world = World(0)
+    world.block_s = 1
+    world.start()
+    for seat in world.running()[:killed]:
+        seat.crash()
+    assert all(world.write(5) for _ in range(7))
+
+
+@pytest.mark.parametrize("seats", [1, 3, 4, 6, 7, 16])
+def test_a_ledger_of_any_size_serves_with_a_quorum_and_never_with_less(seats):
+    world = World(0, seats=seats)
+    *present, last = [*world.seats.values()][: 2 * seats // 3 + 1]
+    for seat in (*present, last):
+        seat.start()
+    assert world.write(10)
+    last.crash()
+    assert world.write(10) is None
+    last.start()
+    assert world.write(10)
