@@ -62,7 +62,7 @@ The slowest at the peak are those whose sessions all stayed with the first group
 
 ## Who asked
 
-No pause changes a poll, so a relay sees what it saw before, but for `serve`'s further sessions. `python -m tests.anonymity.days now agent --runs 2` gives the same figures as at ee594123. On the day `agent`, it links 7.8% of the page's askers, 3.2% of `ask`'s, and 7.1% of `serve`'s if it knows that a program asked.
+No pause changes a poll, so a relay sees what it saw before, but for `serve`'s further sessions. `python -m tests.anonymity.days now agent --runs 2` differs from ee594123 only by chance, since its keys are not seeded. On the day `agent` it links 7.7% of the page's askers (7.8% then), 3.2% of `ask`'s (3.2%), 6.1% of those who type into it (5.4%), and 6.9% of `serve`'s, if it knows that a program asked (7.1%).
 That study has no pauses, and gives `serve` one session. An address that is always online is a suspect for every question with one session as with three, but that is reasoning, and was not measured.
 
 ## The other bugs
