@@ -5,6 +5,8 @@ INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
 INSTALL_PINS := UV_DEFAULT_INDEX="$${PIP_INDEX_URL:-$$($(BIN)/pip config get global.index-url 2>/dev/null)}" \
 	$(BIN)/uv pip install --quiet --system-certs --python $(BIN)/python --compile-bytecode --no-deps --require-hashes
 KERNEL := $(wildcard blindpair/mpc/kernel/c/*.[ch])
+BUILT_KERNEL := blindpair/mpc/kernel/_kernel.abi3.so
+NO_KERNEL := echo "The C kernel did not compile. To see why: $(BIN)/pip wheel -v --no-deps ."; exit 1
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
 # TESTS names some files, or gives pytest options: make test TESTS="tests/net -x".
@@ -21,12 +23,15 @@ install: .venv/.package .tools/etcd
 
 # What volunteers and groups install. It holds the compiled kernel, for this kind of processor.
 # It is built from a source archive, which leaves out whatever an earlier build left in the tree.
+# An asker can install that archive on any processor, with no compiler.
 DIST ?= dist
 wheel: .venv/.run-requirements
 	mkdir -p $(DIST) && rm -f $(DIST)/blindpair-*
 	$(BIN)/python -c 'from setuptools.build_meta import build_sdist; build_sdist("$(DIST)")' >/dev/null
 	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --no-cache-dir --wheel-dir $(DIST) $(DIST)/blindpair-*.tar.gz
-	@rm $(DIST)/blindpair-*.tar.gz && ls $(DIST)/blindpair-*.whl
+	@$(BIN)/python -m zipfile --list $(DIST)/blindpair-*.whl | grep -q $(BUILT_KERNEL) \
+		|| { rm $(DIST)/blindpair-*.whl; $(NO_KERNEL); }
+	@ls $(DIST)/blindpair-*
 
 demo: install
 	$(BIN)/blindpair demo
@@ -118,6 +123,7 @@ $(BIN)/uv: requirements/uv.txt | $(BIN)/pip
 
 .venv/.package: .venv/.run-requirements pyproject.toml blindpair_lab/pyproject.toml $(KERNEL)
 	$(INSTALL) --no-build-isolation --editable . --editable blindpair_lab
+	@for source in $(KERNEL); do test $(BUILT_KERNEL) -nt $$source || { $(NO_KERNEL); }; done
 	@touch $@
 
 # Prints the path of an etcd whose release is sound, or fails.

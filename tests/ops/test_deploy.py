@@ -1,17 +1,23 @@
 """What deploy/ ships, and the wheel. test_apart.py checks the metrics' names on live nodes."""
 
+import asyncio
 import json
 import os
 import re
 import subprocess
 import sysconfig
 import venv
+from collections.abc import Callable
+from importlib.metadata import version
 from pathlib import Path
+
+import pytest
 
 from blindpair.gateway.attempt import Ending
 from blindpair.model import catalogue, reference
 from blindpair.ops.group import METRICS_PORTS
 from blindpair.protocol.polls import Reason
+from tests.support.front import ANSWER, Front, signed_in, stock
 from tests.support.monitoring import MONITORING, ROOT, dashboard_queries
 
 
@@ -63,10 +69,16 @@ def test_the_groups_service_hides_invitations_that_are_made_after_it_starts() ->
     assert surely_hidden == {"signing.key", "invitations"}
 
 
-def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(tmp_path: Path) -> None:
+@pytest.fixture(scope="module")
+def dist(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("dist")
+    subprocess.run(["make", "wheel", f"DIST={folder}"], cwd=ROOT, check=True, capture_output=True)
+    return folder
+
+
+def installed(file: Path, folder: Path) -> tuple[Callable[..., str], Path]:
     """Its dependencies are borrowed from our own environment, so that the test needs no network."""
-    subprocess.run(["make", "wheel", f"DIST={tmp_path}"], cwd=ROOT, check=True, capture_output=True)
-    venv.create(fresh := tmp_path / "fresh", symlinks=True)
+    venv.create(fresh := folder / "fresh", symlinks=True)
     (packages,) = fresh.glob("lib/*/site-packages")
     borrowed = Path(sysconfig.get_path("purelib")).iterdir()
     for path in (each for each in borrowed if "blindpair" not in each.name):
@@ -74,13 +86,46 @@ def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(tmp_path: Pat
 
     def run(*command: object) -> str:
         words, bare = list(map(str, command)), {"PATH": str(fresh / "bin"), "HOME": os.devnull}
-        return subprocess.check_output(words, cwd=tmp_path, env=bare, text=True)
+        return subprocess.check_output(
+            words, cwd=folder, env=bare, text=True, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE
+        )
 
-    run("python", "-m", "pip", "install", "--no-index", *tmp_path.glob("*.whl"))
+    run(
+        "python",
+        "-m",
+        "pip",
+        "install",
+        "--no-index",
+        "--no-build-isolation",
+        "--no-cache-dir",
+        file,
+    )
+    return run, packages
+
+
+def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(
+    dist: Path, tmp_path: Path
+) -> None:
+    run, packages = installed(next(dist.glob("*.whl")), tmp_path)
     expected = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
     assert run("blindpair", "reference", "--seed", 1, "--max-tokens", 8, "Hello?") == expected
     assert run("python", "-c", _USE_KERNEL).startswith(str(packages))
     assert "trial" not in run("blindpair", "--help")
+
+
+async def test_the_source_archive_installs_with_no_compiler_and_can_ask(
+    dist: Path, front: Front, tmp_path: Path
+) -> None:
+    archive = dist / f"blindpair-{version('blindpair')}.tar.gz"
+    run, packages = await asyncio.to_thread(installed, archive, tmp_path)
+    assert not (packages / "blindpair/mpc/kernel/_kernel.abi3.so").exists()
+    signed_in(front, home := tmp_path / "me")
+    await stock(front, home, 1)
+    ask = ("blindpair", "ask", "--dir", home, "--seed=1", "--max-tokens=100", "why")
+    assert await asyncio.to_thread(run, *ask) == ANSWER
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        await asyncio.to_thread(run, "blindpair", "join", "--dir", tmp_path / "lend")
+    assert "can only ask" in failure.value.stderr
 
 
 _USE_KERNEL = """

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from blindpair.base.errors import BlindpairError
 from blindpair.base.pauses import pause
 from blindpair.mpc.kernel.plain import Kernel, Run
 from blindpair.mpc.kernel.script import (
@@ -53,6 +54,11 @@ _no_bytes_at: Callable[[Any], Any] = (ctypes.c_char * 0).from_buffer
 @cache
 def supported_paths() -> list[str]:
     """The instruction sets that this processor can use, fastest first."""
+    if not _BUILT.exists():
+        raise BlindpairError(
+            "this copy was installed without a C compiler, so it can only ask. "
+            "Install your group's wheel for this kind of processor"
+        )
     names = ctypes.CDLL(str(_BUILT)).supported_paths
     names.restype = ctypes.c_char_p
     return str(names().decode()).split()

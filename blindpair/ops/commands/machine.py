@@ -51,8 +51,10 @@ def join(
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 is the usual: 7440.")] = 0,
 ) -> None:
     """Lend this machine to a federation, and watch it work. Your choices are remembered."""
+    from blindpair.mpc.kernel.native import supported_paths
     from blindpair.ops import roles, volunteering
 
+    supported_paths()  # A copy that has no kernel must not use up an invitation.
     limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
     limits |= {"download_mbit_s": download_mbit_s, "upload_mbit_s": upload_mbit_s}
     given = {name: limit for name, limit in limits.items() if limit is not None}
