@@ -41,3 +41,6 @@ It says what the agent knows already: the roster, the model, its gateway's last 
 | requests 2.34.2, `curl`, Node 24.19 | 502 | | 404 | 400 |
 
 None timed out, and each library gave our own words. The failures after 92 s were not planned: we had asked fifteen answers of 200 tokens at once, on six cores that were already full.
+
+With 32 tokens, all fifteen ways gave the reference's answer, in 18 to 37 s. Five streams then went at once to a `serve` whose questions wait: OpenAI's chat and responses, LangChain, LiteLLM and `llm`. All were exact, after 99 to 280 s, of which 100 s were the wait of a session that has just begun.
+`/health` took about 0.1 s. It was 503 when asked 7 s after the gateways were paused, and 200 when asked 8 s after they went on.
