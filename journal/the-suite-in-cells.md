@@ -41,3 +41,45 @@ Both lists of pins, without a cache, on twelve shared cores, once each:
 |---|---|
 | pip without bytecode, then `compileall` on all cores | 54 + 11 |
 | **uv, with bytecode** | 11 |
+
+A fresh clone then installed everything in 71 s, as a user without root, on Debian's own Python. The browsers were already there.
+
+## A wrong guess: one session for all
+
+At first only the computing cells had sessions of their own. On crowded cores `judge/test_node.py` then took 240 s for 56 core-seconds, and missed a promise
+of 30 s. Linux was sharing the processor among sessions first. So all the timed cells together got the share of one local network, and each of them
+about as much as one cell at low priority. Every cell now has its own session.
+
+## The same tests
+
+We listed the tests just before and after the change: 5,824 and 5,857. Two went with the code that they tested, both of `test_schedule.py`, which checked
+the lists for xdist. The 35 new ones are in `tests/suite/`.
+
+## Tests that depended on the machine's speed
+
+No test's limit, load or seed changed. The figures are from single runs on twelve cores that other work crowded.
+
+**A network of homes, and the audit.** The guess was that one wire carried too much traffic. It carries little. But with uplinks or a capture, it looks up
+who made each new connection, by reading every node's descriptors in `/proc`, and forwards nothing meanwhile. Most connections are made during the start,
+when the ledger is least able to wait.
+
+| Time in that lookup | Connections | Before | After |
+|---|---|---|---|
+| `test_a_network_of_homes_…`, in one wire | 752, then 249 | 15.1 s | 0.3 s |
+| `test_nothing_leaks_…`, over four wires | 1,215, then 1,387 | 31.8 s | 18.5 s |
+
+For uplinks it now reads only the volunteers' descriptors, and the ledger's ports, which had 531 of the 752 connections, have the other wires. The
+other servers cannot, since all that a volunteer sends must pass one queue. An audit must still read every node's, and only does so more cheaply.
+Both tests passed before and after, so we removed a cause that we measured, and not a failure that we saw.
+
+**The port fuzzer's `Renewal`.** It went on until a forged vote happened to hold one, for at most 150 s. By the forger's odds, one vote in twelve does,
+and each takes eight writes to the ledger. So a slow ledger left too few draws. It now picks a frame with a type that has not been sent, while there is one.
+The test then passed at a load of 180, on 32 cores.
+
+**The two restore tests** failed alone because they are late chapters of a story, and need the amendment or the upgrade before them. Selecting a test of a file that is
+marked `story` now runs the earlier ones too.
+
+**The staller's test is not mended.** At a load of 80 to 120, `test_a_stallers_pair_…[8]` failed in one run of three: 4 of its 36 asks were refused,
+since no committee was free. Its pause takes every volunteer off the roster for 8 s. In that run the next listing came 14 s after their removal, the one after took 14 s more,
+and one write to the ledger took 2.5 s. So the asks of 20 s arrived at once, beside eleven retries, on six volunteers. A refusal is the right answer to that. We think
+that the cure is a ledger which stays quick on busy cores. Until then, the runner's spare cores are what protects this test.
