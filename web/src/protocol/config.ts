@@ -23,7 +23,7 @@ import { digest } from "../base/hashing.ts";
 import { Alphabet, CONTEXT_TOKENS, MOST_PROMPT_BYTES } from "../model/tokenizer.ts";
 import { hashOf, holds, latestRoot, type Root, type SignedRoot } from "./roots.ts";
 
-export const PROTOCOLS: readonly number[] = [7];
+export const PROTOCOLS: readonly number[] = [8];
 export const MODEL_PREFIX = "/model/"; // at a relay, before the model's SHA-256
 export const MOST_REPLAYED_BYTES = 4 * 2 ** 20;
 /** Each configuration has epoch numbers of its own, so a later epoch is never under an earlier one. */
@@ -85,12 +85,16 @@ export const Group = growing({
   mirrorUrl: Address,
 });
 export const Registry = growing({ key: id, address: Address, operator: Name });
-export const Replica = growing({
-  operator: Name,
-  client: Address,
-  supervisor: Address,
-  peers: tuple(Address, Address),
-});
+export const Replica = growing(
+  {
+    operator: Name,
+    client: Address,
+    supervisor: Address,
+    peers: tuple(Address, Address),
+    key: bytes(),
+  },
+  { key: new Uint8Array() },
+);
 export const Config = growing({
   name: text(),
   registries: list(Registry),
