@@ -11,6 +11,7 @@ import os
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple, Protocol, Self, TypeVar
 
 import msgspec
@@ -43,7 +44,9 @@ from blindpair.ledger.calls import (
 from blindpair.ledger.calls import payload as payload
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.etcd_line import EtcdLine
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.room import needs_room
+from blindpair.ledger.succession import SEATS_FILE
 
 T = TypeVar("T")
 
@@ -94,6 +97,8 @@ class Store:
     ) -> None:
         """`seats` are the replicas' addresses in the configuration, if we dial them at others."""
         self.replicas: list[Replica] = []
+        if line is None and Path(settings.credentials, SEATS_FILE).exists():
+            line = Quorum(settings.credentials)
         if line is None:
             line = etcd = EtcdLine(settings.replicas, settings.credentials, seats)
             self.replicas = etcd.replicas

@@ -199,6 +199,7 @@ class Rig:
                 await asyncio.sleep(1)
 
 
+Rigging = Callable[[Path], contextlib.AbstractAsyncContextManager[Rig]]
 _LITTER = ("last-matched-db", "kept", "*.tmp", ".*")
 
 
@@ -305,10 +306,10 @@ FAULTS: list[Fault] = [
 
 
 @contextlib.contextmanager
-def small_disks(folder: Path) -> Iterator[None]:
+def small_disks(folder: Path, seats: int = FULL_SEATS) -> Iterator[None]:
     """For `Rig.full`, a file system of its own for each replica. It needs root."""
     with contextlib.ExitStack() as mounts:
-        for index in EVERYONE:
+        for index in range(seats):
             (disk := folder / f"ledger-{index}").mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=900m", "tmpfs", disk], check=True)
             mounts.callback(subprocess.check_call, ["umount", "--lazy", str(disk)])
@@ -317,12 +318,16 @@ def small_disks(folder: Path) -> Iterator[None]:
 
 
 async def endure(
-    folder: Path, faults: list[Fault], rate: float, seats: int = FULL_SEATS
+    folder: Path,
+    faults: list[Fault],
+    rate: float,
+    seats: int = FULL_SEATS,
+    rigging: Rigging | None = None,
 ) -> Findings:
     random.seed(seed := os.environ.get("FAULT_SEED") or os.urandom(4).hex())
     print(f"FAULT_SEED={seed} draws the same victims")  # noqa: T201
     async with (
-        rigged(folder, seats=seats) as rig,
+        rigging(folder) if rigging else rigged(folder, seats=seats) as rig,
         loaded(rig.ledger.settings, rate, PERIOD_S) as load,
     ):
         for fault in faults:

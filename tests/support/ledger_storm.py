@@ -18,7 +18,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.store import Entry, Store, StoreSettings, Transaction
 from blindpair_lab.bench.ledger_load import Load
 from tests.support.ledger import patched
-from tests.support.ledger_faults import EVERYONE, Rig, progress
+from tests.support.ledger_faults import Rig, progress
 
 # A file named after one of a join's steps makes the replica die as it gets there.
 MAY_DIE_JOINING = """
@@ -40,7 +40,6 @@ COPYING, COPIED, UNSEATED = "_take_seat", "take_seat", "_promote"
 DAMAGES = ("wiped", "rewound", "log bit", "database bit", "full")
 
 _FAULTS = ("kill", "kill", "kill two", "kill all", "pause", "cut", "cut two", "heal", "join dies")
-_KEYS = [f"counter/{seat}" for seat in EVERYONE]
 _VALUE = re.compile(rb"count=(\d{8})")
 
 
@@ -74,6 +73,8 @@ def spoil(rig: Rig, load: Load, index: int, damage: str, filled: contextlib.Exit
 class Storm:
     def __init__(self, rig: Rig, load: Load, chance: random.Random) -> None:
         self._rig, self._load, self._chance = rig, load, chance
+        self._everyone = rig.ledger.everyone
+        self._keys = [f"counter/{seat}" for seat in self._everyone]
         self._confirmed, self._tried = Counter[str](), Counter[str]()
         self._down: set[int] = set()
         self.tally = Counter[str]()
@@ -82,13 +83,13 @@ class Storm:
     @contextlib.asynccontextmanager
     async def checking(self) -> AsyncIterator[None]:
         async with asyncio.TaskGroup() as tasks:
-            users = [tasks.create_task(self._use(index)) for index in EVERYONE]
+            users = [tasks.create_task(self._use(index)) for index in self._everyone]
             yield
             for user in users:
                 user.cancel()
 
     async def _use(self, index: int) -> None:
-        settings, key = self._rig.ledger.settings, _KEYS[index]
+        settings, key = self._rig.ledger.settings, self._keys[index]
 
         async def count(transaction: Transaction) -> None:
             least = self._confirmed[key]
@@ -108,11 +109,11 @@ class Storm:
 
     async def _check(self, store: Store) -> None:
         least = self._confirmed.copy()
-        found: dict[str, Entry | None] = dict.fromkeys(_KEYS)
+        found: dict[str, Entry | None] = dict.fromkeys(self._keys)
         if random.random() < 0.5:
             found |= await store.list("counter/")
         else:
-            found |= zip(_KEYS, await store.get_together(_KEYS), strict=True)
+            found |= zip(self._keys, await store.get_together(self._keys), strict=True)
         for key, entry in found.items():
             self._judge(key, entry.value if entry else None, least[key])
         self.tally["reads checked"] += 1
@@ -126,7 +127,8 @@ class Storm:
         """One round: faults that overlap, and then the ledger must become whole by itself."""
         rig, chance, self.story = self._rig, self._chance, []
         bad = {
-            at: chance.choice(damages) for at in chance.sample(EVERYONE, chance.choice((1, 2, 2)))
+            at: chance.choice(damages)
+            for at in chance.sample(self._everyone, chance.choice((1, 2, 2)))
         }
         for index in (each for each, damage in bad.items() if damage == "rewound"):
             rig.back_up(index)
@@ -158,7 +160,7 @@ class Storm:
 
     async def _strike(self, fault: str) -> None:
         rig, ledger = self._rig, self._rig.ledger
-        up = [each for each in EVERYONE if each not in self._down]
+        up = [each for each in self._everyone if each not in self._down]
         count = {"all": len(up), "two": 2, "heal": 0}.get(fault.split()[-1], 1)
         self._note(fault, *(victims := self._chance.sample(up, count)))
         if fault.startswith("kill"):

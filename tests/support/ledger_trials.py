@@ -20,7 +20,7 @@ import statistics
 import sys
 import tempfile
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -30,12 +30,13 @@ from blindpair.ledger.store import Store
 from blindpair_lab.bench.ledger_load import Load, loaded
 from blindpair_lab.local.processes import Process
 from tests.support.ledger import PATIENCE_S, LocalLedger
-from tests.support.ledger_faults import EVERYONE, Rig, progress, rigged, small_disks
+from tests.support.ledger_faults import EVERYONE, Rig, Rigging, progress, rigged, small_disks
 from tests.support.ledger_storm import DAMAGES, MORTAL, Storm, spoil
 
 _RATE, _PERIOD_S = 40, 0.3
 _OLD_ENOUGH = 10_100  # entries, after which etcd sends a joiner its database and not its log
 _ROUNDS_PER_LEDGER = 10
+_MORTALS = partial(rigged, program=MORTAL)
 
 Trial = Callable[[Rig, Load], Awaitable[object]]  # It returns what it has to say.
 
@@ -44,14 +45,14 @@ async def two_bad_disks(damages: Sequence[str], is_total: bool, rig: Rig, load: 
     """The leader's disk is one of them. Before a total stop the last writes are on just three
     disks, and the two that go bad are among those."""
     ledger, leader = rig.ledger, await rig.ledger.leader()
-    second, _, *others = random.sample(sorted(set(EVERYONE) - {leader}), 4)
+    second, _, *others = random.sample(sorted(set(ledger.everyone) - {leader}), 4)
     bad = dict(zip(random.sample((leader, second), 2), damages, strict=True))
     for index in (each for each in bad if bad[each] == "rewound"):
         rig.back_up(index)
     await rig.cut(*(others if is_total else ()))
     await progress(load)
     stopped = [each for each in bad if bad[each] not in ("database bit", "full")]
-    ledger.kill(*(stopped := list(EVERYONE) if is_total else stopped))
+    ledger.kill(*(stopped := list(ledger.everyone) if is_total else stopped))
     await rig.cut()
     began_s = time.monotonic()
     with contextlib.ExitStack() as filled:
@@ -109,7 +110,7 @@ async def leaders_deaths(count: int, rig: Rig, load: Load) -> list[float]:
         await progress(load)
         delays_s.append(round(max(load.history.batches_s[batches:]), 2))
         rig.ledger.start(leader)
-        await rig.ledger.serving(*EVERYONE)
+        await rig.ledger.serving(*rig.ledger.everyone)
     return delays_s
 
 
@@ -131,9 +132,11 @@ async def idle_cores(ledger: LocalLedger, seconds: float) -> float:
 
 
 @contextlib.asynccontextmanager
-async def under_load(folder: Path, age: int = 0) -> AsyncIterator[tuple[Rig, Load]]:
+async def under_load(
+    folder: Path, age: int = 0, rigging: Rigging = _MORTALS
+) -> AsyncIterator[tuple[Rig, Load]]:
     """At the end, the ledger must hold every write that it confirmed, and no other."""
-    async with rigged(folder, MORTAL) as rig:
+    async with rigging(folder) as rig:
         await rig.commit_many(age, 0)
         async with loaded(rig.ledger.settings, _RATE, _PERIOD_S) as load:
             await progress(load)
@@ -155,10 +158,10 @@ async def _play(folder: Path, trial: Trial | None) -> str:
     return f"{said}; all {load.history.writes} confirmed charges kept, none doubled"
 
 
-def _run(name: str, trial: Trial | None) -> bool:
+def run_trial(name: str, play: Callable[[Path], Coroutine[object, object, object]]) -> bool:
     folder = Path(tempfile.mkdtemp(prefix="ledger-"))
     try:
-        outcome, has_passed = asyncio.run(_play(folder, trial)), True
+        outcome, has_passed = asyncio.run(play(folder)), True
         shutil.rmtree(folder)
     except Exception as error:
         while isinstance(error, ExceptionGroup):
@@ -191,7 +194,8 @@ def _main(kinds: str = "idle,leader,table,storm", count: str = "0", first_seed: 
     for kind in kinds.split(","):
         trials = _trials(kind, int(count), int(first_seed))
         with ProcessPoolExecutor((len(os.sched_getaffinity(0)) + 1) // 2) as pool:
-            passed += pool.map(_run, trials, trials.values())
+            plays = (partial(_play, trial=each) for each in trials.values())
+            passed += pool.map(run_trial, trials, plays)
     sys.stdout.write(f"{sum(passed)} of {len(passed)} passed\n")
     return not all(passed)
 

@@ -1,0 +1,130 @@
+"""Answers callers: those whose certificate the office and a group have both signed."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from functools import partial
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.ledger import wire
+from blindpair.ledger.calls import PATIENCE_S, Listing, Watch, Watched, decode_call
+from blindpair.ledger.credentials import Holder
+from blindpair.ledger.dialling import MOST_OPEN, NUMBER_BYTES
+from blindpair.ledger.rights import Caller
+from blindpair.ledger.seat.bookkeeper import Bookkeeper
+from blindpair.ledger.seat.guests import Guest
+from blindpair.ledger.seat.holdings import Holdings
+from blindpair.ledger.seat.voting import Voting
+from blindpair.ledger.wire import AskChanges, Confirmed, Order, Read, Standing, Word
+from blindpair.net.links import Link
+from blindpair.protocol.receipts import is_reply_signed
+
+_HELLO_BYTES = 8192
+_MOST_LINKS = 64  # of one holder: a gateway's workers have one each
+_UNCHANGED = encode(Watched(False))
+
+
+class Desk:
+    def __init__(
+        self,
+        holdings: Holdings,
+        keeper: Bookkeeper,
+        voting: Voting,
+        standing: Callable[[], Standing],
+    ) -> None:
+        self._holdings, self._keeper, self._voting = holdings, keeper, voting
+        self._succession, self._progress = holdings.succession, holdings.progress
+        self._standing = standing
+        self._guests: dict[Holder, Guest] = {}
+        self._strangers, self._is_closed = Guest(0, 0), False
+
+    def close(self) -> None:
+        self._is_closed = True
+        for guest in self._guests.values():
+            guest.dismiss()
+
+    async def serve(self, link: Link) -> None:
+        """Raises `TimeoutError` if we have no books yet to check its certificate by."""
+        keeper, ours = self._keeper, self._holdings.signer.public
+        async with asyncio.timeout(PATIENCE_S):
+            hello = wire.decode_hello((await link.receive(max_bytes=_HELLO_BYTES))[NUMBER_BYTES:])
+            await self._progress.until(lambda: keeper.head)
+            greeting = wire.greeting(self._succession.ledger, ours, link.peer)
+            proof = hello.certificate, hello.signature, greeting
+            caller = await self._strangers.work(keeper.worker, keeper.books.caller, *proof)
+        if not self._is_closed:
+            guest = self._guests.setdefault(caller.holder, Guest(_MOST_LINKS, 2 * MOST_OPEN))
+            answer = partial(self._answer, guest, caller, hello.certificate)
+            await guest.serve(link, wire.decode_from_caller, self._hear, answer)
+
+    def _hear(self, proof: wire.FromCaller) -> None:
+        """A caller has seen a block confirmed, which seats on old disks may have forgotten."""
+        if isinstance(proof, Confirmed) and proof.statement.block:
+            said = proof.statement.said(self._succession.ledger)
+            seats = proof.signatures.keys() & self._succession.keys
+            signed = sum(
+                is_reply_signed(it, proof.signatures[it], said, proof.root) for it in seats
+            )
+            if signed >= self._succession.quorum:
+                self._voting.confirm(proof.statement.height, proof.statement.block)
+
+    async def _answer(
+        self, guest: Guest, caller: Caller, certificate: bytes, request: wire.FromCaller
+    ) -> object:
+        match request:
+            case Order(call):
+                return await self._order(caller, certificate, call)
+            case Read(request=Watch() as watch):
+                return await self._watch(guest, caller, request, watch)
+            case Read():
+                return await self._read(guest, caller, request)
+            case AskChanges(version):
+                return self._succession.changes_after(version)[: wire.MOST_DECISIONS]
+        return self._standing()
+
+    async def _order(self, caller: Caller, certificate: bytes, entry: bytes) -> Word:
+        if (call := decode_call(entry)).certificate != certificate:
+            raise PeerFault("a caller may bring only its own calls")
+        name, words = call.name(self._succession.ledger), self._keeper.words
+        async with asyncio.timeout(PATIENCE_S):
+            await self._progress.until(lambda: self._voting.agreement.is_caught_up)
+            if name not in words:
+                with self._voting.pool.holding(caller.holder, entry):
+                    self._voting.wake()
+                    await self._progress.until(lambda: name in words)
+        return words[name]
+
+    async def _read(self, guest: Guest, caller: Caller, read: Read) -> Word:
+        """Of any five seats that answer alike, an honest one has each confirmed write."""
+        keeper, agreement = self._keeper, self._voting.agreement
+        revision = read.request.revision if isinstance(read.request, Listing) else 0
+        async with asyncio.timeout(PATIENCE_S):
+            await self._progress.until(lambda: agreement.is_caught_up)
+            due = agreement.read_height or 0
+            await self._progress.until(
+                lambda: keeper.head and keeper.height >= due and keeper.head.revision >= revision
+            )
+            return await guest.work(keeper.worker, keeper.answer, caller, read.name, read.request)
+
+    async def _watch(self, guest: Guest, caller: Caller, read: Read, watch: Watch) -> Word:
+        word = await self._read(guest, caller, read)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(read.hold_s):
+                while word.reply == _UNCHANGED:
+                    await self._until_touched(guest, watch, word.height)
+                    word = await self._read(guest, caller, read)
+        return word
+
+    async def _until_touched(self, guest: Guest, watch: Watch, height: int) -> None:
+        """Or until a block has passed that we did not see, or the seats have changed."""
+        keeper, seats = self._keeper, self._succession.seats
+        while True:
+            await self._progress.until(lambda: keeper.height > height)  # noqa: B023
+            height += 1
+            with guest.allowance.counting():
+                if keeper.height > height or watch.covers(keeper.changed):
+                    return
+            if self._succession.seats is not seats:
+                return
+            await guest.allowance.pay()

@@ -1,0 +1,106 @@
+"""What one seat, or one group's machines in one role, may take of this seat.
+
+However many links it opens, it has one allowance of time, so a flood starves only its sender.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, TypeVar
+
+from blindpair.base.codec import Decoder, encode
+from blindpair.base.errors import BlindpairError
+from blindpair.ledger.agreement.messages import MAX_PACKET_BYTES
+from blindpair.ledger.dialling import NUMBER_BYTES, QUIET_S, UNACKNOWLEDGED_S, Allowance
+from blindpair.ledger.seat.disk import Worker
+from blindpair.net.links import Link
+from blindpair.net.logs import log_bug
+
+T = TypeVar("T")
+
+MOST_FRAME_BYTES = MAX_PACKET_BYTES + 1024
+_MOST_OPEN_BYTES = 16 << 20
+_SEND_S = 20.0
+
+
+class Guest:
+    def __init__(self, most_links: int, most_open: int) -> None:
+        self.allowance = Allowance()
+        self._most_links, self._most_open = most_links, most_open
+        self._links: deque[Link] = deque()
+        self._open = self._open_bytes = 0  # requests
+        self._turn = asyncio.Lock()
+
+    def dismiss(self) -> None:
+        while self._links:
+            self._links.pop().close()
+
+    async def work(self, worker: Worker, work: Callable[..., T], *arguments: Any) -> T:
+        """One job at a time, so that a block waits for no more than one of each guest's."""
+
+        def counted() -> T:
+            with self.allowance.counting():
+                return work(*arguments)
+
+        async with self._turn:
+            await self.allowance.pay()
+            return await asyncio.shield(worker.begin(counted))
+
+    async def serve(
+        self,
+        link: Link,
+        decode: Decoder[T],
+        hear: Callable[[T], None],
+        answer: Callable[[T], Coroutine[Any, Any, object]],
+        make_room: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        """A message without a number is heard, and any other answered, if only with nothing."""
+        link.break_if_unacknowledged(UNACKNOWLEDGED_S)
+        self._links.append(link)
+        if len(self._links) > self._most_links:  # The oldest is the likeliest to be dead.
+            self._links.popleft().close()
+        replies: set[asyncio.Task[None]] = set()
+        try:
+            while True:
+                frame = await link.receive(QUIET_S, MOST_FRAME_BYTES)
+                number, size = frame[:NUMBER_BYTES], len(frame)
+                with self.allowance.counting():
+                    message = decode(memoryview(frame)[NUMBER_BYTES:])
+                    if not any(number):
+                        hear(message)
+                    elif self._open >= self._most_open or self._open_bytes > _MOST_OPEN_BYTES:
+                        link.post(number)
+                    else:
+                        self._hold(replies, size, self._reply(link, number, answer, message))
+                await self.allowance.pay(size)
+                if make_room:
+                    await make_room()
+        finally:
+            with contextlib.suppress(ValueError):
+                self._links.remove(link)
+            for each in replies:
+                each.cancel()
+
+    def _hold(
+        self, replies: set[asyncio.Task[None]], size: int, reply: Coroutine[Any, Any, None]
+    ) -> None:
+        def release(task: asyncio.Task[None]) -> None:
+            replies.discard(task)
+            self._open, self._open_bytes = self._open - 1, self._open_bytes - size
+            if not task.cancelled() and (error := task.exception()):
+                log_bug(error)
+
+        self._open, self._open_bytes = self._open + 1, self._open_bytes + size
+        replies.add(task := asyncio.create_task(reply))
+        task.add_done_callback(release)
+
+    async def _reply(
+        self, link: Link, number: bytes, answer: Callable[[T], Awaitable[object]], request: T
+    ) -> None:
+        reply = None
+        with contextlib.suppress(BlindpairError, TimeoutError):
+            reply = await answer(request)
+        frame = number if reply is None else number + encode(reply)
+        with contextlib.suppress(BlindpairError):
+            await asyncio.gather(link.send(frame, _SEND_S), self.allowance.pay(len(frame)))
