@@ -70,8 +70,7 @@ class Dialler:
     async def _run(self, most_reply_bytes: int) -> None:
         while True:
             with contextlib.suppress(BlindpairError):
-                with await self._links.dial(self.address, self.key) as link:
-                    await self._use(link, most_reply_bytes)
+                await self._use(await self._links.dial(self.address, self.key), most_reply_bytes)
             await asyncio.sleep(_REDIAL_S)
 
     def tell(self, message: object, number: int = 0) -> None:
@@ -107,6 +106,7 @@ class Dialler:
                     reply.set_result(frame[NUMBER_BYTES:])
                 await self._allowance.pay(len(frame))
         finally:
+            link.close()
             self._link = None
             self._is_open.clear()
             for reply in self._open.values():

@@ -45,7 +45,7 @@ class Checkpoint(Message):
 
 class Signed(Message):
     checkpoint: Checkpoint
-    signatures: Signatures = {}
+    signatures: Signatures
 
     @property
     def height(self) -> int:

@@ -143,7 +143,7 @@ class LocalSeats(LocalLedger):
         previous = amendments.lineage(self.config)
         self.config = config = replace(self.config, replicas=self._seats(), previous=previous)
         self.inform(Path(folder))
-        signatures = {}
+        signatures: dict[str, str] = {}
         for group in self.signers.values():
             signatures |= amendments.sign(group, config)
         self._chain = amendments.extend(self._chain, config, signatures)
@@ -208,7 +208,7 @@ class SeatRig(Rig):
     ledger: LocalSeats
     one_way_s = 0.0
 
-    def disk(self, index: int) -> Disk:
+    def disk(self, index: int) -> Disk:  # type: ignore[override]
         return Disk(self.ledger.folder(index))
 
     def file(self, index: int, part: Part) -> Path:
@@ -262,8 +262,8 @@ class SeatRig(Rig):
 
     async def forward(self, index: int) -> None:
         seat = self.ledger.replicas[index]
-        ports = (split_address(each.client)[1] for each in (seat.advertised, seat.listen))
-        await self._wire.call(Forward(str(index), *ports, self.one_way_s))
+        public, private = (split_address(each.client)[1] for each in (seat.advertised, seat.listen))
+        await self._wire.call(Forward(str(index), public, private, self.one_way_s))
 
     async def commit_many(self, count: int, index: int = 0) -> None:
         """A hundred blocks are as good as more: a seat that lacks them needs a checkpoint."""
@@ -301,7 +301,7 @@ class SeatRig(Rig):
 
     def forks(self, *indexes: int) -> list[int]:
         """The heights at which the journals of these stopped seats have different blocks."""
-        names = {}
+        names: dict[int, set[bytes]] = {}
         for index in indexes:
             folder, first = self.disk(index).path(Part.JOURNAL), self.ledger.succession.first
             with contextlib.closing(Journal(folder, first)) as journal:

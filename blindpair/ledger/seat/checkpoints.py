@@ -98,7 +98,7 @@ class Checkpoints:
         def write(snapshot: Snapshot) -> tuple[Checkpoint, bytes]:
             return describe(draft, snapshot.write(draft))
 
-        holdings, draft = self._holdings, holdings.disk.draft
+        holdings, draft = self._holdings, self._holdings.disk.draft
         while True:
             await holdings.progress.until(lambda: self._due)
             snapshot, self._due = self._due, None

@@ -6,30 +6,32 @@ One thread uses it. SQLite keeps its commits in order, so syncing one syncs all 
 import contextlib
 import zlib
 from pathlib import Path
+from typing import Any
 
 from blindpair.base.codec import Decoder, encode
-from blindpair.ledger.agreement.messages import Saved, decode_saved
-from blindpair.ledger.books import Damaged
-from blindpair.ledger.books.database import Database
+from blindpair.ledger.agreement.messages import Saved
 from blindpair.ledger.calls import MAX_BLOCK_BYTES
+from blindpair.ledger.database import Damaged, open_database, verdicts
 from blindpair.ledger.succession import Checkpoint, Decision, Signed
 from blindpair.ledger.wire import MOST_DECISIONS
 
 _SAVED, _CHECKPOINT = -1, -2  # in place of a height
-_SCHEMA = "create table if not exists entries (height integer primary key, sum, content);"
+_SCHEMA = "create table entries (height integer primary key, sum, content);"
+_SETTINGS = "pragma secure_delete = fast; pragma journal_size_limit = 16777216;"
 _FEWEST_KEPT = 64
 _DROPPED_AT_ONCE = 8  # blocks, so that no vote waits for gigabytes to be deleted
 _LAST_UNWANTED = """
 select max(height) from (
     select height, sum(length(content)) over (order by height desc) as later_bytes
-    from entries where height between 1 and :height
-) where later_bytes > :size_bytes and height <= :height - :fewest
+    from entries where height between 1 and ?
+) where later_bytes > ? and height <= ?
 """
 _DROP = """
 delete from entries where height in
     (select height from entries where height between 1 and ? order by height limit ?)
 """
 
+_decode_saved: Decoder[Saved] = Decoder(Saved, Damaged)
 _decode_signed: Decoder[Signed] = Decoder(Signed, Damaged)
 _decode_decision: Decoder[Decision] = Decoder(Decision, Damaged)
 
@@ -38,17 +40,20 @@ class Journal:
     """One that is empty stands at the ledger's `first` checkpoint. Another ledger's is damaged."""
 
     def __init__(self, folder: Path, first: Checkpoint) -> None:
-        self._database, self._ledger = Database(folder / "journal.db", _SCHEMA), first.hash
+        self._db = open_database(folder / "journal.db", _SCHEMA, _SETTINGS)
+        self._ledger = first.hash
         self._unwanted = 0  # the height up to which blocks may go
-        with self._database.held() as db:
-            stored, saved = self._get(_CHECKPOINT), self._get(_SAVED)
-            self.base = _decode_signed(stored) if stored else Signed(first)
-            self.saved = decode_saved(saved) if saved else None
-            (last,) = db.execute("select max(height) from entries").fetchone()
-            self.height = max(last or 0, self.base.height)
+        with contextlib.ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            base, saved = self._get(_CHECKPOINT), self._get(_SAVED)
+            self.base = _decode_signed(base) if base else Signed(first, {})
+            self.saved = _decode_saved(saved) if saved else None  # as it was at the start
+            (last,) = self._run("select max(height) from entries")
+            self.height: int = max(last or 0, self.base.height)
+            on_failure.pop_all()
 
     def close(self) -> None:
-        self._database.close()
+        self._db.close()
 
     def save(self, saved: Saved) -> None:
         self._put(_SAVED, saved, is_synced=True)
@@ -56,18 +61,17 @@ class Journal:
     def append(self, decision: Decision) -> None:
         self._put(height := decision.certificate.height, decision, is_synced=False)
         self.height = max(self.height, height)
+        self._run(_DROP, self._unwanted, _DROPPED_AT_ONCE)
 
     def rebase(self, base: Signed) -> None:
         """Blocks before it stay for as long as they are cheaper to fetch than it is."""
         self._put(_CHECKPOINT, base, is_synced=True)
-        self.base, height = base, base.height
-        self.height = max(self.height, height)
-        terms = {"height": height, "size_bytes": base.checkpoint.size_bytes, "fewest": _FEWEST_KEPT}
-        with self._database.held() as db:
-            self._unwanted = db.execute(_LAST_UNWANTED, terms).fetchone()[0] or 0
+        self.base, self.height = base, max(self.height, base.height)
+        terms = base.height, base.checkpoint.size_bytes, base.height - _FEWEST_KEPT
+        self._unwanted = self._run(_LAST_UNWANTED, *terms)[0] or 0
 
     def since(self, height: int, most: int = MOST_DECISIONS) -> list[Decision]:
-        """As many in a row as one message takes."""
+        """As many in a row as are quickly sent."""
         found, size_bytes = list[Decision](), 0
         for at in range(max(1, height), min(height + most, self.height + 1)):
             if (content := self._get(at)) is None and at > self.base.height:
@@ -79,24 +83,23 @@ class Journal:
         return found
 
     def _get(self, height: int) -> bytes | None:
-        with self._database.held() as db:
-            row = db.execute(
-                "select sum, content from entries where height = ?", [height]
-            ).fetchone()
-        if row is None:
+        if (row := self._run("select sum, content from entries where height = ?", height)) is None:
             return None
-        with contextlib.suppress(TypeError):  # Damage can change a field's type.
-            if self._sum(height, row[1]) == row[0]:
-                return bytes(row[1])
-        raise Damaged("an entry of the journal fails its checksum")
+        if not isinstance(row[1], bytes) or self._sum(height, row[1]) != row[0]:
+            raise Damaged("an entry of the journal fails its checksum")
+        return row[1]
 
     def _put(self, height: int, message: object, *, is_synced: bool) -> None:
-        row = height, self._sum(height, content := encode(message)), content
-        with self._database.held() as db:
-            db.execute(f"pragma synchronous = {'full' if is_synced else 'normal'}")
-            db.execute("replace into entries values (?, ?, ?)", row)
-            if not is_synced:
-                db.execute(_DROP, (self._unwanted, _DROPPED_AT_ONCE))
+        content = encode(message)
+        self._run(f"pragma synchronous = {'full' if is_synced else 'normal'}")
+        self._run(
+            "replace into entries values (?, ?, ?)", height, self._sum(height, content), content
+        )
+
+    def _run(self, statement: str, *values: object) -> Any:
+        """Returns the first row, if any."""
+        with verdicts():
+            return next(iter(self._db.execute(statement, values).fetchall()), None)
 
     def _sum(self, height: int, content: bytes) -> int:
         return zlib.crc32(content, zlib.crc32(b"%s %d" % (self._ledger, height)))
