@@ -5,7 +5,7 @@
     python -m tests.support.seat_trials storm 200    # so many rounds of random faults
     python -m tests.support.seat_trials faults       # kills, pauses and cuts, one after another
     python -m tests.support.seat_trials lies         # two seats that lie, in each way
-    python -m tests.support.seat_trials changes      # all seven seats replaced, one by one
+    python -m tests.support.seat_trials changes      # six of the seats replaced, one by one
 
 The faults, the load and the seeds are those of `ledger_trials.py`, and it too needs root.
 """
@@ -50,30 +50,35 @@ def assert_unharmed(rig: SeatRig, *indexes: int) -> None:
         assert '"Forked"' not in said
 
 
+async def lie_for(
+    blocks: int, lie: str, rig: SeatRig, load: Load, liars: tuple[int, ...] = LIARS
+) -> None:
+    """They are counted from when each liar has told its first lie of that kind."""
+    tell_lies(rig, lie, *liars)
+    for index in liars:
+        await logged(rig, index, f'"{lie} ')
+    async with rig.ledger.line() as line:
+        first = None
+        while True:
+            (standing,) = await rig.ledger.standings(line, HONEST_ONES[-1])
+            if standing and standing.height >= (first := first or standing.height) + blocks:
+                return
+            await progress(load)
+
+
 async def two_liars(lie: str, rig: SeatRig, load: Load, blocks: int = 3 * SEATS) -> str:
     """Then one of them lies on while a wiped seat refills, and last both do while another must."""
     ledger, before = rig.ledger, len(load.history.batches_s)
 
-    async def lie_on(*liars: int) -> None:
-        tell_lies(rig, lie, *liars)
-        async with ledger.line() as line:
-            first = None
-            while True:
-                await progress(load)
-                (standing,) = await ledger.standings(line, HONEST_ONES[-1])
-                if standing and standing.height >= (first := first or standing.height) + blocks:
-                    return
-
     async with Storm(rig, load, None).checking():  # type: ignore[arg-type]
-        await lie_on()
+        await lie_for(blocks, lie, rig, load)
         slowest_s = max(load.history.batches_s[before:])
         ledger.kill(wiped := HONEST_ONES[0])
         rig.wipe(wiped)
-        await lie_on(LIARS[0])
+        await lie_for(blocks, lie, rig, load, LIARS[:1])
         ledger.start(wiped)
         tell_lies(rig, lie)
         await rig.whole(*HONEST_ONES)
-    assert all(f'"{lie} ' in ledger.said(each) for each in LIARS), "it told no lie"
     assert_unharmed(rig, *HONEST_ONES)
     tell_lies(rig, "")
     ledger.kill(*HONEST_ONES)
@@ -192,7 +197,9 @@ def _plays(kind: str, count: int, first_seed: int) -> dict:
         lying = partial(_play, program=WITH_LIARS, one_way_s=_ONE_WAY_S)
         return {name: partial(lying, trial=trial) for name, trial in trials.items()}
     if kind == "changes":
-        trials = {"all seats replaced": partial(replace_seats, EVERYONE)}
+        trials = {
+            "six seats replaced": partial(replace_seats, EVERYONE[:-1])
+        }  # The load is the last.
     else:
         trials = ledger_trials._trials(kind, count, first_seed)
     if kind == "table":

@@ -1,0 +1,176 @@
+"""One confirmed write, on just five disks, of which some then go bad."""
+
+import contextlib
+import os
+import signal
+import sqlite3
+
+import pytest
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.books import table
+from blindpair.ledger.books.checkpoint import Kept
+from blindpair.ledger.seat.disk import Part
+from blindpair.ledger.store import Store
+from blindpair.ledger.wire import State
+from tests.support.one_write import VALUE, logged, patiently
+from tests.support.seat_trials import assert_stopped
+from tests.support.seats import EVERYONE, MAY_BE_FULL, flip, patched, seated
+from tests.support.slow_disks import can_slow_disks, slow_disks
+
+
+async def put(rig, key="key"):
+    async with Store(rig.ledger.settings) as store:
+        await patiently(lambda: store.put(key, VALUE))
+
+
+async def get(rig, key="key"):
+    async with Store(rig.ledger.settings) as store:
+        return (entry := await patiently(lambda: store.get(key))) and entry.value
+
+
+async def stop_with_the_write_on_five(rig, *rewound, store=None):
+    """Seats 5 and 6 have missed it."""
+    rig.ledger.kill(5, 6)
+    for index in rewound:
+        rig.back_up(index)
+    await (patiently(lambda: store.put("key", VALUE)) if store else put(rig))
+    rig.ledger.kill(*range(5))
+    for index in rewound:
+        rig.rewind(index)
+
+
+def set_aside(rig, index):
+    return {each.name.split("-")[1] for each in rig.ledger.folder(index).glob("damaged-*")}
+
+
+async def test_one_sound_holder_among_five_keeps_the_write(tmp_path):
+    async with seated(tmp_path) as rig:
+        await stop_with_the_write_on_five(rig, 0, 1)
+        rig.ledger.start(0, 1, 2, 5, 6)
+        assert await get(rig) == VALUE
+
+
+async def test_three_empty_disks_wait_for_the_late_holders(tmp_path):
+    async with seated(tmp_path) as rig:
+        await stop_with_the_write_on_five(rig)
+        for index in (0, 1, 2):
+            rig.wipe(index)
+        rig.ledger.start(0, 1, 2, 5, 6)
+        seats = '["refilling", "refilling", "refilling", "away", "away", "catching_up", "catch'
+        await assert_stopped(rig, seats, 5)
+        rig.ledger.start(3, 4)
+        assert await get(rig) == VALUE
+
+
+async def test_three_rewound_disks_stop_it_if_the_writer_lives(tmp_path):
+    async with seated(tmp_path) as rig, Store(rig.ledger.settings) as writer:
+        await stop_with_the_write_on_five(rig, 0, 1, 2, store=writer)
+        rig.ledger.start(0, 1, 2, 5, 6)
+        await assert_stopped(rig, State.LACKS_BLOCKS.value, 0, 1, 2, 5, 6)
+        rig.ledger.start(3)
+        assert await get(rig) == VALUE
+
+
+async def test_rewound_disks_beside_a_lost_journal_lose_no_write_silently(tmp_path):
+    """The books of seat 0 still have it, but seat 3 is the first to come back with its block."""
+    async with seated(tmp_path) as rig:
+        await stop_with_the_write_on_five(rig, 1, 2)
+        rig.disk(0).set_aside([Part.JOURNAL])
+        rig.ledger.start(0, 1, 2, 4)
+        rig.ledger.send(signal.SIGSTOP, 4)
+        rig.ledger.start(5, 6)
+        await assert_stopped(rig, State.LACKS_BLOCKS.value, 0)
+        rig.ledger.send(signal.SIGCONT, 4)
+        assert await get(rig) == VALUE
+
+
+async def test_seats_that_find_two_histories_stop_for_good_and_keep_both(tmp_path):
+    """Three rewound disks, and no witness until they have decided another block."""
+    async with seated(tmp_path) as rig:
+        await stop_with_the_write_on_five(rig, 0, 1, 2)
+        rig.ledger.start(0, 1, 2, 5, 6)
+        await put(rig, "rival")
+        rig.ledger.start(3, 4)
+        for index in EVERYONE:
+            await logged(rig, index, State.FORKED.value)
+        rig.restart(0)
+        await assert_stopped(rig, '["forked"' + ', "forked"' * 6, *EVERYONE)
+        rig.ledger.kill(*EVERYONE)
+        assert rig.forks(0, 3)
+        assert not any(set_aside(rig, index) for index in EVERYONE)
+
+
+async def test_each_damaged_part_is_set_aside_and_made_again(tmp_path):
+    async with seated(tmp_path) as rig:
+        await put(rig)
+        await rig.commit_many(100)
+        rig.ledger.kill(*EVERYONE)
+        rig.settle(0, Part.JOURNAL).write_bytes(os.urandom(8192))
+        rig.settle(1, Part.JOURNAL).unlink()
+        rig.file(1, Part.JOURNAL).symlink_to("/proc/self/mem")  # which reads as a bad sector does
+        for index in (2, 3, 4):
+            rig.settle(index, Part.BOOKS)
+            assert rig.misspell(index, VALUE)
+        flip(rig.file(4, Part.CHECKPOINTS), 600)
+        rig.ledger.start(*EVERYONE)
+        assert await get(rig) == VALUE
+        await rig.whole()
+        found = [set_aside(rig, index) for index in EVERYONE]
+        assert found[:4] == [{"journal"}, {"journal"}, {"books"}, {"books"}]
+        assert found[4:] == [{"books", "checkpoints"}, set(), set()]
+
+
+async def test_books_that_differ_with_good_checksums_are_replaced(tmp_path):
+    async with seated(tmp_path) as rig:
+        await put(rig)
+        await rig.whole()
+        rig.ledger.kill(0)
+        with contextlib.closing(sqlite3.connect(rig.file(0, Part.BOOKS))) as db, db:
+            ((key, version, at_s, _, stored),) = db.execute(
+                "select * from rows where key = ?", [b"key"]
+            )
+            row = table._sealed(Kept(key, version, at_s, stored[::-1]))
+            db.execute("replace into rows values (?, ?, ?, ?, ?)", row)
+        rig.ledger.start(0)
+        await rig.whole()
+        assert "books" in set_aside(rig, 0)
+        rig.ledger.kill(1, 2)
+        assert await get(rig) == VALUE
+
+
+async def test_three_full_disks_are_silent_and_return_by_themselves(tmp_path):
+    async with seated(tmp_path, patched(MAY_BE_FULL)) as rig:
+        with rig.full(0, 1):
+            with rig.full(2):
+                async with Store(rig.ledger.settings) as store:
+                    while '["full", "full", "full"' not in rig.ledger.said(4):
+                        with contextlib.suppress(Unavailable):
+                            await store.put("filling", b"")
+                await assert_stopped(rig, State.NO_QUORUM.value, 4)
+            await put(rig)
+        await rig.ledger.serving(*EVERYONE)
+        rig.ledger.kill(5, 6)
+        assert await get(rig) == VALUE
+        assert not any(set_aside(rig, index) for index in EVERYONE)
+
+
+async def test_seats_that_are_wiped_while_they_run_come_back(tmp_path):
+    async with seated(tmp_path) as rig:
+        await put(rig)
+        rig.wipe(0), rig.wipe(1)
+        await rig.whole()
+        assert all(rig.file(index, Part.JOURNAL).exists() for index in (0, 1))
+        rig.ledger.kill(5, 6)
+        assert await get(rig) == VALUE
+
+
+@pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
+async def test_two_stalled_disks_hold_no_write_up_and_seven_slow_ones_still_save(tmp_path):
+    async with seated(tmp_path) as rig:
+        with slow_disks(rig.ledger, 600, 0, 1):
+            for turn in EVERYONE:
+                await put(rig, f"stalled-{turn}")
+        with slow_disks(rig.ledger, 1.5, *EVERYONE):
+            await put(rig)
+        assert await get(rig) == VALUE
