@@ -15,7 +15,7 @@ APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install wheel demo develop peers bytecode test suite light thorough lint quiet-lint format page pin
+.PHONY: install wheel demo develop peers bytecode test suite light quick thorough lint quiet-lint format page pin
 
 install: .venv/.package .tools/etcd
 
@@ -34,7 +34,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/routers .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/routers .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -51,6 +51,10 @@ suite: peers bytecode
 # Only the files that start no federation and no ledger.
 light: peers bytecode
 	PYTHONHASHSEED=0 $(PYTEST) --light $(TESTS)
+
+# The tests nearest to the uncommitted and unpushed changes, in under three minutes.
+quick: peers bytecode
+	@files=$$($(BIN)/python -m tests.support.suite.nearest) && PYTHONHASHSEED=0 $(PYTEST) $$files $(TESTS)
 
 # The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what
@@ -149,19 +153,22 @@ CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aar
 
 # Homes behind real NAT are made of these, in network namespaces.
 ROUTERS := iproute2 nftables
-.tools/routers:
+.tools/routers: | .tools/kernel-checkers
 	mkdir -p .tools
 	( PATH=$$PATH:/usr/sbin; for each in ip tc nft; do command -v $$each >/dev/null || exit 1; done ) \
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(ROUTERS) >/dev/null ) \
 		|| { echo "Install ip, tc and nft (Debian: apt install $(ROUTERS))."; exit 1; }
 	touch $@
 
-.tools/nginx:
-	mkdir -p .tools
-	cp "$$(PATH=$$PATH:/usr/sbin command -v nginx)" $@ 2>/dev/null \
-		|| ( $(call unpack,nginx,.tools/nginx-package) && usr/sbin/nginx -v && cp usr/sbin/nginx .. ) \
-		|| { echo "Install nginx (Debian: apt install nginx)."; exit 1; }
-	rm -rf .tools/nginx-package
+# A module loads only into the very build that it was made for.
+NGINX_FILES := usr/sbin/nginx usr/lib/nginx/modules/ngx_stream_module.so
+.tools/nginx-with-stream:
+	rm -rf $@.new && mkdir -p $@.new
+	cp $(addprefix /,$(NGINX_FILES)) $@.new 2>/dev/null \
+		|| ( $(call unpack,libnginx-mod-stream,$@.new/package) && $(APT) download nginx \
+			&& dpkg-deb -x nginx_*.deb . && usr/sbin/nginx -v && cp $(NGINX_FILES) .. ) \
+		|| { echo "Install nginx (Debian: apt install nginx libnginx-mod-stream)."; exit 1; }
+	rm -rf $@.new/package && mv $@.new $@
 
 .tools/promtool:
 	mkdir -p .tools

@@ -62,6 +62,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The page replays](the-page-replays.md): the reference in a browser, and polls that leave from a thread of their own.
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
+- [`serve`, for real programs](serve.md): keep-alives that leave errors as errors, and what four libraries made of them.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
@@ -112,6 +113,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - **Overturned** in part by [H1](bug-h1-an-answer-died-with-its-gateway.md) and [H2](bug-h2-one-token-bought-eight-answers.md): the spare, and what is given back, in [the meter](the-meter.md) and [the debit is the pay](the-debit-is-the-pay.md).
 - **Overturned** in part by [F9](bug-f9-h3-evictions-lapsed.md): verdicts that lapse, in [amendments](amendments.md). By [F3](bug-f3-made-up-names.md): a federation of eight groups, in [founding in three commands](founding-in-three-commands.md).
 - **Overturned** in part by [L3](bug-l3-one-write-spoilt-the-ledger.md) and [L9](bug-l9-a-certificate-outlived-its-role.md): rights by role and prefix alone, in [a gate before etcd](a-gate-before-etcd.md).
+- [Daily backups](daily-backups.md): checked before earlier ones go, and missed by the status when they stop.
 
 ## Measurements
 
@@ -158,7 +160,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 2 | 2 | 61 |
+| Of 0.5.0 | 237 | 172 | 3 | 2 | 60 |
 
 ### Wrong answers, and who can read
 
@@ -447,7 +449,7 @@ The decisions, reviews and runs that go with them:
 ### The list
 
 - [K-1](bug-k-1-a-large-model-was-not-checked.md): under a model of over 4 MiB, a forged answer was shown as good. Fixed.
-- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Not reached.*
+- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Unfixable.*
 - [K-3](bug-k-3-late-output-is-unpaid.md): a committee is not paid for output that reaches the asker after the next ticket is signed. Fixed.
 - [K-4](bug-k-4-an-understated-receipt.md): a changed client can take a committee's pay. **Partly fixed.** *Unfixable:* at another gateway.
 - [K-5](bug-k-5-a-full-ledger-voided-tokens.md): a full ledger voided tokens that were paid for. Fixed.
