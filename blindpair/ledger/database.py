@@ -11,6 +11,7 @@ from pathlib import Path
 from blindpair.base.errors import BlindpairError
 
 _DAMAGE = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}
+_UNREADABLE = {sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS}  # The second is for EIO.
 _BAD_HEADER = {sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY}  # Later, these would be our own bugs.
 
 
@@ -46,7 +47,7 @@ def verdicts(also: Collection[int] = ()) -> Iterator[None]:
         raise Damaged("a database does not have its tables") from None
     except sqlite3.DatabaseError as error:
         code = getattr(error, "sqlite_errorcode", 0)
-        is_damage = code == sqlite3.SQLITE_IOERR_READ or code & 0xFF in {*_DAMAGE, *also}
+        is_damage = code in _UNREADABLE or code & 0xFF in {*_DAMAGE, *also}
         raise (Damaged if is_damage else OSError)(f"SQLite says: {error}") from None
 
 

@@ -20,6 +20,7 @@ QUIET_S = 3600.0
 UNACKNOWLEDGED_S = 3.0
 
 _REDIAL_S = 0.2
+_TICK_S = 0.002  # The loop would end a shorter sleep at once.
 _TIME_SHARE = 1 / 6
 _FRAME_S, _BYTE_S = 60e-6, 2e-9  # what a frame costs in the loop and in TLS, uncounted
 
@@ -37,12 +38,24 @@ class Allowance:
         try:
             yield
         finally:
-            self._owed_s += time.thread_time() - began_s
+            self.owe(time.thread_time() - began_s)
+
+    def owe(self, seconds: float) -> None:
+        self._owed_s += seconds
 
     async def pay(self, frame_bytes: int = 0) -> None:
-        """It also gives other tasks a turn, which a link with frames in hand never does."""
-        owed_s, self._owed_s = self._owed_s + _FRAME_S + frame_bytes * _BYTE_S, 0.0
-        await asyncio.sleep(self._limit.charge(owed_s / _TIME_SHARE * FRAMES_PER_S))
+        """Returns when nothing is owed, also of what its other links have run up meanwhile.
+
+        It always gives other tasks a turn, which a link with frames in hand never does.
+        """
+        self.owe(_FRAME_S + frame_bytes * _BYTE_S)
+        pause_s = 0.0
+        while True:
+            await asyncio.sleep(pause_s)
+            owed_s, self._owed_s = self._owed_s, 0.0
+            if not (pause_s := self._limit.charge(owed_s / _TIME_SHARE * FRAMES_PER_S)):
+                return
+            pause_s = max(pause_s, _TICK_S)
 
 
 class Dialler:

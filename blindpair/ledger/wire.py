@@ -11,10 +11,12 @@ from msgspec import Meta
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.hashing import digest
+from blindpair.ledger.agreement.messages import Certificate
 from blindpair.ledger.calls import Number, Request
 from blindpair.ledger.succession import Decision, Signatures, Signed
 
 LONGEST_HOLD_S = 30.0
+_MOST_READ_BYTES = 5 << 18
 
 _Hash = Annotated[bytes, Meta(max_length=32)]  # or empty
 
@@ -92,7 +94,7 @@ class State(Enum):
     SERVING = "it serves"
     NO_QUORUM = "too few of the other seats can vote"
     CATCHING_UP = "it has started, and has not yet caught up with a quorum on whole disks"
-    REFILLING = "its disk was empty or damaged, and it has not yet refilled it from the others"
+    REFILLING = "it is filling its books, or a disk that was empty or damaged"
     FULL = "its disk is full, or takes no writes"
     LACKS_BLOCKS = "it lacks a block that was confirmed; if all do, the office must restore"
     FORKED = "two blocks were decided at one height; keep every disk, and have the office restore"
@@ -108,6 +110,7 @@ class Standing(Message, tag="standing"):
     version: Count  # of the seats that it knows
     clock_s: Count  # Unix time
     checkpoints: Annotated[tuple[Signed, ...], Meta(max_length=2)]  # certified, and its next
+    fork: Certificate | None = None  # of its last block, if it has stopped for a rival
 
 
 class Gossip(Message, tag="gossip"):
@@ -133,7 +136,8 @@ FromSeat = Gossip | Standing | AskBlocks | AskPiece | AskChanges
 MOST_DECISIONS = 256
 
 decode_hello: Decoder[Hello] = Decoder(Hello)
-decode_from_caller: Decoder[FromCaller] = Decoder(FromCaller)
+_decode_from_caller: Decoder[FromCaller] = Decoder(FromCaller)
+_decode_order: Decoder[Order] = Decoder(Order)
 decode_from_seat: Decoder[FromSeat] = Decoder(FromSeat)
 decode_word: Decoder[Word] = Decoder(Word)
 decode_standing: Decoder[Standing] = Decoder(Standing)
@@ -141,3 +145,8 @@ decode_piece: Decoder[bytes] = Decoder(bytes)
 decode_decisions: Decoder[list[Decision]] = Decoder(
     Annotated[list[Decision], Meta(max_length=MOST_DECISIONS)]
 )
+
+
+def decode_from_caller(frame: memoryview) -> FromCaller:
+    """Only a call may be large, since millions of keys would take seconds to decode."""
+    return (_decode_order if len(frame) > _MOST_READ_BYTES else _decode_from_caller)(frame)

@@ -84,7 +84,7 @@ class LyingSeat(Seat):
                 wrapped, pool = self.desk, self.voting.pool
                 propose, answer = pool.propose, self.desk._answer
                 pool.propose = lambda head: self._propose(propose(head))  # type: ignore[method-assign]  # noqa: B023
-                self.desk._answer = lambda *it: self._reply(answer, *it)  # type: ignore[method-assign, assignment, misc]  # noqa: B023
+                self.desk._answer = lambda *it: self._reply(answer, *it)  # type: ignore[method-assign]  # noqa: B023
             await asyncio.sleep(0.05)
 
     # Blocks

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-
 import time
 from pathlib import Path
 
@@ -68,7 +67,7 @@ async def test_a_gateway_has_a_receipt_for_a_ticket_that_it_wrote_or_read(seats)
         settings = seats.settings_of("gateway", machine)
         async with seats.line(settings) as line, Store(settings, line=line) as gateway:
             with lying(seats, "forges"):
-                records = await patiently(lambda: enter(gateway, *books))  # noqa: B023
+                records = await patiently(lambda: enter(gateway, *books))
             for record in records:
                 receipt = line.receipt(record.entries[-1])
                 assert is_paid(seats.config, receipt, MEMBERS, time.time())

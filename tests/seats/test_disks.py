@@ -10,6 +10,7 @@ import pytest
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.books import table
 from blindpair.ledger.books.checkpoint import Kept
+from blindpair.ledger.credentials import Authority
 from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.store import Store
 from blindpair.ledger.wire import State
@@ -92,10 +93,9 @@ async def test_seats_that_find_two_histories_stop_for_good_and_keep_both(tmp_pat
         rig.ledger.start(0, 1, 2, 5, 6)
         await put(rig, "rival")
         rig.ledger.start(3, 4)
-        for index in EVERYONE:
-            await logged(rig, index, State.FORKED.value)
+        await logged(rig, 0, State.FORKED.value)
         rig.restart(0)
-        await assert_stopped(rig, '["forked"' + ', "forked"' * 6, *EVERYONE)
+        await assert_stopped(rig, State.FORKED.value, *EVERYONE)
         rig.ledger.kill(*EVERYONE)
         assert rig.forks(0, 3)
         assert not any(set_aside(rig, index) for index in EVERYONE)
@@ -107,8 +107,7 @@ async def test_each_damaged_part_is_set_aside_and_made_again(tmp_path):
         await rig.commit_many(100)
         rig.ledger.kill(*EVERYONE)
         rig.settle(0, Part.JOURNAL).write_bytes(os.urandom(8192))
-        rig.settle(1, Part.JOURNAL).unlink()
-        rig.file(1, Part.JOURNAL).symlink_to("/proc/self/mem")  # which reads as a bad sector does
+        os.truncate(rig.settle(1, Part.JOURNAL), 6000)
         for index in (2, 3, 4):
             rig.settle(index, Part.BOOKS)
             assert rig.misspell(index, VALUE)
@@ -174,3 +173,16 @@ async def test_two_stalled_disks_hold_no_write_up_and_seven_slow_ones_still_save
         with slow_disks(rig.ledger, 1.5, *EVERYONE):
             await put(rig)
         assert await get(rig) == VALUE
+
+
+async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(tmp_path):
+    async with seated(tmp_path) as rig:
+        await put(rig, "old")
+        rig.back_up(0)
+        rig.ledger.kill(*EVERYONE)
+        Authority(tmp_path / "client").renew()
+        rig.ledger.found()
+        rig.rewind(0)
+        rig.ledger.start(*EVERYONE[:5])
+        await put(rig)
+        assert [await get(rig), await get(rig, "old")] == [VALUE, None]

@@ -158,12 +158,13 @@ async def test_after_a_fault_a_worker_does_nothing_more(error, damaged):
     failed, later = worker.begin(fail), worker.begin(done.append, "a vote")
     assert (await ended).damaged == damaged
     await worker.close()
-    assert not (done or failed.done() or later.done())
+    assert (done, failed.done(), later.done()) == ([], False, False)
 
 
-def pool_at(height, applied, due=1):
+def pool_at(height, applied, due=1, away=0):
     keeper = SimpleNamespace(height=applied, due_seats=seats(due), is_folding=False)
-    pool = Pool(keeper, lambda: 1000.0)
+    voters = set(keys_of(seats(1))[: 7 - away])
+    pool = Pool(keeper, SimpleNamespace(clock_s=lambda: 1000.0, voters=lambda: voters))
     pool.stand_at(height, bytes(32), seats(1))
     return pool, Place(height, bytes(32), keys_of(seats(1)))
 
@@ -200,7 +201,8 @@ def test_a_block_needs_our_time_and_seats_that_our_present_books_call_due():
     assert not pool.is_valid(place, b"no block")
 
 
-def test_seats_that_the_agreement_would_refuse_stop_no_block():
-    pool, place = pool_at(3, 3, due=3)
+@pytest.mark.parametrize(("due", "away"), [(3, 0), (2, 2)])
+def test_a_change_of_two_seats_or_one_that_leaves_no_quorum_waits(due, away):
+    pool, place = pool_at(3, 3, due, away)
     assert not pool.has_work()
     assert decode_block(pool.propose(place)).seats == seats(1)

@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -34,7 +35,7 @@ from tests.support.seat_trials import LIARS, WITH_LIARS, tell_lies
 from tests.support.seats import EVERYONE, LocalSeats, seated
 from tests.support.slow_disks import slow_disks
 
-_USUAL = {"checkpoint_bytes": 64 << 20}
+_USUAL: dict[str, Any] = {"checkpoint_bytes": 64 << 20}
 _BATCH_S = 1.5
 
 
@@ -48,10 +49,11 @@ def _used_s(ledger: LocalSeats) -> float:
 
 
 def _spread(times_s: list[float]) -> str:
-    return f"{len(times_s)} batches, median {statistics.median(times_s):.2f} s, slowest {max(times_s):.2f} s"
+    median_s = statistics.median(times_s)
+    return f"{len(times_s)} batches, median {median_s:.2f} s, slowest {max(times_s):.2f} s"
 
 
-async def _charge(store: Store, uses: dict, times_s: list[float]) -> None:
+async def _charge(store: Store, uses, times_s: list[float]) -> None:
     began_s = time.monotonic()
     found = await patiently(lambda: write_batch(store, uses, int(time.time())))
     assert all(isinstance(each, Record) for each in found.values())
@@ -173,7 +175,7 @@ async def large(folder: Path, mebibytes: str = "2048") -> None:
         yield
         _say(f"{what}: {time.monotonic() - began_s:.1f} s")
 
-    def serves(standing) -> bool:
+    def serves(standing):
         return standing.state.name == "SERVING"
 
     with timed(f"founding seven seats with {count} records"):
@@ -202,7 +204,7 @@ async def large(folder: Path, mebibytes: str = "2048") -> None:
 def _main(name: str, *arguments: str) -> None:
     with tempfile.TemporaryDirectory(prefix="seats-") as folder:
         bench = {each.__name__: each for each in (idle, delays, rate, large)}[name]
-        asyncio.run(bench(Path(folder), *arguments))  # type: ignore[operator]
+        asyncio.run(bench(Path(folder), *arguments))
 
 
 if __name__ == "__main__":

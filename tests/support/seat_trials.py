@@ -19,6 +19,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.store import Store
@@ -188,8 +189,8 @@ async def _faults(folder: Path) -> object:
     return findings
 
 
-def _plays(kind: str, count: int, first_seed: int) -> dict:
-    trials: dict
+def _plays(kind: str, count: int, first_seed: int) -> dict[str, Any]:
+    trials: dict[str, Any]
     if kind == "faults":
         return {"faults": _faults}
     if kind == "lies":
@@ -201,7 +202,7 @@ def _plays(kind: str, count: int, first_seed: int) -> dict:
             "six seats replaced": partial(replace_seats, EVERYONE[:-1])
         }  # The load is the last.
     else:
-        trials = ledger_trials._trials(kind, count, first_seed)
+        trials = {**ledger_trials._trials(kind, count, first_seed)}
     if kind == "table":
         trials |= {"three bad disks": three_bad_disks, "three full disks": three_full_disks}
         trials |= {"rot everywhere": rot_everywhere}
@@ -210,7 +211,7 @@ def _plays(kind: str, count: int, first_seed: int) -> dict:
 
 def _main(kinds="faults,changes,lies,table,storm", count="0", first_seed="0", only="") -> int:
     passed: list[bool] = []
-    plays = {}
+    plays: dict[str, Any] = {}
     for kind in kinds.split(","):
         plays |= _plays(kind, int(count), int(first_seed))
     plays = {name: play for name, play in plays.items() if only in name}

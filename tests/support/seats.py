@@ -214,8 +214,10 @@ class SeatRig(Rig):
     def file(self, index: int, part: Part) -> Path:
         """Of the checkpoints, the latest."""
         folder = self.disk(index).path(part)
-        if part is not Part.CHECKPOINTS:
-            return folder / f"{part.value}.db"
+        if part is Part.BOOKS:
+            return self.disk(index).books_file(self.ledger.succession.ledger)
+        if part is Part.JOURNAL:
+            return folder / "journal.db"
         return max(folder.glob("?" * 64), key=os.path.getmtime)
 
     def settle(self, index: int, part: Part) -> Path:

@@ -116,7 +116,7 @@ class Checkpoints:
             async with self._shelf:
                 if self.ours and (verdict := self._verdict()):
                     if verdict.checkpoint != self.ours.checkpoint:
-                        raise DiskFault(Part.BOOKS, Part.CHECKPOINTS)  # so that we copy theirs
+                        raise DiskFault("a quorum have other books", Part.BOOKS, Part.CHECKPOINTS)
                     await self._rely_on(verdict)
 
     async def take_copy(self, signed: Signed, hashes: bytes) -> None:

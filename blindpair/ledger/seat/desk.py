@@ -22,6 +22,7 @@ from blindpair.protocol.receipts import is_reply_signed
 
 _HELLO_BYTES = 8192
 _MOST_LINKS = 64  # of one holder: a gateway's workers have one each
+_CALL_BYTE_S = 40e-9  # So a holder may put 4 MB a second into blocks.
 _UNCHANGED = encode(Watched(False))
 
 
@@ -74,6 +75,7 @@ class Desk:
     ) -> object:
         match request:
             case Order(call):
+                guest.allowance.owe(len(call) * _CALL_BYTE_S)
                 return await self._order(caller, certificate, call)
             case Read(request=Watch() as watch):
                 return await self._watch(guest, caller, request, watch)

@@ -17,7 +17,9 @@ from enum import Enum
 from pathlib import Path
 from typing import Any, TypeVar
 
-from blindpair.base.errors import BadInput
+from blindpair.base.codec import encode
+from blindpair.base.errors import BadInput, PeerFault
+from blindpair.ledger.agreement.messages import Certificate, decode_certificate
 from blindpair.ledger.books import Damaged
 from blindpair.net.folder import sync_folder, write_if_room
 
@@ -35,8 +37,8 @@ class Part(Enum):
 class DiskFault(Exception):
     """It ends this run of the seat. With no part damaged, the disk has only refused a write."""
 
-    def __init__(self, *damaged: Part) -> None:
-        self.damaged = damaged
+    def __init__(self, reason: str, *damaged: Part) -> None:
+        self.reason, self.damaged = reason, damaged
 
 
 @contextlib.contextmanager
@@ -58,11 +60,18 @@ class Disk:
         self.folder, self.root = folder, folder / "disk"
         # checkpoints in the making: our own, and another seat's
         self.draft, self.copy = (self.path(Part.CHECKPOINTS) / name for name in ("draft", "copy"))
+        self.has_refused = False  # a write, which ended the last run
         self.fork_file = folder / "forked"
-        self.is_forked = self.fork_file.exists()
+        self.is_forked, self.fork = self.fork_file.exists(), None
+        with contextlib.suppress(OSError, PeerFault):
+            self.fork = decode_certificate(self.fork_file.read_bytes())
 
     def path(self, part: Part) -> Path:
         return self.root / part.value
+
+    def books_file(self, ledger: bytes) -> Path:
+        """A disk from before a restore must not pass for this ledger's."""
+        return self.path(Part.BOOKS) / f"{ledger[:8].hex()}.db"
 
     def prepare(self) -> None:
         """Raises `OSError` unless there is room."""
@@ -93,9 +102,9 @@ class Disk:
             for folder in sorted(self.folder.glob(f"damaged-{part.value}-*"))[:-1]:
                 shutil.rmtree(folder, ignore_errors=True)
 
-    def note_fork(self, height: int) -> None:
-        self.is_forked = True
-        write_if_room(self.fork_file, b"%d\n" % height)
+    def note_fork(self, last: Certificate | None) -> None:
+        self.is_forked, self.fork = True, last
+        write_if_room(self.fork_file, encode(last))
 
 
 class Worker:
@@ -124,7 +133,7 @@ class Worker:
             except (Damaged, OSError) as error:
                 self._is_over = True
                 is_damage = isinstance(error, Damaged) or error.errno == errno.EIO
-                fault = DiskFault(self._part, *also) if is_damage else DiskFault()
+                fault = DiskFault(str(error), *((self._part, *also) if is_damage else ()))
                 loop.call_soon_threadsafe(self._end, fault)
             except Exception as error:
                 loop.call_soon_threadsafe(settle, done.set_exception, error)

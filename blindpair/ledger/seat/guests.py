@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
-from blindpair.base.codec import Decoder, encode
+from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.ledger.agreement.messages import MAX_PACKET_BYTES
 from blindpair.ledger.dialling import NUMBER_BYTES, QUIET_S, UNACKNOWLEDGED_S, Allowance
@@ -50,7 +50,7 @@ class Guest:
     async def serve(
         self,
         link: Link,
-        decode: Decoder[T],
+        decode: Callable[[memoryview], T],
         hear: Callable[[T], None],
         answer: Callable[[T], Coroutine[Any, Any, object]],
         make_room: Callable[[], Awaitable[None]] | None = None,
@@ -65,6 +65,7 @@ class Guest:
             while True:
                 frame = await link.receive(QUIET_S, MOST_FRAME_BYTES)
                 number, size = frame[:NUMBER_BYTES], len(frame)
+                await self.allowance.pay(size)
                 with self.allowance.counting():
                     message = decode(memoryview(frame)[NUMBER_BYTES:])
                     if not any(number):
@@ -73,7 +74,6 @@ class Guest:
                         link.post(number)
                     else:
                         self._hold(replies, size, self._reply(link, number, answer, message))
-                await self.allowance.pay(size)
                 if make_room:
                     await make_room()
         finally:
@@ -103,4 +103,5 @@ class Guest:
             reply = await answer(request)
         frame = number if reply is None else number + encode(reply)
         with contextlib.suppress(BlindpairError):
-            await asyncio.gather(link.send(frame, _SEND_S), self.allowance.pay(len(frame)))
+            await self.allowance.pay(len(frame))
+            await link.send(frame, _SEND_S)

@@ -37,7 +37,8 @@ class Holdings:
                 files.callback(self.journal.close)
 
             def open_books() -> None:
-                self.books = Books(self.disk.path(Part.BOOKS) / "books.db", self.succession.ledger)
+                ledger = self.succession.ledger
+                self.books = Books(self.disk.books_file(ledger), ledger)
                 files.callback(self.books.close)
 
             try:

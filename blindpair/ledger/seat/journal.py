@@ -4,6 +4,7 @@ One thread uses it. SQLite keeps its commits in order, so syncing one syncs all 
 """
 
 import contextlib
+import itertools
 import zlib
 from pathlib import Path
 from typing import Any
@@ -81,6 +82,12 @@ class Journal:
                 break
             found.append(_decode_decision(content))
         return found
+
+    def recent(self) -> list[Decision]:
+        """Its last blocks. There are none if it has just skipped to a checkpoint."""
+        heights = range(self.height, max(0, self.height - _FEWEST_KEPT), -1)
+        found = itertools.takewhile(bool, (self.since(height, 1) for height in heights))
+        return [each for (each,) in found][::-1]
 
     def _get(self, height: int) -> bytes | None:
         if (row := self._run("select sum, content from entries where height = ?", height)) is None:

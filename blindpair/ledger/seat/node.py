@@ -9,6 +9,7 @@ from functools import partial
 import msgspec
 
 from blindpair.ledger import wire
+from blindpair.ledger.agreement.messages import is_certified
 from blindpair.ledger.dialling import Dialler
 from blindpair.ledger.seat.bookkeeper import Bookkeeper
 from blindpair.ledger.seat.checkpoints import Checkpoints
@@ -30,7 +31,7 @@ from blindpair.net.metrics import serve_metrics
 _TELL_EVERY_S = 1.0
 _RETRY_S = 0.5
 _OVERDUE_S = 3.0  # A confirmed block that is missing for so long is not merely on its way.
-_VOTERS = (State.SERVING, State.NO_QUORUM)
+_FAR_BLOCKS = 32
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -40,6 +41,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class BadDisk(Event):
+    reason: str
     set_aside: tuple[Part, ...]  # none if it has only refused a write
 
 
@@ -55,7 +57,8 @@ class Seat:
         self._fault: asyncio.Future[Exception] = asyncio.Future()
         self.holdings = Holdings(disk, links.signer, succession, self._end)
         self.peers = Peers(links, succession, self._greet)
-        self._idle: State | None = State.FORKED if disk.is_forked else State.CATCHING_UP
+        idle = State.FULL if disk.has_refused else State.CATCHING_UP
+        self._idle: State | None = State.FORKED if disk.is_forked else idle  # while it has no disk
         self._has_served = False
 
     async def run(self) -> None:
@@ -84,26 +87,28 @@ class Seat:
     def standing(self) -> Standing:
         held = () if self._idle else (self.checkpoints.certified, self.checkpoints.ours)
         height = 0 if self._idle else self.holdings.height
-        version = self.succession.seats.version
-        return Standing(self._state(), height, version, int(time.time()), (*filter(None, held),))
+        version, signed = self.succession.seats.version, tuple(filter(None, held))
+        return Standing(self._state(), height, version, int(time.time()), signed, self._disk.fork)
 
     async def _wait_for_disk(self) -> None:
         while True:
+            if self._idle is not State.CATCHING_UP:
+                await asyncio.sleep(_RETRY_S)
             if self._idle is not State.FORKED:
                 with contextlib.suppress(OSError):
                     return await asyncio.to_thread(self._disk.prepare)
                 self._idle = State.FULL
-            await asyncio.sleep(_RETRY_S)
 
     async def _work(self) -> None:
         holdings, peers = self.holdings, self.peers
-        last = await holdings.since(holdings.height)
+        recent = await holdings.on_journal.begin(holdings.journal.recent)
         self.checkpoints = checkpoints = Checkpoints(holdings, peers)
         self.keeper = keeper = Bookkeeper(holdings, checkpoints)
-        self.voting = voting = Voting(holdings, peers, keeper, last[0] if last else None)
+        self.voting = voting = Voting(holdings, peers, keeper, recent)
         self.desk = Desk(holdings, keeper, voting, self.standing)
         fetcher = Fetcher(holdings, peers, voting, checkpoints)
         self._idle = None
+        del recent
         try:
             if keeper.head and keeper.height:  # The books are a witness against an older journal.
                 voting.confirm(keeper.height, keeper.head.name)
@@ -135,6 +140,9 @@ class Seat:
     def _hear(self, seat: bytes, message: wire.FromSeat) -> None:
         if isinstance(message, Standing):
             self.peers.hear(seat, message)
+            ledger, last = self.succession.ledger, message.fork
+            if last and not self._idle and is_certified(ledger, self.succession.keys, last):
+                self.voting.confirm(last.height, last.name)  # so that the other side stops too
         elif isinstance(message, wire.Gossip) and not self._idle:
             self.voting.hear(seat, message.packet)
 
@@ -161,12 +169,13 @@ class Seat:
         furthest = max([self.holdings.height, *self.peers.heights()])
         if is_overdue and voting.confirmed_height > furthest:
             return State.LACKS_BLOCKS
-        if not self.keeper.head or not (saved or voting.agreement.is_caught_up):
+        is_filled = self.keeper.head and self.keeper.height + _FAR_BLOCKS > self.holdings.height
+        if not is_filled or not (saved or voting.agreement.is_caught_up):
             return State.REFILLING
         if not voting.agreement.is_caught_up:
             return State.CATCHING_UP
-        voters = sum(self.peers.state_of(seat) in _VOTERS for seat in self.peers.guests)
-        return State.SERVING if voters + 1 >= self.succession.quorum else State.NO_QUORUM
+        has_quorum = len(self.peers.voters()) >= self.succession.quorum
+        return State.SERVING if has_quorum else State.NO_QUORUM
 
     async def _keep_telling(self) -> None:
         def news() -> object:
@@ -179,6 +188,8 @@ class Seat:
                 address: ours.state if key == self._me else self.peers.state_of(key)
                 for address, key in self.succession.seats.members
             }
+            if not self._idle:
+                self.voting.wake()  # A change of seats may have waited for one to return.
             await asyncio.to_thread(reporter.report, ours, seats)
             if ours.state is State.SERVING and not self._has_served:
                 self._has_served = True
@@ -204,10 +215,10 @@ async def run(settings: Settings, make_seat: type[Seat] = Seat) -> None:
                 try:
                     await seat.run()
                 except DiskFault as fault:
-                    log(BadDisk(fault.damaged))
+                    log(BadDisk(fault.reason, fault.damaged))
                     disk.set_aside(fault.damaged)
-                    await asyncio.sleep(0 if fault.damaged else _RETRY_S)
+                    disk.has_refused = not fault.damaged
                 except Fork as fork:
                     log(Forked(fork.height))
-                    disk.note_fork(fork.height)
+                    disk.note_fork(fork.last)
                 seat = make_seat(disk, links, succession)

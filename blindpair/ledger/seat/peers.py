@@ -23,7 +23,7 @@ class Peers:
     def __init__(
         self, links: Links, succession: Succession, on_open: Callable[[Dialler], None]
     ) -> None:
-        self.succession, self.news = succession, Pulse()
+        self.succession, self.news, self._me = succession, Pulse(), links.signer.public
         self._diallers = Diallers(links, on_open, MOST_FRAME_BYTES)
         self.diallers = self._diallers.by_key
         self.guests: dict[bytes, Guest] = {}  # Only these keys may link to us as seats.
@@ -62,6 +62,11 @@ class Peers:
     def state_of(self, seat: bytes) -> State:
         is_heard = seat in self.standings and time.monotonic() < self._heard_s[seat] + _AWAY_AFTER_S
         return self.standings[seat].state if is_heard else State.AWAY
+
+    def voters(self) -> set[bytes]:
+        """By their own word, and with us."""
+        states = State.SERVING, State.NO_QUORUM
+        return {self._me, *(seat for seat in self.guests if self.state_of(seat) in states)}
 
     def heights(self) -> list[int]:
         """Those that an honest seat has reached."""

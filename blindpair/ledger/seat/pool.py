@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -20,7 +20,9 @@ from blindpair.ledger.calls import (
 )
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.seat.bookkeeper import Bookkeeper
+from blindpair.ledger.seat.peers import Peers
 from blindpair.ledger.succession import keys_of
+from blindpair.protocol.receipts import quorum
 
 CLOCK_SLACK_S = 10
 _MOST_UNAPPLIED = 2  # blocks. Beyond that we begin no round, so a flood cannot outrun the books.
@@ -32,8 +34,8 @@ _REMEMBERED = 4096
 class Pool:
     """The agreement's `Application`."""
 
-    def __init__(self, keeper: Bookkeeper, clock_s: Callable[[], float]) -> None:
-        self._keeper, self._clock_s = keeper, clock_s
+    def __init__(self, keeper: Bookkeeper, peers: Peers) -> None:
+        self._keeper, self._peers = keeper, peers
         self._waiting: dict[Holder, dict[bytes, bytes]] = {}  # by their hashes, oldest first
         self._ordered: dict[bytes, int] = {}  # the heights of those in unapplied blocks
         self._places: OrderedDict[int, Place] = OrderedDict()
@@ -75,7 +77,7 @@ class Pool:
         seats = self._next_seats() if self._keeper.height == self.height else None
         calls = [] if seats else self._fair_calls()
         block = Block(
-            head.height + 1, self._name, int(self._clock_s()), seats or self._seats, calls
+            head.height + 1, self._name, int(self._peers.clock_s()), seats or self._seats, calls
         )
         return encode(block)
 
@@ -88,7 +90,7 @@ class Pool:
         may_change = self._keeper.height == self.height and not it.calls
         return (
             (it.height, it.previous) == (head.height + 1, self._name)
-            and abs(it.at_s - self._clock_s()) <= CLOCK_SLACK_S
+            and abs(it.at_s - self._peers.clock_s()) <= CLOCK_SLACK_S
             and (it.seats == self._seats or (may_change and it.seats == self._next_seats()))
         )
 
@@ -109,13 +111,15 @@ class Pool:
                 waiting.pop(key, None)
 
     def _next_seats(self) -> Seats | None:
-        """Those that the books say are due, if the agreement would take them."""
+        """Those that the books say are due, if the agreement would take them, and they could go on
+        without the new one."""
         if not (due := self._keeper.due_seats) or due.version <= self._seats.version:
             return None
         old, new = set(keys_of(self._seats)), set(keys_of(due))
         is_one_step = max(len(new - old), len(old - new)) <= 1
         are_keys = 0 < len(new) == len(due.members) <= MAX_SEATS and {*map(len, new)} == {32}
-        return due if is_one_step and are_keys else None
+        can_go_on = len(new & self._peers.voters()) >= min(quorum(len(new)), len(new & old))
+        return due if is_one_step and are_keys and can_go_on else None
 
     def _fair_calls(self) -> list[bytes]:
         """Holders take turns, and those whose next call is small go first."""

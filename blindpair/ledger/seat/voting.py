@@ -22,27 +22,25 @@ from blindpair.ledger.wire import Gossip
 class Fork(Exception):
     """No repair is safe, since either side may hold confirmed writes. A restore merges them."""
 
-    def __init__(self, height: int) -> None:
-        self.height = height
+    def __init__(self, height: int, last: Certificate | None) -> None:
+        self.height, self.last = height, last
 
 
 class Voting:
     def __init__(
-        self, holdings: Holdings, peers: Peers, keeper: Bookkeeper, last: Decision | None
+        self, holdings: Holdings, peers: Peers, keeper: Bookkeeper, recent: list[Decision]
     ) -> None:
-        """`last` is the journal's last block, unless its checkpoint is later."""
         self._holdings, self._peers, self._keeper = holdings, peers, keeper
-        self.pool = Pool(keeper, peers.clock_s)
+        self.pool = Pool(keeper, peers)
         self.ahead: set[bytes] = set()  # seats that say they have our next block
         self.confirmed_height, self.confirmed_at_s = 0, 0.0
         self._timers: dict[Step | None, asyncio.TimerHandle] = {}
         self._is_closed = self._was_caught_up = False
-        if last:
-            proof = last.certificate
-            place = self._stand_at(proof.height, proof.name, decode_block(last.block).seats, proof)
-        else:
-            head = holdings.journal.base.checkpoint.head
-            place = self._stand_at(head.height, head.name, head.seats)
+        head = holdings.journal.base.checkpoint.head
+        place = self._stand_at(head.height, head.name, head.seats)
+        for each in recent:  # A rival to any of them is a fork.
+            proof = each.certificate
+            place = self._stand_at(proof.height, proof.name, decode_block(each.block).seats, proof)
         ledger, saved = holdings.succession.ledger, holdings.journal.saved
         self.agreement = Agreement(ledger, holdings.signer, self.pool, place, saved, os.urandom(32))
 
@@ -114,7 +112,7 @@ class Voting:
                 self.ahead.add(seat)
                 self._peers.news.beat()
             case Forked(height=height):
-                holdings.end(Fork(height))
+                holdings.end(Fork(height, self.agreement.head.certificate))
 
     def _saved(self, done: asyncio.Future[None]) -> None:
         done.result()
