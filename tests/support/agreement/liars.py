@@ -24,8 +24,8 @@ from blindpair.ledger.agreement.messages import (
     ballot,
     decode_packet,
     decode_status,
-    quorum,
 )
+from blindpair.protocol.receipts import quorum
 from tests.support.agreement.world import LEDGER, Block, name_of
 
 
@@ -46,6 +46,7 @@ class Liar:
         status = decode_status(packet.status)
         self.head = self.world.record.heads.get(status.last.name) if status.last else None
         self.head = self.head or self.world.first
+        self.asker = sender
         self.answer(sender, status)
 
     def answer(self, seat, status):
@@ -99,7 +100,7 @@ class Liar:
     def status(self, theirs, **changes):
         self.number += 1
         status = Status(
-            *(self.key, self.number, (theirs.nonce,), False, True),
+            *(self.key, self.number, {self.asker: (theirs.nonce, theirs.number)}, False, True),
             *(theirs.height, None, None, Progress(), ()),
         )
         return replace(status, **changes)
@@ -168,6 +169,8 @@ class TwoFaced(Liar):
 class Staller(Liar):
     """It completes each round's prevotes in secret, and shows them to one seat just as the next
     proposal is on its way. A seat that locked on them would refuse that proposal, for ever.
+
+    It enters every round and never votes, so that the others sit out each of their timeouts.
     """
 
     def answer(self, seat, status):
@@ -181,7 +184,10 @@ class Staller(Liar):
                 self.tell(victim, self.status(status, progress=shown), quorums[-1].name)
         elif number >= 0 and self.proposer(number) == self.key and seat != honest[0]:
             name = self.block(encode((status.height, number)))
-            self.tell(seat, self.status(status, proposal=Proposal(number, name, None)), name)
+            offer = Proposal(number, name, None)
+            self.tell(seat, self.status(status, proposal=offer, progress=Progress(number)), name)
+        elif number >= 0:
+            self.tell(seat, self.status(status, progress=Progress(number)))
 
 
 class Vandal(TwoFaced):
@@ -207,6 +213,7 @@ class Vandal(TwoFaced):
         before = self.world.record.chain.get(head.height - 1, self.world.first)
         lies = (
             {"height": status.height + far, "nonce": draws.randbytes(32)},
+            {"nonce": draws.choice([status.nonce, *(it[0] for it in status.echoes.values())])},
             {"progress": Progress(far, Step.PRECOMMIT, *[Vote(far, name, bytes(64))] * 2)},
             {"progress": Progress(valid=self.forged(Step.PREVOTE, head, far, name))},
             {"last": self.forged(Step.PRECOMMIT, head, 0, name), "height": status.height + 1},
