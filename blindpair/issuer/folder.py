@@ -11,11 +11,12 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.issuer.members import code_hash, shown_hash
 from blindpair.ledger.accounts import COVER_ACCOUNT
-from blindpair.ledger.codes import REVOKED, awaiting_cover, is_barred, merged
-from blindpair.net.folder import write_atomically
+from blindpair.ledger.codes import REVOKED, awaiting_cover, is_barred, merged, revoked_by
+from blindpair.net.folder import write_atomically, write_if_room
 from blindpair.protocol.privacy_pass import IssuerKey, TokenKey
 
 _MEMBERS = "members"
+_UNSIGNED = "revoked-unsigned"
 _decode_members: Decoder[dict[str, str]] = Decoder(dict[str, str], BadInput)
 
 
@@ -41,20 +42,33 @@ def amend_members(folder: Path, group_by_hash: Mapping[str, str]) -> None:
 def copy_members(folder: Path, in_the_ledger: Mapping[str, str]) -> None:
     """An issuer's file is only a copy, so a damaged one is set aside."""
     try:
+        _revoked_unsigned(folder)
         amend_members(folder, in_the_ledger)
     except BadInput:
         (folder / _MEMBERS).replace(folder / f"{_MEMBERS}.damaged")
+        _revoked_unsigned(folder)
         amend_members(folder, in_the_ledger)
 
 
-def forget_good_codes(folder: Path) -> None:
-    """After a restore they are copied anew, since it may have left out those that a thief made."""
+def forget_good_codes(folder: Path, office_key: bytes) -> None:
+    """After a restore they are copied anew, since it may have left out what a thief did.
+
+    Only the office's own revocations stay, which the restore may have lost.
+    """
     if (folder / _MEMBERS).exists():
         with contextlib.suppress(BadInput):  # A damaged file is copied anew as well.
-            revoked = {
-                key: group for key, group in read_members(folder).items() if group == REVOKED
-            }
-            write_atomically(folder / _MEMBERS, encode(revoked))
+            revoked = revoked_by(office_key, read_members(folder)) | _revoked_unsigned(folder)
+            write_atomically(folder / _MEMBERS, encode(dict.fromkeys(sorted(revoked), REVOKED)))
+
+
+def _revoked_unsigned(folder: Path) -> set[str]:
+    """Offices up to 0.6.0 signed none. So those that we held before our first copy under a later
+    release count as signed. If that list is lost, all that we hold now do."""
+    with contextlib.suppress(OSError, BadInput):
+        return set(_decode_members((folder / _UNSIGNED).read_bytes()))
+    revoked = {key: group for key, group in read_members(folder).items() if group == REVOKED}
+    write_if_room(folder / _UNSIGNED, encode(revoked))
+    return set(revoked)
 
 
 def read_key(path: Path) -> IssuerKey | None:

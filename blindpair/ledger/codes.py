@@ -1,8 +1,10 @@
 """The hashes of members' codes, each with the group that pays for it. Issuers keep a copy."""
 
+import contextlib
 import itertools
 from collections.abc import Iterable, Mapping
 
+from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
 from blindpair.ledger.store import ABSENT, Store, span_of
 
@@ -13,6 +15,7 @@ FORMER_COVER = "/former cover"  # An amendment may give its group that role agai
 
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
+_SIGNED, _PURPOSE = " signed ", "revocation of a code"
 _FILTERED_AT_ONCE = 4000
 _FILTERING_S = 5.0  # A call that is tried again at other replicas only adds to their load.
 
@@ -25,6 +28,24 @@ def awaiting_cover(group_key: bytes) -> str:
 
 def is_barred(group: str) -> bool:
     return group == REVOKED or group.startswith("/")
+
+
+def signed_revocation(office: Signer, hashed: str) -> str:
+    """It is filed as one more revoked code. So it is copied as they are, and never replaced."""
+    return hashed + _SIGNED + office.sign(_PURPOSE, hashed.encode()).hex()
+
+
+def revoked_by(office_key: bytes, known: Iterable[str]) -> set[str]:
+    """The signed revocations among those that are genuine, and the codes that they name."""
+    found = set()
+    for key in known:
+        hashed, _, signature = key.partition(_SIGNED)
+        with contextlib.suppress(ValueError):
+            if signature and is_signed(
+                office_key, bytes.fromhex(signature), _PURPOSE, hashed.encode()
+            ):
+                found |= {hashed, key}
+    return found
 
 
 def merged(older: Mapping[str, str], newer: Mapping[str, str]) -> dict[str, str]:
@@ -62,6 +83,10 @@ class Codes:
         return entry.version if entry else ABSENT
 
     async def list(self) -> dict[str, str]:
+        return {key: group for key, group in (await self.copy()).items() if _SIGNED not in key}
+
+    async def copy(self) -> dict[str, str]:
+        """With the signed revocations."""
         return among({key: entry.value for key, entry in (await self._store.list(_HASHES)).items()})
 
     async def changed_since(self, version: int, known: Iterable[str]) -> dict[str, str]:

@@ -6,10 +6,10 @@ from typing import Annotated, NamedTuple, Self
 import msgspec
 from msgspec.structs import replace
 
-from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message
+from blindpair.base.codec import Bytes32, Decoder, Message
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.hashing import digest
-from blindpair.protocol.drawing import is_draw_signed
+from blindpair.protocol.drawing import Signature, is_draw_signed
 
 Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
 
@@ -84,13 +84,13 @@ class Transfer(Message):
 
     group: str
     count: Amount
-    consent: tuple[Bytes32, Bytes64] | None = None  # a draw's id, and its group's signature
+    consent: tuple[Bytes32, Signature] | None = None  # a draw's id, and its group's signature
 
 
 class Mandate(Message):
     """The office's word on which draws a group pays for. Without one, it pays for any."""
 
-    keys: tuple[Bytes32, ...] = ()  # There is a second only if the office has lost its secret.
+    keys: tuple[Bytes32, ...] = ()  # Cover has its groups'. Others have two if a secret was lost.
     has_short_codes: bool = True  # They cannot sign, so an issuer's word must do.
 
     def allows(self, draw: Transfer, epoch: int) -> bool:

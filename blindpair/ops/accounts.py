@@ -72,6 +72,16 @@ class Treasurer:
             wanted[each.cover_code_hash] = COVER_ACCOUNT if each in nodes else waiting
         due = (key for key in wanted if known.get(key) not in (wanted[key], codes.REVOKED))
         await self._put_codes({key: wanted[key] for key in due})
+        with contextlib.suppress(Full):  # It must not hold up a revocation.
+            await self.store.transact(self._renew_covers_mandate)
+
+    async def _renew_covers_mandate(self, transaction: Transaction) -> None:
+        """It names the applicants too, who may draw as soon as their amendment is in force."""
+        keys = {each.key for each in running(self.office.applications(), "cover")}
+        keys |= {each.key for each in self.office.config.groups if Role.COVER in each.roles}
+        mandate = encode(records.Mandate(tuple(sorted(keys)), has_short_codes=False))
+        if await transaction.read(key := records.MANDATES + COVER_ACCOUNT) != [mandate]:
+            transaction.write[key] = mandate
 
     async def make_codes(self, group: str, count: int) -> list[str]:
         """Only their hashes are kept."""
@@ -86,7 +96,7 @@ class Treasurer:
     async def revoke(self, code: str) -> str | None:
         """What the ledger had for it. Issuers may know a code that a restore has lost."""
         known = await self._codes.list()
-        await self._put_codes({code_hash(code): codes.REVOKED})
+        await self._revoke([code_hash(code)])
         return known.get(code_hash(code))
 
     async def revoke_short_codes(self, group: str) -> int:
@@ -95,7 +105,7 @@ class Treasurer:
             raise BadInput("a cover node has no other kind of code")
         await self._require_group(group)
         short = await self._short_codes(group)
-        await self._put_codes(dict.fromkeys(short, codes.REVOKED))
+        await self._revoke(short)
         await self._renew_mandate(group, ends_short_codes=True)
         return len(short)
 
@@ -173,6 +183,13 @@ class Treasurer:
         key = records.MANDATES + group
         await self.store.transact(renew)
         return shared
+
+    async def _revoke(self, hashes: Sequence[str]) -> None:
+        signed = []
+        with contextlib.suppress(BadInput, OSError):  # A bad disk here must not hold it up.
+            office = Folder(self.office.path).signer()
+            signed = [codes.signed_revocation(office, each) for each in hashes]
+        await self._put_codes(dict.fromkeys([*signed, *hashes], codes.REVOKED))
 
     async def _put_codes(self, group_by_hash: Mapping[str, str]) -> None:
         """The office keeps a copy as an issuer does, since a backup lacks the latest changes.

@@ -38,6 +38,7 @@ from blindpair.protocol import heartbeat, rotation
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
+from blindpair.protocol.drawing import warranted
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import Revocation, revoke
 from blindpair.protocol.roster import Publication, Roster, decode_publication
@@ -202,11 +203,19 @@ class GroupFolder(Anchored):
                     sites.write_settings(path, changed)
 
     def follow_cover(self) -> None:
-        """Cover nodes divide the floor among them, so each must know when another has left."""
+        """Cover nodes divide the floor among them, so each must know when another has left.
+
+        Releases up to 0.6.0 gave the node a code that cannot sign its draws.
+        """
         if "cover" in self.duties() and (path := self.path / "cover" / SETTINGS_FILE).exists():
             saved = sites.read_settings(path, sites.module_of("cover").Settings)
-            if saved.nodes != (nodes := founding.cover_nodes(self.config)):
-                sites.write_settings(path, msgspec.structs.replace(saved, nodes=nodes))
+            code = self._warranted_code() if saved.code == _cover_code(self.path) else saved.code
+            nodes = founding.cover_nodes(self.config)
+            if (changed := msgspec.structs.replace(saved, nodes=nodes, code=code)) != saved:
+                sites.write_settings(path, changed)
+
+    def _warranted_code(self) -> str:
+        return warranted(_cover_code(self.path), Folder(self.path).signer())
 
     def set_phrases(self, file: Path) -> int:
         """Give the cover node the group's own questions, and say how many. They go no further."""
@@ -286,7 +295,7 @@ class GroupFolder(Anchored):
                 supersede_former_ledgers(self.path / "ledger", earlier.ledger_number)
             start_afresh(self.path / "ledger")
         if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
-            forget_good_codes(self.path / "issuer")
+            forget_good_codes(self.path / "issuer", bundle.office_key)
 
     def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
         """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
@@ -412,7 +421,7 @@ class GroupFolder(Anchored):
         site = self._site(role)
         if role == "cover":
             nodes = founding.cover_nodes(config)
-            settings = sites.cover_settings(site, _cover_code(self.path), nodes)
+            settings = sites.cover_settings(site, self._warranted_code(), nodes)
             return msgspec.structs.replace(settings, texts=self._phrases())
         if role == "ledger":
             return sites.replica_settings(site, config.replicas)

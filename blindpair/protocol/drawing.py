@@ -4,13 +4,20 @@ A *long* code has twenty letters of the member's own, and then twenty that all i
 Those make the key without which the ledger debits the group nothing. It is one key for the group,
 or the ledger would learn who draws. An issuer sees only a hash of such a code.
 
-A *short* code is shown whole, and signs nothing. Releases up to 0.5.0 made those, as cover does.
+A *short* code is shown whole, and signs nothing. Releases up to 0.5.0 made those.
+
+A cover node's code is a short one, which alone is shown, and then a key of its own with its group's
+*warrant* for that key. So its group's public key is all that the office and the ledger must know.
 """
 
+import base64
 import re
+from typing import Annotated
+
+from msgspec import Meta
 
 from blindpair.base.hashing import digest
-from blindpair.base.signing import Signer, is_signed
+from blindpair.base.signing import KEY_BYTES, SIGNATURE_BYTES, Signer, is_signed
 
 HALF_LETTERS = 20
 HASHED = "_"  # It begins what is shown of a long code.
@@ -18,8 +25,15 @@ HASHED = "_"  # It begins what is shown of a long code.
 _AS_MEANT = str.maketrans("OIL", "011", "- ")
 # Any other is taken for long, so that a slip in typing does not show the group's half.
 _SHORT = re.compile(f"(?s:.{{0,{HALF_LETTERS}}})|[0-9A-F]{{64}}")
-_SIGNED = re.compile(f"({HASHED}[0-9a-f]{{64}})[.]([0-9a-f]{{128}})")
-_PURPOSE = "draw"
+_WARRANTED = re.compile("([0-9a-f]{64})([A-Z2-7]{128})")
+_SIGNED = re.compile(f"({HASHED}?[0-9a-f]{{64}})[.]([0-9a-f]{{128}}|[0-9a-f]{{320}})")
+_SEED_BYTES = 16
+_PURPOSE, _WARRANT = "draw", "drawer"
+
+# Of a draw. A cover node's is followed by its key and the warrant.
+Signature = Annotated[
+    bytes, Meta(min_length=SIGNATURE_BYTES, max_length=2 * SIGNATURE_BYTES + KEY_BYTES)
+]
 
 
 def letters_of(code: str) -> str:
@@ -27,7 +41,15 @@ def letters_of(code: str) -> str:
     return code.upper().translate(_AS_MEANT)
 
 
+def warranted(short_code: str, group: Signer) -> str:
+    """A cover node's code. The node thus never holds its group's key, which signs amendments."""
+    seed = digest("drawer's seed", group.secret(), short_code.encode())[:_SEED_BYTES]
+    return short_code + base64.b32encode(seed + group.sign(_WARRANT, _drawer(seed).public)).decode()
+
+
 def shown_of(code: str) -> str:
+    if of_cover := _WARRANTED.fullmatch(code):
+        return of_cover[1]
     if _SHORT.fullmatch(letters := letters_of(code)):
         return code
     return HASHED + digest("shown code", letters.encode(errors="replace")).hex()
@@ -41,7 +63,13 @@ def signer_of(code: str) -> Signer:
 def authorization(code: str, key_epoch: int, count: int, draw_id: bytes) -> str:
     if (shown := shown_of(code)) == code:
         return f"Bearer {code}"
-    signature = signer_of(code).sign(_PURPOSE, *_terms(key_epoch, count), draw_id)
+    terms = (*_terms(key_epoch, count), draw_id)
+    if of_cover := _WARRANTED.fullmatch(code):
+        secrets = base64.b32decode(of_cover[2])
+        drawer = _drawer(secrets[:_SEED_BYTES])
+        signature = drawer.sign(_PURPOSE, *terms) + drawer.public + secrets[_SEED_BYTES:]
+    else:
+        signature = signer_of(code).sign(_PURPOSE, *terms)
     return f"Bearer {shown}.{signature.hex()}"
 
 
@@ -54,7 +82,15 @@ def read_authorization(header: str) -> tuple[str, bytes]:
 def is_draw_signed(
     key: bytes, signature: bytes, key_epoch: int, count: int, draw_id: bytes
 ) -> bool:
-    return is_signed(key, signature, _PURPOSE, *_terms(key_epoch, count), draw_id)
+    """By `key`, or under its warrant."""
+    signature, rest = signature[:SIGNATURE_BYTES], signature[SIGNATURE_BYTES:]
+    drawer, warrant = rest[:KEY_BYTES] or key, rest[KEY_BYTES:]
+    may_draw = not rest or is_signed(key, warrant, _WARRANT, drawer)
+    return may_draw and is_signed(drawer, signature, _PURPOSE, *_terms(key_epoch, count), draw_id)
+
+
+def _drawer(seed: bytes) -> Signer:
+    return Signer(digest("drawer's key", seed))
 
 
 def _terms(key_epoch: int, count: int) -> list[bytes]:

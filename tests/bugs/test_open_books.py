@@ -5,16 +5,15 @@ from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records
-from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.backup import add_up
 from blindpair.ledger.connection import through_log
 from blindpair.ledger.folding import fold_settled_records
-from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import ABSENT, Change, Store
-from tests.ledger.test_gate import DRAW, is_allowed, step
+from tests.ledger.test_gate import is_allowed
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
 from tests.support.etcd_calls import transaction as _transaction
@@ -46,18 +45,6 @@ async def test_an_issuer_cannot_mint(ledger):
         await enter(gateway, issued())
         audit = await take_audit(store)
     assert audit.charged <= audit.drawn, "a token that nobody drew has bought an answer"
-
-
-@known_bug("L3", "on the issuer's word alone")
-def test_an_issuer_cannot_spend_covers_balance():
-    """Cover's codes are short, so the office gives it no mandate."""
-    steps = {
-        records.GROUPS + COVER_ACCOUNT: (Group(10, 0), Group(10, 10)),
-        records.MANDATES + COVER_ACCOUNT: (None, None),
-        records.FLOOR: (None, None),
-        DRAW: (None, Transfer(COVER_ACCOUNT, 10)),
-    }
-    assert not is_allowed("issuer", step(steps)), "on the issuer's word alone"
 
 
 @known_bug("U-ledger-2", "it is charged twice")

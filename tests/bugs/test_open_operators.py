@@ -7,8 +7,6 @@ import socket
 from unittest import mock
 
 from blindpair.base.signing import Signer
-from blindpair.issuer.folder import copy_members, forget_good_codes, read_members
-from blindpair.ledger.codes import REVOKED
 from blindpair.net.links import Links
 from blindpair.ops.group import GroupFolder
 from blindpair.volunteer.channels import Channel, Peer
@@ -34,17 +32,6 @@ def test_a_copy_from_before_a_new_role_takes_that_role_back_without_new_keys(apa
     (apart.root / "copy").rename(larch)
     apart.accept("larch")
     assert (larch / "ledger/ledger-certificate.pem").exists()
-
-
-@known_bug("U-office-4", "the member's code stays revoked")
-def test_a_restore_undoes_a_thiefs_revocation(tmp_path):
-    backup = {"member's": "alder"}
-    copy_members(tmp_path, backup)
-    copy_members(tmp_path, {"member's": REVOKED, "thief's": "alder"})
-    forget_good_codes(tmp_path)  # as its group does on accepting the restored ledger
-    copy_members(tmp_path, backup)
-    assert read_members(tmp_path).keys() == backup.keys()
-    assert read_members(tmp_path) == backup, "the member's code stays revoked"
 
 
 @known_bug("K-29", "Unavailable: the network needs .*, which is in use")

@@ -7,11 +7,12 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
+from blindpair.base.signing import Signer
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.folder import amend_members
 from blindpair.issuer.members import code_hash
 from blindpair.ledger import records
-from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.backup import add_up
 from blindpair.ledger.codes import Codes
@@ -19,7 +20,7 @@ from blindpair.ledger.records import Group, Mandate, NoConsent, Totals, Transfer
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.ops.accounts import Treasurer
-from blindpair.protocol import drawing, privacy_pass
+from blindpair.protocol import config, drawing, privacy_pass
 from tests.ledger.test_gate import is_allowed, step
 from tests.support.issuers import GROUP, issuers
 from tests.support.ledger import ledger
@@ -140,3 +141,39 @@ async def test_only_a_new_group_is_taken_to_have_no_short_codes(issuers, ledger,
     assert (await take_audit(issuers.store)).drawn == 1
     with pytest.raises(NoConsent):
         await Accounts(issuers.store).draw("newcomers", 1, ID, 0)
+
+
+async def test_an_issuer_cannot_spend_covers_balance(issuers, ledger, tmp_path):
+    """It has been shown the short code, the node's key and the warrant."""
+    group, short = Signer.generate(), os.urandom(32).hex()
+    application = mock.Mock(roles=("cover",), key=group.public, cover_code_hash=code_hash(short))
+    entry = config.Group("dunes", group.public, (config.Role.COVER,))
+    application.name, code = entry.name, drawing.warranted(short, group)
+    office = mock.Mock(path=tmp_path, config=mock.Mock(groups=[entry]))
+    office.applications.return_value = [application]
+    async with Store(ledger.settings_of("office")) as store:
+        await Treasurer(office, store).grant(COVER_ACCOUNT, 10, "june")
+    amend_members(issuers.folder, await Codes(issuers.store).list())
+    await Wallet(code, issuers.caller, batch=1).top_up(issuers.roster)
+    assert await Accounts(issuers.store).balance(COVER_ACCOUNT) == 9
+    with pytest.raises(BadInput, match="not known"):
+        await Wallet(short, issuers.caller, batch=1).top_up(issuers.roster)
+
+    def signed(code):
+        return drawing.read_authorization(drawing.authorization(code, 0, 9, ID))[1]
+
+    def is_taken(signature):
+        draw = Transfer(COVER_ACCOUNT, 9, (ID, signature) if signature else None)
+        steps = {
+            records.GROUPS + COVER_ACCOUNT: (Group(10, 1), Group(10, 10)),
+            records.draw_key(COVER_ACCOUNT, ID, 0): (None, draw),
+            records.MANDATES + COVER_ACCOUNT: (records.mandate(mandate.value), None),
+            records.FLOOR: (None, None),
+        }
+        return is_allowed("issuer", step(steps))
+
+    mandate = await issuers.store.get(records.MANDATES + COVER_ACCOUNT)
+    good, own = signed(code), signed(drawing.warranted(short, Signer.generate()))
+    forged = (b"", own, own[:64], good[:64], good[:96], own[:96] + good[96:], own[:64] + good[64:])
+    assert is_taken(good)
+    assert not any(map(is_taken, forged))

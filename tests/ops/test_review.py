@@ -23,6 +23,7 @@ from blindpair.ops.office import Office
 from blindpair.ops.sign_in import read_card
 from blindpair.protocol.amendments import extend, open_chain
 from blindpair.protocol.config import Config, Registry, Replica, Role, with_model
+from blindpair.protocol.drawing import warranted
 from blindpair.protocol.heartbeat import MAX_FILE_BYTES
 from tests.support import models
 from tests.support.amending import amended
@@ -351,6 +352,12 @@ def test_a_cover_node_takes_over_the_share_of_one_that_has_left(tmp_path: Path) 
     (dunes.path / "config").write_bytes(encode(proposal(apart, "leave=maple").config))
     dunes.follow_cover()
     assert "nodes = 1\n" in settings.read_text()
+
+    whole, short = settings.read_text(), (dunes.path / "cover/code.key").read_bytes().hex()
+    code = warranted(short, Signer((dunes.path / "signing.key").read_bytes()))
+    settings.write_text(whole.replace(code, short))  # as release 0.6.0 left it
+    dunes.follow_cover()
+    assert f'"{code}"' in settings.read_text()
 
 
 @pytest.fixture(scope="module")

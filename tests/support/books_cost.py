@@ -22,13 +22,17 @@ from tests.support.books import BareLedger, charge
 from tests.support.charges import issued
 
 
+def say(line):
+    sys.stdout.write(line + "\n")
+
+
 @contextlib.contextmanager
 def timed(what):
     wall_s, cpu_s = time.perf_counter(), time.thread_time()
     yield
     wall_s, cpu_s = time.perf_counter() - wall_s, time.thread_time() - cpu_s
     peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
-    print(f"{what}: {wall_s:.3f} s, {cpu_s:.3f} s of processor; peak so far {peak_mb} MiB")
+    say(f"{what}: {wall_s:.3f} s, {cpu_s:.3f} s of processor; peak so far {peak_mb} MiB")
 
 
 def old_rows(size_bytes):
@@ -70,7 +74,7 @@ def time_checkpoint(ledger):
             time.sleep(0.1)
     waits_s.sort()
     median_s = waits_s[len(waits_s) // 2]
-    print(f"its {len(waits_s)} blocks: median {median_s:.3f} s, slowest {waits_s[-1]:.3f} s")
+    say(f"its {len(waits_s)} blocks: median {median_s:.3f} s, slowest {waits_s[-1]:.3f} s")
     with timed("loading it over the old rows"):
         ledger.books.load(path, name.result())
     ledger.books.close()
@@ -86,9 +90,13 @@ def time_worst_blocks(ledger):
     batches = {
         "keys that it may not read": Batch([Part(reads=short)] * 28),
         "more keys than a batch may name": Batch([Part(reads=short)] * 600),
-        "reads of tokens": Batch([Part(reads=[f"{records.TOKENS}0/{at:064x}" for at in range(8)])] * 1024),
+        "reads of tokens": Batch(
+            [Part(reads=[f"{records.TOKENS}0/{at:064x}" for at in range(8)])] * 1024
+        ),
         "forged tickets": Batch([forged]),
-        "forged charges": Batch([replace(forged, writes={f"{key[:-4]}{at:04x}": stored}) for at in range(1024)]),
+        "forged charges": Batch(
+            [replace(forged, writes={f"{key[:-4]}{at:04x}": stored}) for at in range(1024)]
+        ),
     }
     for name, batch in batches.items():
         count = min(256, MAX_BLOCK_BYTES // (len(encode(batch)) + 2000))
