@@ -103,6 +103,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 - [Amendments](amendments.md): a chain of roots that the groups sign, in force only with a roster.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
+- [The books](the-books.md): the ledger's rules as a function of blocks, and what the switch from etcd must still do.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).
@@ -159,7 +160,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 3 | 2 | 60 |
+| Of 0.5.0 | 237 | 173 | 3 | 2 | 59 |
 
 ### Wrong answers, and who can read
 
@@ -212,7 +213,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. Fixed.
-- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* each seat's own books, and signed draws for cover.
+- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* the switch to each seat's own books.
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.** *Tried and failed.*
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
@@ -631,7 +632,7 @@ The decisions, reviews and runs that go with them:
 - [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed, but for a gap. *Not reached.*
 - [U-office-2](bug-u-office-2-a-wiped-replica-salvages-an-older-ledger.md): a wiped replica salvages the ledger before last, and so undoes a restore. Fixed.
 - [U-office-3](bug-u-office-3-a-second-write-off-takes-back-the-first.md): a second write-off takes back the first. Fixed.
-- [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed, but for a gap. *Not reached.*
+- [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed.
 - [U-office-5](bug-u-office-5-a-stolen-machine-key-serves-again.md): a stolen machine's keys serve again under the new name. Fixed.
 - [U-office-6](bug-u-office-6-a-refused-join-replaces-the-credential.md): a `join` that is refused has replaced the running machine's credential. Fixed.
 - [U-office-7](bug-u-office-7-a-frozen-volunteer-is-called-well.md): `status` says that a frozen volunteer is serving. Fixed.

@@ -80,4 +80,24 @@ So old codes go on working, and **a group that had credit under an earlier relea
 - An issuer can keep a signed draw that it refused, and enter it later, once.
 - An issuer can still mint. `Audit.minted` and `office payouts` give the least that it has: charges beyond all draws. Tokens are blind, so each one that lies unspent hides one more, as does the allowance after a restore.
 
-The expected failures for minting and for cover's balance are in `tests/bugs/test_open_books.py`.
+The expected failure for minting is in `tests/bugs/test_open_books.py`.
+
+## In protocol 8
+
+**Cover signs its draws.** Every issuer had been shown a cover node's whole code, so the node needed a new secret, and the ledger its public half.
+
+| Option | |
+|---|---|
+| A code of 40 letters, with its public key in the group's application | Every group that already runs cover would have to apply again, and most would not |
+| The office's half for "federation/cover", as for a group | The office has no private way to reach a group |
+| The node signs with its group's key | That key signs amendments, and the node reads what strangers send |
+| The gate checks against the configuration, with no mandate | It needs no command at the office. But an issuer and the gate see an amendment at different times, and one refusal fails a whole batch |
+| **The group signs a *warrant* for a key of the node's, and the mandate names the groups' keys** | Chosen. The office knows those keys already, so nobody applies again |
+
+`group up` lengthens an old node's code, and the office writes the mandate with its next command. The mandate names applicants too, since a new node must be able to draw from the moment of its amendment.
+
+**Cost.** A draw of cover's takes 200 bytes more. The replicas now see which node draws, where they saw only that cover does. A local network has no office, so its cover still signs nothing.
+
+**Test.** `test_an_issuer_cannot_spend_covers_balance`, now in `issuer/test_signed_draws.py`. As an expected failure it gave the gate no mandate. Now the office's own code writes one, and six forgeries are tried beside the unsigned draw.
+
+**A group with codes of 20 letters cannot be helped,** by the argument above, until those codes are revoked. Doing that in the upgrade would shut out all their holders at once, so it stays the office's choice.

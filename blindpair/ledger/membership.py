@@ -12,10 +12,12 @@ from pathlib import Path
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.ledger import calls
 from blindpair.ledger.calls import Proof as Proof
 from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import CONFIG_FILE as CONFIG_FILE
 from blindpair.ledger.credentials import OFFICE, Holder, holders
+from blindpair.ledger.store import Store
 from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import read_config
 from blindpair.protocol.amendments import open_chain
@@ -111,7 +113,9 @@ class Membership:
         self._holders = {OFFICE}.union(*map(holders, [self._in_force, *self._signed]))
 
 
-async def keep_informed(replica: Replica, directory: Directory, saved: Roster | None) -> None:
+async def keep_informed(
+    replica: Replica | Store, directory: Directory, saved: Roster | None
+) -> None:
     """For a registry. It needs no majority of replicas, and no place in the configuration yet.
 
     `saved` is the last roster on its disk. After a total stop there is no other until the ledger
@@ -124,10 +128,16 @@ async def keep_informed(replica: Replica, directory: Directory, saved: Roster | 
         await asyncio.sleep(_INFORM_EVERY_S)
 
 
-async def _inform(replica: Replica, directory: Directory, roster: Roster | None) -> None:
-    known = _decode_versions(await call_once(replica.amend, encode(None)))
+async def _inform(replica: Replica | Store, directory: Directory, roster: Roster | None) -> None:
+    known = await _amend(replica, None)
     if directory.chain and directory.latest.version > known.latest:
-        await call_once(replica.amend, encode(Proof(directory.chain, None)))
+        await _amend(replica, Proof(directory.chain, None))
     if roster and roster.signed.chain and roster.config.version > known.in_force:
-        proof = Proof(roster.signed.chain, roster.signed.certificate)
-        await call_once(replica.amend, encode(proof))
+        await _amend(replica, Proof(roster.signed.chain, roster.signed.certificate))
+
+
+async def _amend(replica: Replica | Store, proof: Proof | None) -> Versions | calls.Versions:
+    """The books learn it from a block, all at once."""
+    if isinstance(replica, Store):
+        return await replica.amend(proof)
+    return _decode_versions(await call_once(replica.amend, encode(proof)))

@@ -26,6 +26,7 @@ from blindpair.ledger.calls import (
     MAX_BATCH_PARTS,
     NO_KEY,
     PATIENCE_S,
+    Amend,
     Batch,
     Denied,
     Full,
@@ -35,8 +36,10 @@ from blindpair.ledger.calls import (
     Outcomes,
     Page,
     Part,
+    Proof,
     Request,
     Row,
+    Versions,
     Watch,
     Watched,
 )
@@ -142,6 +145,10 @@ class Store:
         """
         watch = Watch(after, tuple(keys), tuple(prefixes))
         return (await _ask(self._line, watch, Watched, timeout_s))[0].has_changed
+
+    async def amend(self, proof: Proof | None) -> Versions:
+        """Show the ledger an amendment, or only ask which it knows. It is not for etcd's gates."""
+        return (await _ask(self._line, Amend(proof), Versions, CALL_TIMEOUT_S))[0]
 
     async def list(
         self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S

@@ -165,7 +165,7 @@ class Books:
             applied, costs = Applied(before), Counter[Holder]()
             self._do_chores(block, _FOLDED_KEYS + len(body) // 1024, applied)
             for entry in block.calls:
-                with self._step(block, applied) as draft, contextlib.suppress(PeerFault):
+                with self._step(block, applied) as draft:
                     self._take_call(draft, calls.decode_call(entry), block.height, costs, applied)
             with self._step(block, applied) as draft:
                 _forget_calls(draft, block.height)

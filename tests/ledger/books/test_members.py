@@ -1,19 +1,21 @@
 """What follows from signed rosters and amendments, and from the passing of the blocks' time."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
-from blindpair.ledger import folding, layout, records
+from blindpair.ledger import folding, layout, membership, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import Books, first_checkpoint
 from blindpair.ledger.calls import Amend, Denied, Proof, Refusal, Seats, Versions
 from blindpair.ledger.charging import Void
 from blindpair.protocol.config import Group, Role
-from blindpair.protocol.roster import Listing
+from blindpair.protocol.roster import Listing, Roster
 from blindpair.protocol.tickets import Record, Stub
 from blindpair_lab.bench.books import LENGTH, MEMBERS
 from tests.support.amending import amended, roster_under
@@ -64,6 +66,17 @@ async def test_two_amendments_at_once_change_one_seat_after_the_other(ledger):
     await enforce(ledger, third, chain)
     for config in (second, third, third):
         assert ledger.apply(seats=ledger.books.due_seats).head.seats == Seats.of(config)
+
+
+async def test_a_registry_tells_the_books_of_an_amendment_and_then_that_it_is_in_force(ledger):
+    config, chain = amended(ledger.config, ledger.signers.values())
+    directory, store = mock.Mock(latest=config, chain=chain), ledger.registry.store
+    for roster, in_force in ((None, 1), (Roster(config, roster_of(ledger, config, chain)), 2)):
+        await membership._inform(store, directory, roster)
+        assert await store.amend(None) == Versions(in_force, 2)
+    head = ledger.head
+    await membership._inform(store, directory, roster)
+    assert ledger.head == head
 
 
 def test_an_amendment_needs_its_signatures_and_an_old_one_changes_nothing(ledger):
