@@ -150,7 +150,7 @@ class Node:
             self._folder.path, self._store, self._directory, self._handover, self._news
         )
         saved = max(self._archive.saved_rosters(), key=lambda roster: roster.epoch, default=None)
-        ledger = self._store.replicas or [self._store]
+        ledger = self._store.replicas or (self._store,)
         informing = [keep_informed(each, self._directory, saved) for each in ledger]
         self._write_status()
         collect_seldom()
