@@ -46,7 +46,7 @@ class CodeCopier:
         if ABSENT < self._copied < version:
             self._known |= await self._codes.changed_since(self._copied, self._known)
         else:
-            self._known = await self._codes.copy()
+            self._known = await self._codes.list()
         await asyncio.to_thread(copy_members, self._folder, self._known)
 
     def _is_readable(self) -> bool:

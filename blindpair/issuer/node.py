@@ -40,7 +40,7 @@ async def run(settings: Settings) -> None:
     member = make_member(settings, Role.ISSUER, url=settings.url)
     async with Store(settings.store) as store:
         folder = IssuerFolder(member.folder.path)
-        copier = CodeCopier(Codes(store), member.folder.path)
+        copier = CodeCopier(Codes(store, with_signatures=True), member.folder.path)
         issuer = Issuer(folder, Accounts(store), lambda: member.follower.roster, copier)
         async with (
             serve(*split_address(settings.listen), issuer.routes(), server_tls(settings.tls)),

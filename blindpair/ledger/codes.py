@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Store, span_of
+from blindpair.ledger.store import ABSENT, Entry, Store, span_of
 
 ROOT = layout.CODES
 # These stand in place of a group. Only the first is for good.
@@ -70,8 +70,10 @@ def among(values: Mapping[str, bytes]) -> dict[str, str]:
 
 
 class Codes:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    """An issuer's copy must be `with_signatures`, which are those of the revocations."""
+
+    def __init__(self, store: Store, *, with_signatures: bool = False) -> None:
+        self._store, self._with_signatures = store, with_signatures
 
     async def put(self, group_by_hash: Mapping[str, str]) -> None:
         writes = {_HASHES + key: group.encode() for key, group in group_by_hash.items()}
@@ -83,18 +85,17 @@ class Codes:
         return entry.version if entry else ABSENT
 
     async def list(self) -> dict[str, str]:
-        return {key: group for key, group in (await self.copy()).items() if _SIGNED not in key}
-
-    async def copy(self) -> dict[str, str]:
-        """With the signed revocations."""
-        return among({key: entry.value for key, entry in (await self._store.list(_HASHES)).items()})
+        return self._among(await self._store.list(_HASHES))
 
     async def changed_since(self, version: int, known: Iterable[str]) -> dict[str, str]:
         """etcd loads all of a range to filter it, so the `known` hashes cut it into short ones."""
-        (first, end), found = span_of(_HASHES), dict[str, bytes]()
+        (first, end), found = span_of(_HASHES), dict[str, Entry]()
         cuts = sorted(known)[_FILTERED_AT_ONCE::_FILTERED_AT_ONCE]
         now = await self._store.revision()
         for span in itertools.pairwise([first, *(first + cut.encode() for cut in cuts), end]):
-            part = await self._store.between(*span, now, _FILTERING_S, least_version=version + 1)
-            found |= {key: entry.value for key, entry in part.items()}
-        return among(found)
+            found |= await self._store.between(*span, now, _FILTERING_S, least_version=version + 1)
+        return self._among(found)
+
+    def _among(self, entries: Mapping[str, Entry]) -> dict[str, str]:
+        shown = (key for key in entries if self._with_signatures or _SIGNED not in key)
+        return among({key: entries[key].value for key in shown})
