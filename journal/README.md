@@ -163,7 +163,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 173 | 3 | 2 | 59 |
+| Of 0.5.0 | 237 | 174 | 3 | 2 | 58 |
 
 ### Wrong answers, and who can read
 
