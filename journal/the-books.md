@@ -28,6 +28,7 @@ Seven copies are useful only if they stay equal to the byte. Most decisions belo
 - Token keys were at first dropped once they had been folded. That read the totals, and a test with spoilt totals then stopped all charges under new keys. They are kept for good: 350 bytes a month.
 - One query over the rows and the past looked enough. But SQLite must find the past's next row before it gives any, so each page could search all the rest of it. It now goes a stretch at a time.
 - SQLite's verdicts were thought to cover a damaged file. A flipped bit in the schema's text gives "no such column", which looked like a full disk. The schema is now compared at opening.
+- Of 7,760 single flipped bits in a small file, 11 then gave another error: 9 made it read-only, and 2 hid the row of members. Both now count as damage. None gave a wrong checkpoint.
 - The aim was 800 lines. It took 1,100, and 290 more for the messages.
 
 ## Measured

@@ -32,7 +32,8 @@ def open_database(path: Path | str, schema: str, settings: str = "") -> sqlite3.
             model.executescript(schema)
             if _schema_of(database) != _schema_of(model):
                 raise Damaged("a database does not have its tables")
-        database.executescript("begin immediate; commit;")  # Its header may forbid writing.
+        with contextlib.suppress(OSError), verdicts(_BAD_HEADER):  # A full disk is no damage.
+            database.execute("pragma user_version = 0")  # Its header may forbid writing.
         on_failure.pop_all()
     return database
 

@@ -26,6 +26,7 @@ from blindpair.ledger.credentials import (
     name_of,
     signer_of,
 )
+from blindpair.ledger.database import Damaged
 from blindpair.ledger.rights import Caller
 from blindpair.protocol.amendments import open_chain
 from blindpair.protocol.config import Config, store
@@ -70,11 +71,11 @@ def found(draft: Draft, config: Config, terms: Terms) -> None:
 
 
 def terms(draft: Draft) -> Terms:
-    return _decode_terms(draft.value(_TERMS) or b"")
+    return _decode_terms(_founded(draft, _TERMS))
 
 
 def members(draft: Draft) -> Members:
-    return _decode_members(draft.value(_MEMBERS) or b"")
+    return _decode_members(_founded(draft, _MEMBERS))
 
 
 def token_keys(draft: Draft) -> vetting.Keys:
@@ -152,6 +153,12 @@ def raise_floor(draft: Draft) -> None:
     floor, due_s = _coming_floor(draft)
     if due_s <= draft.now_s and floor > records.number(draft.value(records.FLOOR)):
         draft.put({records.FLOOR: encode(floor)})
+
+
+def _founded(draft: Draft, key: str) -> bytes:
+    if (value := draft.value(key)) is None:
+        raise Damaged("a row of the first checkpoint is missing")
+    return value
 
 
 def _coming_floor(draft: Draft) -> tuple[int, int]:

@@ -212,6 +212,18 @@ async def test_a_damaged_row_stops_its_block_and_is_not_taken_for_a_bad_call(tmp
     assert ledger.head == head
 
 
+def test_books_that_lack_their_members_or_cannot_be_written_are_damaged(tmp_path):
+    ledger = BareLedger(tmp_path)
+    ledger.books._table._db.execute("delete from rows where key = ?", [b"\xfemembers"])
+    with pytest.raises(Damaged):
+        ledger.apply()
+    ledger.books.close()
+    with (tmp_path / "books.db").open("r+b") as file:
+        os.pwrite(file.fileno(), b"\x82", 18)  # the version of SQLite's format that may write
+    with pytest.raises(Damaged):
+        Books(tmp_path / "books.db", ledger.name)
+
+
 def test_a_flipped_bit_in_either_file_is_noticed_or_harmless(tmp_path):
     random, first = Random(1), tmp_path / "first"
     config = Config("test", (Registry(bytes(32), "", "registry"),), (), Rules("tiny", bytes(32)))
