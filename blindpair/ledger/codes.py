@@ -1,10 +1,12 @@
 """The hashes of members' codes, each with the group that pays for it. Issuers keep a copy."""
 
+import contextlib
 import itertools
 from collections.abc import Iterable, Mapping
 
+from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Store, span_of
+from blindpair.ledger.store import ABSENT, Entry, Store, span_of
 
 ROOT = layout.CODES
 # These stand in place of a group. Only the first is for good.
@@ -13,6 +15,7 @@ FORMER_COVER = "/former cover"  # An amendment may give its group that role agai
 
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
+_SIGNED, _PURPOSE = " signed ", "revocation of a code"
 _FILTERED_AT_ONCE = 4000
 _FILTERING_S = 5.0  # A call that is tried again at other replicas only adds to their load.
 
@@ -25,6 +28,24 @@ def awaiting_cover(group_key: bytes) -> str:
 
 def is_barred(group: str) -> bool:
     return group == REVOKED or group.startswith("/")
+
+
+def signed_revocation(office: Signer, hashed: str) -> str:
+    """It is filed as one more revoked code. So it is copied as they are, and never replaced."""
+    return hashed + _SIGNED + office.sign(_PURPOSE, hashed.encode()).hex()
+
+
+def revoked_by(office_key: bytes, known: Iterable[str]) -> set[str]:
+    """The signed revocations among those that are genuine, and the codes that they name."""
+    found = set()
+    for key in known:
+        hashed, _, signature = key.partition(_SIGNED)
+        with contextlib.suppress(ValueError):
+            if signature and is_signed(
+                office_key, bytes.fromhex(signature), _PURPOSE, hashed.encode()
+            ):
+                found |= {hashed, key}
+    return found
 
 
 def merged(older: Mapping[str, str], newer: Mapping[str, str]) -> dict[str, str]:
@@ -49,8 +70,10 @@ def among(values: Mapping[str, bytes]) -> dict[str, str]:
 
 
 class Codes:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    """An issuer's copy must be `with_signatures`, which are those of the revocations."""
+
+    def __init__(self, store: Store, *, with_signatures: bool = False) -> None:
+        self._store, self._with_signatures = store, with_signatures
 
     async def put(self, group_by_hash: Mapping[str, str]) -> None:
         writes = {_HASHES + key: group.encode() for key, group in group_by_hash.items()}
@@ -62,14 +85,17 @@ class Codes:
         return entry.version if entry else ABSENT
 
     async def list(self) -> dict[str, str]:
-        return among({key: entry.value for key, entry in (await self._store.list(_HASHES)).items()})
+        return self._among(await self._store.list(_HASHES))
 
     async def changed_since(self, version: int, known: Iterable[str]) -> dict[str, str]:
         """etcd loads all of a range to filter it, so the `known` hashes cut it into short ones."""
-        (first, end), found = span_of(_HASHES), dict[str, bytes]()
+        (first, end), found = span_of(_HASHES), dict[str, Entry]()
         cuts = sorted(known)[_FILTERED_AT_ONCE::_FILTERED_AT_ONCE]
         now = await self._store.revision()
         for span in itertools.pairwise([first, *(first + cut.encode() for cut in cuts), end]):
-            part = await self._store.between(*span, now, _FILTERING_S, least_version=version + 1)
-            found |= {key: entry.value for key, entry in part.items()}
-        return among(found)
+            found |= await self._store.between(*span, now, _FILTERING_S, least_version=version + 1)
+        return self._among(found)
+
+    def _among(self, entries: Mapping[str, Entry]) -> dict[str, str]:
+        shown = (key for key in entries if self._with_signatures or _SIGNED not in key)
+        return among({key: entries[key].value for key in shown})
