@@ -83,3 +83,6 @@ marked `story` now runs the earlier ones too.
 since no committee was free. Its pause takes every volunteer off the roster for 8 s. In that run the next listing came 14 s after their removal, the one after took 14 s more,
 and one write to the ledger took 2.5 s. So the asks of 20 s arrived at once, beside eleven retries, on six volunteers. A refusal is the right answer to that. We think
 that the cure is a ledger which stays quick on busy cores. Until then, the runner's spare cores are what protects this test.
+
+**`bench federation` without `--real`.** A volunteer sleeps for up to 2 ms before each of its slots, on purpose, and 125 stand-ins share one thread. They no longer sleep.
+With 125 of them and 5 asks a second for 20 s, side by side on six cores each: all 100 asks failed before, and all 100 finished after, in a median of 48 s.

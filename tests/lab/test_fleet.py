@@ -1,5 +1,6 @@
 """The fleet's three commands, with three loopback addresses as its machines."""
 
+import asyncio
 import json
 import os
 import subprocess
@@ -7,7 +8,9 @@ import sys
 import time
 from pathlib import Path
 
+from blindpair.net.slots import SlotScheduler
 from blindpair_lab import clock
+from blindpair_lab.fleet import stand_ins
 from tests.support.network import blindpair
 from tests.support.trials import but_for_long_waits
 
@@ -82,3 +85,19 @@ def test_stand_ins_answer_through_a_real_federation(tmp_path: Path) -> None:
     bench.append("--seed=0")
     subprocess.run(bench, check=True, timeout=PATIENCE_S)
     assert json.loads((tmp_path / "report.json").read_text())["finished"] > 0
+
+
+def test_no_stand_in_sleeps_on_the_thread_that_they_share(monkeypatch):
+    slept, served = [], []
+
+    async def live(member):
+        slots, is_open = SlotScheduler(), asyncio.Event()
+        slots.defer(is_open.set)
+        await is_open.wait()
+        served.append(member)
+
+    monkeypatch.setattr(time, "sleep", slept.append)
+    monkeypatch.setattr(stand_ins, "_live", live)
+    monkeypatch.setattr(stand_ins, "run_until_signalled", lambda _, work: asyncio.run(work))
+    stand_ins.Troupe(("first", "second"))()
+    assert (sorted(served), slept) == (["first", "second"], [])
