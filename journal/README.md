@@ -52,7 +52,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 ## Hiding the asker
 
-- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group.
+- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group, and [drawing less when little is left](drawing-less-when-little-is-left.md).
 - [The cost of a poll](cost-of-a-beat.md), and [the pace of polls](pace-of-beats.md).
 - [What the linking attacker found](what-the-attacker-found.md), and [larger anonymity sets](larger-crowds.md) through fewer gateways.
 - [Linking at the peak](linking-at-the-peak.md): a fault in our own instrument, and how large a batch must be.
@@ -157,7 +157,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 106 | 5 | 4 | 17 |
+| New | 132 | 107 | 4 | 4 | 17 |
 | Of 0.5.0 | 237 | 172 | 2 | 2 | 61 |
 
 ### Wrong answers, and who can read
@@ -402,7 +402,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-14](bug-n-clients-14-an-abort-at-the-exit.md): `ask -` once aborted as it refused a paste. Fixed, but for a gap. *Not reached.*
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
 - [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed, but for a gap. *Unfixable.*
-- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
+- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed.
 - [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md): the lab still lost a cheater's lie. Fixed.
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 

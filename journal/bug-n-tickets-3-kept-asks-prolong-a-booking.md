@@ -13,3 +13,9 @@
 **Cost.** A client that first hears an offer in its last second is told that it is stale, and asks again.
 
 **What remains.** The fragments that a prompt of over 1,024 bytes sends after its offer must prolong it, so a relay can still dole those out. A kept poll looks like a slow one.
+
+**Fixed in 0.7.0.** "A kept poll looks like a slow one" was wrong. A client sends its ticket only when the gateway has said that it holds the fragments. So a relay that has the ticket has only fragments that bring nothing new. Now only a fragment that reaches further than any before prolongs an unused booking.
+
+That also ends a second way, which nobody had reported: the submission of an earlier booking prolonged the next one. `test_nor_with_the_fragments_of_a_long_prompt` and `test_nor_with_the_polls_of_an_earlier_booking` show both.
+
+**Cost.** A client whose fragments make no progress for 7 s is told that its offer is stale, and asks again. A ticket that has reached the gateway in time is another matter: it is charged at the next batch, or for as long as its polls go on through an outage.

@@ -69,8 +69,9 @@ class Wallet:
     A draw names the member to an issuer, so a person's question must not leave just after one.
     A `take` that had to draw sets `held_back_until_s`, a random time that questions wait for.
 
-    A drawn token is lost to the rest of the group, even if this member never asks. So with a
-    `first_batch` it draws only that many at first, and up to `batch` as it uses them.
+    A drawn token is out of the rest of the group's reach for months, if this member never asks.
+    So with a `first_batch` it draws only that many at first, and up to `batch` as it uses them.
+    Issuers refuse a batch that would take over half of the group's balance. Then it draws fewer.
 
     `latest_code` is called in a thread before each draw, since a member may get a new one.
     """
@@ -243,12 +244,16 @@ class Wallet:
                 return await self._complete(roster, draw)
         contents = await self._purse.look()
         draw = contents.pending or await self._begin(roster, self._next_batch(contents, roster))
-        try:
-            await self._complete(roster, draw)
-        except (OutOfCredit, _Disputed):
-            if draw.count == 1:
-                raise
-            await self._complete(roster, await self._begin(roster, 1))
+        while draw.count > 1:
+            try:
+                return await self._complete(roster, draw)
+            except OutOfCredit:  # Only all the issuers together can make a wallet keep less.
+                fewer = max(1, draw.count // _GROWTH)
+                await self._purse.edit(lambda contents: replace(contents, most_held=0))
+            except _Disputed:
+                fewer = 1
+            draw = await self._begin(roster, fewer)
+        return await self._complete(roster, draw)
 
     def _next_batch(self, contents: Contents, roster: Roster) -> int:
         # Or batches would pile up unpaid, and all be bought when the group is next granted credit.

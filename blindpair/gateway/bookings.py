@@ -1,27 +1,27 @@
 """What an offer commits a gateway to: seats, and a hearing for one submission.
 
-A booking lasts while its holder polls, and a ticket is taken only under its booking's name. So no
-poll that comes late charges someone who has left. An ask does not prolong an unused booking, or a
-relay could do so with asks that it had kept.
+A ticket is taken only under its booking's name, so no poll that comes late charges someone who has
+left. A relay can keep any poll, and send it again. So only a fragment that brings more of the input
+prolongs an unused booking: a client sends its ticket only once all of those have arrived.
 
 A token's signature stays good for weeks after it is spent. So each token has a few seconds of seats
 in all, until a ticket of its is saved here. Its further offers hold none, and count on the spares.
 """
 
 from collections import OrderedDict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from blindpair.gateway.health import Volunteer, take_seats
 from blindpair.protocol.config import Rules
-from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.polls import BOOKING_BYTES, Ask, Offer, Refusal
+from blindpair.protocol.envelopes import Seat, sealed_input_bytes
+from blindpair.protocol.polls import BOOKING_BYTES, Ask, Fragment, Offer, Refusal
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow
 
 MAX_HOLDERS = 100_000  # whose use of seats is remembered
 _SILENT_POLLS = 7  # A client bears five for a reply, and two questions may share its polls.
 _HELD_POLLS = 15  # The longest prompt takes ten, if it has every other poll.
-_LIFE_POLLS = 45  # or a relay could keep it up with old fragments
+_LIFE_POLLS = 45  # or a relay could keep up one that is used, with old polls
 
 
 @dataclass(eq=False, repr=False)
@@ -32,6 +32,7 @@ class Booking:
     heard_at_s: float
     seats_at: list[Volunteer] = field(default_factory=list)
     seated_at_s: float = 0.0
+    input_bytes: int = 0  # the furthest that a fragment has reached since it was made
     manifest: bytes = b""  # of its submission
     refusal: NotNow | Refusal | None = None  # of that
 
@@ -59,9 +60,15 @@ class Bookings:
         """Quicker polls make no path shorter."""
         return max(1.0, self.rules.poll_period_s)
 
-    def hear(self, holder: bytes, now_s: float, *, is_ask: bool) -> None:
-        booking = self.by_holder.get(holder)
-        if booking and self._review(holder, now_s) and (booking.manifest or not is_ask):
+    def hear(self, holder: bytes, now_s: float, fragment: Fragment | None) -> None:
+        if not ((booking := self.by_holder.get(holder)) and self._review(holder, now_s)):
+            return
+        # It may be of an earlier input, or of a longer question that was refused.
+        end = fragment.offset + len(fragment.data) if fragment else 0
+        is_news = booking.input_bytes < end <= sealed_input_bytes(booking.ask.job)
+        if is_news:
+            booking.input_bytes = end
+        if is_news or booking.manifest:
             booking.heard_at_s = now_s
 
     def review(self, now_s: float) -> None:
@@ -82,17 +89,12 @@ class Bookings:
     ) -> Offer:
         """Its seats must be free. An unused booking keeps its name, which may be on its way."""
         earlier = self.by_holder.get(holder)
-        if earlier and not earlier.manifest:
-            name, made_at_s, heard_at_s = (
-                earlier.offer.booking,
-                earlier.made_at_s,
-                earlier.heard_at_s,
-            )
-        else:
-            name, made_at_s, heard_at_s = self._random.randbytes(BOOKING_BYTES), now_s, now_s
+        unused = earlier if earlier and not earlier.manifest else None
+        name = unused.offer.booking if unused else self._random.randbytes(BOOKING_BYTES)
         a, b, c, d = (member.heartbeat.nonce for member in members)
         offer = Offer((a, b, c, d), name, signature)
-        self.by_holder[holder] = Booking(ask, offer, made_at_s, heard_at_s)
+        fresh = Booking(ask, offer, now_s, now_s)
+        self.by_holder[holder] = replace(unused, ask=ask, offer=offer) if unused else fresh
         return offer
 
     def hold_seats(self, holder: bytes, members: list[Volunteer], now_s: float) -> None:

@@ -161,7 +161,7 @@ class Core:
         assert not isinstance(step, polls.Rest)  # `Fragments` has made it whole.
         if poll.objection:
             self._object(holder, poll.objection, now_s)
-        self.bookings.hear(holder, now_s, is_ask=isinstance(step, Ask))
+        self.bookings.hear(holder, now_s, None if step else poll.fragment)
         if step and self._cannot_serve and self._goes_first(holder, step):
             self._retries_first_until_s = now_s + _RETRIES_FIRST_S
         if isinstance(step, Submit) and (new := self._saved_attempt(holder, _manifest_of(step))):
@@ -273,6 +273,7 @@ class Core:
         if booking and booking.offer.booking == submit.booking:
             if booking.takes(submit.ticket.number) and not pending:
                 self.bookings.free_seats(holder, now_s)  # for the attempt to take
+                booking.heard_at_s = now_s
                 booking.manifest, booking.refusal = manifest, self._admit(holder, submit, now_s)
             if booking.manifest == manifest:
                 return booking.refusal

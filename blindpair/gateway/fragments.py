@@ -42,12 +42,14 @@ class Fragments:
     def answer(
         self, holder: bytes, poll: Poll, now_s: float, say: Callable[[Poll], Reply]
     ) -> Reply:
-        """`say` is the core. It hears a `Submit` in place of a `Rest`, and no fragment.
+        """`say` is the core. It hears a `Submit` in place of a `Rest`.
 
-        It also hears a poll that had nothing else, since a booking lasts while its holder polls.
+        It hears a fragment only if that has made its input longer, which prolongs a booking.
         """
+        before = self._held(holder, poll.fragment)
         whole, ours = self.take(holder, poll, now_s)
-        reply = say(whole)
+        has_grown = self._held(holder, poll.fragment) > before
+        reply = say(replace(whole, fragment=poll.fragment) if has_grown else whole)
         if whole == Poll():
             return ours
         return reply if ours.held is None else replace(reply, held=ours.held)
@@ -82,6 +84,10 @@ class Fragments:
                 self._drop(quietest if 2 * since_bytes > MAX_BYTES else next(iter(self._holders)))
             else:
                 return
+
+    def _held(self, holder: bytes, fragment: Fragment | None) -> int:
+        known = self._holders.get(holder)
+        return len(known.inputs.get(fragment.name, b"")) if known and fragment else 0
 
     def _count(self, size: int) -> None:
         self.kept_bytes += size

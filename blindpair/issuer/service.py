@@ -115,7 +115,10 @@ class Issuer:
             if self._group_of(code) != group:
                 raise _Revoked
             draw_id = privacy_pass.draw_id(key.public, messages)
-            await self._accounts.draw(group, len(messages), draw_id, key_epoch, signature)
+            # Or one wallet could hold all that a small group has. A client then asks for fewer.
+            await self._accounts.draw(
+                group, len(messages), draw_id, key_epoch, signature, is_sparing=True
+            )
             return b"".join([await _sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)

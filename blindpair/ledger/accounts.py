@@ -28,6 +28,7 @@ class _Draw:
     key: str
     transfer: Transfer
     epoch: int
+    is_sparing: bool
     is_decided: bool = False
     refusal: BadInput | Full | None = None
 
@@ -63,15 +64,23 @@ class Accounts:
         return name, encode(transfer)
 
     async def draw(
-        self, group: str, count: int, draw_id: bytes, epoch: int, signature: bytes = b""
+        self,
+        group: str,
+        count: int,
+        draw_id: bytes,
+        epoch: int,
+        signature: bytes = b"",
+        *,
+        is_sparing: bool = False,
     ) -> None:
         """Pay for `count` tokens under key number `epoch`, with the member's `signature` if any.
 
+        If it `is_sparing`, a draw of several must leave the group as many as it takes.
         Raises `NoCredit`, `NoConsent` or `TokenExpired`.
         """
         consent = (draw_id, signature) if signature else None
         transfer = replace(_transfer(group, count), consent=consent)
-        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch)
+        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing)
         self._waiting[group].append(draw)
         try:
             async with asyncio.timeout(2 * PATIENCE_S), self._turns[group]:
@@ -138,14 +147,18 @@ async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
             kept = (
                 replace(draw.transfer, consent=None) if mandate.has_short_codes else draw.transfer
             )
-            await _move(draw.key, kept, transaction, is_grant=False)
+            spared = kept.count if draw.is_sparing and kept.count > 1 else 0
+            await _move(draw.key, kept, transaction, is_grant=False, spared=spared)
             draw.refusal = None
         except BadInput as refusal:
             draw.refusal = refusal
 
 
-async def _move(key: str, transfer: Transfer, transaction: Transaction, *, is_grant: bool) -> None:
-    """The transfer is kept under `key`, which is how a repeat is known."""
+async def _move(
+    key: str, transfer: Transfer, transaction: Transaction, *, is_grant: bool, spared: int = 0
+) -> None:
+    """The transfer is kept under `key`, which is how a repeat is known. A new draw must leave the
+    group `spared` credits."""
     group_key = records.GROUPS + transfer.group
     earlier, stored = await transaction.read(key, group_key)
     if earlier is not None:
@@ -155,7 +168,7 @@ async def _move(key: str, transfer: Transfer, transaction: Transaction, *, is_gr
     group = records.decode_group(stored) if stored else Group()
     if is_grant:
         group = group.more(transfer.count)
-    elif drawn := group.less(transfer.count):
+    elif (drawn := group.less(transfer.count)) and drawn.balance >= spared:
         group = drawn
     else:
         raise NoCredit("the group has too little credit left")

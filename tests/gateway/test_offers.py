@@ -8,7 +8,6 @@ from blindpair.gateway import submissions
 from blindpair.protocol.polls import Acceptance, Offer, Poll, Reason, Reply, Submit
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
-from tests.support.known_bugs import known_bug
 from tests.support.mishaps import (
     ask_for,
     begin,
@@ -226,7 +225,6 @@ def test_nor_if_it_keeps_the_booking_up_with_kept_asks():
     assert (len(person.attempts), world.ledger.charges) == (1, 0)
 
 
-@known_bug("N-tickets-3", "charged 30 s after")
 def test_nor_with_the_fragments_of_a_long_prompt():
     world = Rehearsal()
     person = world.ask(prompt="why " * 600)
@@ -238,6 +236,33 @@ def test_nor_with_the_fragments_of_a_long_prompt():
         world.say(poll)
         world.run(5)
     assert world.ledger.charges == 0, "it was charged 30 s after its asker had left"
+
+
+def test_nor_with_the_polls_of_an_earlier_booking():
+    world = Rehearsal()
+    person = world.ask(prompt="why " * 600)
+    person.alter_poll = lambda poll: Poll() if isinstance(poll.step, Submit) else poll
+    world.run(6)
+    earlier = [poll for _, poll in person.said]
+    [first] = world.core.bookings.by_holder.values()
+    world.run_until(lambda: first not in world.core.bookings.by_holder.values())
+    person.alter_poll = lambda poll: poll if is_stale(poll) else withheld(poll)
+
+    def is_stale(poll):
+        return isinstance(poll.step, Submit) and poll.step.booking == first.offer.booking
+
+    def withheld(poll):
+        if isinstance(poll.step, Submit):
+            person.is_present = False
+            return Poll()
+        return poll
+
+    world.run_until(lambda: not person.is_present)
+    _, submission = person.said[-1]
+    for poll in [*earlier[-5:], submission]:
+        world.say(poll)
+        world.run(5)
+    assert (len(person.attempts), world.ledger.charges) == (2, 0)
 
 
 def test_a_ticket_leaves_on_its_boundary_whether_or_not_its_holder_is_heard():

@@ -33,6 +33,7 @@ async def send(issuers: Issuers, draw: Draw, index: int = 0, code: str = "") -> 
 
 
 async def test_a_draw_sent_to_both_issuers_at_once_is_paid_once(issuers: Issuers) -> None:
+    await issuers.accounts.grant(GROUP, OPENING_CREDIT, b"for the largest batch")
     draw = new_draw(privacy_pass.BATCH_MAX)
     replies = await asyncio.gather(*(send(issuers, draw, index % 2) for index in range(4)))
     assert len(set(replies)) == 1
@@ -42,15 +43,20 @@ async def test_a_draw_sent_to_both_issuers_at_once_is_paid_once(issuers: Issuers
 async def test_racing_draws_never_overdraw_a_group(issuers: Issuers) -> None:
     sends = (send(issuers, new_draw(15), index % 2) for index in range(10))
     outcomes = await asyncio.gather(*sends, return_exceptions=True)
-    assert sum(isinstance(outcome, bytes) for outcome in outcomes) == 6
-    assert [each.status for each in outcomes if isinstance(each, Rejected)] == [402] * 4
-    assert await issuers.paid() == 90
+    assert sum(isinstance(outcome, bytes) for outcome in outcomes) == 5  # Each leaves as many.
+    assert [each.status for each in outcomes if isinstance(each, Rejected)] == [402] * 5
+    assert await issuers.paid() == 75
+    sends = (send(issuers, new_draw(1), index % 2) for index in range(30))
+    outcomes = await asyncio.gather(*sends, return_exceptions=True)
+    assert sum(isinstance(outcome, bytes) for outcome in outcomes) == 25
+    assert [each.status for each in outcomes if isinstance(each, Rejected)] == [402] * 5
+    assert await issuers.paid() == OPENING_CREDIT
 
 
 async def test_a_paid_draw_can_be_repeated_when_the_credit_is_gone(issuers: Issuers) -> None:
     first = new_draw(50)
     signed = await send(issuers, first)
-    await send(issuers, new_draw(50))
+    await issuers.accounts.draw(GROUP, 50, b"the rest", 0)
     assert await send(issuers, first, index=1) == signed
     assert await issuers.paid() == OPENING_CREDIT
 
@@ -89,6 +95,7 @@ async def test_one_groups_flood_is_refused_and_spares_the_others(
     issuers: Issuers, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(service, "GROUP_IN_FLIGHT_MAX", privacy_pass.BATCH_MAX)
+    await issuers.accounts.grant(GROUP, OPENING_CREDIT, b"for the largest batch")
     neighbour, repeated = new_code(), new_draw(privacy_pass.BATCH_MAX)
     add_members(issuers.folder, {neighbour: "neighbours"})
     await issuers.accounts.grant("neighbours", 1, b"opening")

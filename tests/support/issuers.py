@@ -13,6 +13,7 @@ import pytest
 from blindpair.issuer.folder import IssuerFolder, add_key, add_members
 from blindpair.issuer.members import new_code
 from blindpair.issuer.service import Issuer
+from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.store import Store
 from blindpair.net.calls import Caller
@@ -58,7 +59,8 @@ class Issuers:
         self.roster = self.federation.roster()
 
     async def paid(self) -> int:
-        return OPENING_CREDIT - await self.accounts.balance(GROUP)
+        account = records.decode_group((await self.store.get(records.GROUPS + GROUP)).value)
+        return account.drawn - account.returned
 
     @contextlib.asynccontextmanager
     async def one_more(self) -> AsyncIterator[None]:
