@@ -18,3 +18,7 @@
 Whoever sends only the cut words to the new agent still pays again. So does a caller of `serve`, which refuses the whole before the agent sees it.
 
 **Its expected failure** is in `tests/bugs/test_open_charges.py`. It shows the second charge after a kill.
+
+**No fix keeps the words secret.** This is a proof. The killed agent cannot know how much a later model will hold. So what it leaves must let the next agent recognise any start of the words, and no other text, since a token pays for no other question (D56). Whoever has that can read the words: they try each next byte, and keep the one that is recognised. That takes at most 256 tries a byte, where today's hash only tests a guess at the whole.
+
+To recognise only long starts does not help, since the first thousand bytes are often a program's known instructions. To compare only whole blocks would give one question's token to another that differs in its last few bytes, which ties the two together. So the asker has to show the whole once more, as today.

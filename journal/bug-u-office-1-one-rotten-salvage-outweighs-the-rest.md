@@ -20,3 +20,5 @@ A name or a small value gives way only to one that differs by a single bit, and 
 The tests are `test_sound_copies_outvote_the_furthest` and `test_older_copies_do_not_outvote_a_change`.
 
 **What remains,** as the first test's expected failure. One sound copy against one damaged one is a tie, and the furthest wins it. A name with several bad bits is not mended, nor is the key's number in a record's name. Only rows that check themselves would end that.
+
+**Looked at again for 0.7.0.** One sound copy and one damaged one are alike in all that a restore can see, unless a row carries its own check, which etcd's do not. Nothing was built. But a draw that is debited twice for this reason now [comes back](returning-unspent-credit.md) with its key's unspent credit.

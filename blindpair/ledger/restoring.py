@@ -69,6 +69,33 @@ class _Contents:
         # Release 0.4.0 did not note how many of the charges had been folded.
         self.values.setdefault(records.EXCESS, encode(excess_after(accounts) + accounts.charged))
         self.excess = read_audit(0, {records.EXCESS: self.values[records.EXCESS]}).excess
+        self._first_epoch = 0  # of those whose records are wanted
+        self._sums_below: dict[int, tuple[int, int, int]] = {}
+
+    def meets(self, other: "_Contents") -> int | None:
+        """An epoch such that, with all below it folded, the two would have the same totals.
+
+        A key takes no draw or charge for a month before its fold. So two ledgers that parted in
+        that month have the same under it, though only one of them may have folded it yet.
+        """
+        first = max(self.folded_below, other.folded_below)  # Its own fold may have begun.
+        return next((it for it in (first, first + 1) if self._below(it) == other._below(it)), None)
+
+    def _below(self, epoch: int) -> tuple[int, int, int]:
+        if epoch not in self._sums_below:
+            drawn, charged, paid = self.folded.drawn, self.folded.charged, self.folded.paid
+            kinds = (records.DRAWS, records.TOKENS)
+            old = (it for it in self.copy.items() if _is_below(it[0], epoch, kinds))
+            while values := dict(islice(old, _TOKENS_AT_ONCE)):
+                part = read_audit(0, values)
+                drawn += sum(draw.count for draw in part.draws)
+                charged, paid = charged + part.charged, paid + part.paid
+            self._sums_below[epoch] = drawn, charged, paid
+        return self._sums_below[epoch]
+
+    def leave_out_below(self, epoch: int) -> None:
+        self._first_epoch = epoch
+        self.values = {key: it for key, it in self.values.items() if not _is_below(key, epoch)}
 
     def spells_out(self, later: "_Contents") -> bool:
         """Whether this has all that the later ledger's totals stand for.
@@ -97,7 +124,12 @@ class _Contents:
         self.values[records.TOTALS] = encode(replace(saved, charged=other.folded.charged))
 
     def tokens(self) -> Iterator[tuple[str, bytes]]:
-        return (each for each in self.copy.items() if each[0].startswith(_MANY))
+        many = (each for each in self.copy.items() if each[0].startswith(_MANY))
+        return (each for each in many if not _is_below(each[0], self._first_epoch))
+
+
+def _is_below(key: str, epoch: int, kinds: tuple[str, ...] = records.BY_EPOCH) -> bool:
+    return key.startswith(kinds) and (found := epoch_of(key)) is not None and found < epoch
 
 
 class Restore:
@@ -114,25 +146,16 @@ class Restore:
             is_spelt_out = any(each.spells_out(copy) for each in found)
             return copy.has_accounts, not is_spelt_out, copy.extent, copy.name
 
-        *others, furthest = sorted(found, key=rank)
+        *others, furthest = _with_the_most_folded_last(sorted(found, key=rank))
         is_summary = not any(each.has_records or each.ledger for each in found)
         self._summary = furthest.summary if is_summary else b""
-        # Unless two copies have folded the same, a record in one may be in the other's totals.
-        self._alike = [
-            furthest,
-            *(it for it in others if it.folded == furthest.folded or furthest.spells_out(it)),
-        ]
+        self._alike = _mergeable(furthest, others)
         peers = (it for it in self._alike[1:] if it.has_accounts and it.ledger == furthest.ledger)
         values = outvoting.mended(furthest.values, [it.values for it in peers])
         for other in reversed(others):
             _add_transfers(values, other.values, records.GRANTS)
             if other in self._alike:
                 _add_transfers(values, other.values, records.DRAWS)
-            elif other.has_records and other.ledger != furthest.ledger:
-                raise BadInput(
-                    "those files are of two ledgers that have added up different records, so their "
-                    "draws and pay cannot be merged. Name the files of only one of them"
-                )
             if furthest.spells_out(other):
                 values[records.EXCESS] = encode(max(furthest.excess, other.excess))
             for key in (key for key in other.values if key.startswith(records.GROUPS)):
@@ -234,6 +257,37 @@ async def _write(store: Store, values: Mapping[str, bytes]) -> None:
     waiting = slices(values, _SLICE_BYTES)
     while some := list(islice(waiting, _SLICES_AT_ONCE)):
         await asyncio.gather(*(store.transact(partial(body, keys)) for keys in some))
+
+
+def _mergeable(furthest: _Contents, others: Sequence[_Contents]) -> list[_Contents]:
+    """The furthest, and the copies whose draws and records can be added to it.
+
+    Unless two copies have folded the same, a record in one may be in the other's totals.
+    """
+    found = [furthest]
+    for other in others:
+        if other.folded == furthest.folded or furthest.spells_out(other):
+            found.append(other)
+        elif other.has_records and other.ledger != furthest.ledger:
+            if (epoch := furthest.meets(other)) is None:
+                raise BadInput(
+                    "those files are of two ledgers that have added up different records, so their "
+                    "draws and pay cannot be merged. Name the files of only one of them"
+                )
+            other.leave_out_below(epoch)
+            found.append(other)
+    return found
+
+
+def _with_the_most_folded_last(ranked: list[_Contents]) -> list[_Contents]:
+    """In place of the furthest, if it is of another ledger and they can be merged. Its groups may
+    have drawn what its fold returned, for which the furthest's balances have no room."""
+    furthest = ranked[-1]
+    ahead = [it for it in ranked if it.ledger != furthest.ledger and it.has_accounts]
+    for other in reversed([it for it in ahead if it.folded.drawn > furthest.folded.drawn]):
+        if not furthest.spells_out(other) and furthest.meets(other) is not None:
+            return [*(it for it in ranked if it is not other), other]
+    return ranked
 
 
 def _mend_counts(copies: Sequence[_Contents]) -> None:

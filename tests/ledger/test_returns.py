@@ -20,7 +20,7 @@ from blindpair.ledger.folding import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
-from blindpair_lab.bench.books import Book
+from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter
 from tests.support.paper_store import PaperStore
@@ -165,6 +165,38 @@ async def test_a_late_salvages_draws_come_back_though_their_key_was_folded_witho
     await retire(later := await used(await restored(common), 1, (9,), 0), 1)
     merged = await restored(await copy_of(later), lost, floor=1)
     assert returns_in(await retire(merged, 1)) == (0, 3)
+
+
+@pytest.mark.parametrize("is_lost_further", [False, True])
+@pytest.mark.parametrize("has_lost_folded", [False, True])
+async def test_a_late_salvage_is_merged_though_one_ledger_has_folded_a_retired_key(
+    is_lost_further, has_lost_folded
+):
+    """Each has draws and charges of its own under the next key."""
+    lost = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 2)
+    await Accounts(lost).raise_floor(1)
+    later = await restored(common := await copy_of(lost))
+    await used(lost, 1, (0, 24 if is_lost_further else 4), 3)
+    await used(later, 1, (4 if is_lost_further else 24,), 6)
+    is_cut = True
+    while is_cut:
+        is_cut = await cut_short(
+            folder := lost if has_lost_folded else later, 1, fold_retired_epoch(folder)
+        )
+        merged = await restored(common, await copy_of(lost), await copy_of(later), floor=1)
+        audit = await retire(merged, 1)
+        assert (audit.drawn, audit.charged, audit.paid) == (84, 31, 31 * LENGTH)
+        assert (returns_in(audit), audit.unspent, audit.violations()) == ((15, 5), 33, [])
+
+
+async def test_so_are_draws_that_only_the_smaller_ledgers_return_could_pay_for():
+    lost = await used(PaperStore(), 0, (GRANT, 0), 1)
+    later = await restored(await copy_of(lost), floor=1)
+    await used(lost, 1, (0, 500), 0)
+    await retire(later, 1)
+    await used(later, 1, (7,), 0)
+    audit = await retire(await restored(await copy_of(lost), await copy_of(later), floor=1), 1)
+    assert (audit.groups["alder"], audit.unspent) == (Group(GRANT, GRANT + 7, GRANT - 1), 507)
 
 
 async def test_tokens_that_a_lost_return_paid_for_are_not_called_minted():
