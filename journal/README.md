@@ -159,7 +159,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 107 | 4 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 3 | 2 | 60 |
+| Of 0.5.0 | 237 | 173 | 3 | 2 | 59 |
 
 ### Wrong answers, and who can read
 
@@ -569,7 +569,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-1, T-answers-5](bug-t-record-1-a-long-question-on-small-machines.md): a question of over about 1,150 bytes is charged and never answered if each of its committees has a member that lends under 400 MB. Fixed.
 - [T-record-2](bug-t-record-2-a-restore-paid-twice.md): a restore charged one question twice, and paid twice for it. Fixed.
 - [T-record-3](bug-t-record-3-a-restore-debited-twice.md): a restore debited one draw twice. Fixed.
-- [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Not reached.*
+- [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Unfixable:* for cut words after a kill. *Not reached:* at `serve`.
 - [T-record-5](bug-t-record-5-admission-ignores-lines.md): admission ignores volunteers' upload limits, so on slow lines a long answer is accepted and then runs out of time. Fixed.
 - [T-record-6, K-30](bug-t-record-6-forgers-keep-their-work.md): forgers that only a person's device catches keep getting work. **Open.** *Tried and failed.*
 - [T-record-7](bug-t-record-7-pay-is-taken-back.md): a later ticket takes back an earlier committee's pay: after a change of model, or at a changed client's wish. Fixed.
@@ -651,7 +651,7 @@ The decisions, reviews and runs that go with them:
 - [U-record-1](bug-u-record-1-fast-clocks-void-tokens.md): half a minute of fast clocks at three registries voids paid tokens for good. Fixed.
 - [U-record-2](bug-u-record-2-an-unheard-charge-at-a-retirement.md): a charge that its client has not heard of is made again when its key is retired. Fixed.
 - [U-record-3](bug-u-record-3-a-whole-answer-is-not-fetched.md): an accepted ask fails while its whole answer lies at the gateway. **Open.** *Not reached.*
-- [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. **Partly fixed.** *Not reached.*
+- [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. Fixed.
 - [U-restores-1](bug-u-restores-1-a-late-salvage-drops-live-pay.md): a late salvage drops the live ledger's draws and pay. Fixed, but for a gap. *Not reached.*
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.

@@ -18,3 +18,9 @@ To open them all would let one slow gate hand out every token's sixteen. To have
 **Test.** `test_tickets_open_though_one_servers_clock_was_fast_at_the_charge`, which was expected to fail.
 
 **Its expected failure** is in `tests/bugs/test_open_asks.py`.
+
+**Fixed in 0.7.0.** The witnesses come too late, but a gate can ask the others for the time beforehand. It does so once a minute, and at once if its clock has been set. Unless a majority agree with it, it goes by the middle clock (`ledger/replica/clock.py`). So no single server's clock can date a charge, or open a ticket.
+
+Two other ways were weighed on paper. A gate that refused to serve when outvoted would stop all charges while two replicas are down and a third has a wrong clock. To let a later ticket correct a future date would mend only half of this bug, and would let a slow server backdate other gateways' charges.
+
+**Test.** `tests/ledger/test_clock.py` has real replicas, one of them two hours fast. It replaces the expected failure, which handed the rule a false date that no gate now takes. A charge that 0.6.0 misdated still waits for its date.

@@ -137,6 +137,7 @@ class Replica(Services):
         self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
         self.testify = self._channel.unary_unary(f"/{GATE_SERVICE}/Testify")
         self.syncs = self._channel.unary_unary(f"/{GATE_SERVICE}/Syncs")
+        self.time = self._channel.unary_unary(f"/{GATE_SERVICE}/Time")
         self.old_records = self._channel.unary_unary(f"/{GATE_SERVICE}/OldRecords")
 
 

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from blindpair.client.session import Route
 from blindpair.client.shortlist import Shortlist
-from blindpair.protocol import tickets
 from blindpair.protocol.assignment import MAX_COMMITTEES
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.needs import memory_kb
@@ -15,8 +14,7 @@ from tests.gateway.test_partial_cuts import cut_off
 from tests.gateway.test_what_a_job_needs import MIDDLING, means
 from tests.support.known_bugs import known_bug
 from tests.support.mishaps import restart
-from tests.support.rehearsal import Rehearsal, issuer_key, midway
-from tests.support.tokens import mint
+from tests.support.rehearsal import Rehearsal, midway
 
 
 @known_bug("N-check-11", "did not finish within")
@@ -60,18 +58,6 @@ def test_one_groups_flood_leaves_room_for_anothers_ask():
     world.run_until(lambda: person.request.is_over)
     assert not person.is_refused, f"the other group's only ask is refused: {person.request.error}"
     assert person.is_answered
-
-
-@known_bug("U-record-4", r"ticket 7 has not opened")
-def test_every_ticket_opens_in_time_though_a_clock_was_fast_at_the_charge():
-    credit, now_s, record = mint(issuer_key()), 10**9, None
-    members = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
-    for number, after_s in enumerate(tickets.OPENS_AFTER_S):
-        ticket = tickets.Ticket.signed(credit.holder, number, 300, members)
-        entry = tickets.Entry(ticket, bytes(tickets.NONCE_BYTES))
-        use = tickets.Use(credit.token, credit.holder.public, entry)
-        record = tickets.enter(record, use, now_s + (after_s if number else 7200))
-        assert isinstance(record, tickets.Record), f"ticket {number} has not opened"
 
 
 @known_bug("K-35", "needless failure: .* had a way for", is_race=True)

@@ -34,6 +34,7 @@ from blindpair.ledger.connection import (
 from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
 from blindpair.ledger.membership import Membership, decode_proof
 from blindpair.ledger.payroll import Payroll
+from blindpair.ledger.replica.clock import Clock, tell_time
 from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.replica.etcd import quota_bytes
@@ -116,7 +117,7 @@ async def guarding(
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
     shares = Shares(quota_bytes(), len(settings.replicas))
     witnesses = Witnesses(etcd, others, standing.doubt)
-    gate = _Gate(etcd, membership, shares, standing, witnesses, payroll)
+    gate = _Gate(etcd, membership, shares, standing, witnesses, payroll, Clock(others))
     server = grpc.aio.server(options=_SERVER_OPTIONS)
     server.add_generic_rpc_handlers(gate.handlers(Sealer(credentials), Disk(settings.folder)))
     try:
@@ -151,7 +152,9 @@ class _Gate:
         standing: Standing,
         witnesses: Witnesses,
         payroll: Payroll,
+        clock: Clock,
     ) -> None:
+        self._clock = clock
         self._etcd, self._membership, self._payroll = etcd, membership, payroll
         self._standing, self._witnesses = standing, witnesses
         propose = partial(call_once, etcd.unary_unary("/etcdserverpb.KV/Txn"))
@@ -173,6 +176,7 @@ class _Gate:
             "Amend": self._amend,
             "Testify": partial(self._tell_replica, self._testify),
             "Syncs": partial(self._tell_replica, partial(syncs_of, disk)),
+            "Time": partial(self._tell_replica, tell_time),
             "OldRecords": partial(self._tell_replica, partial(old_records_of, disk)),
         }
         services[GATE_SERVICE] = {
@@ -266,7 +270,8 @@ class _Gate:
                 self._note_refusal(holder, str(Full()))
                 await context.abort(FULL)
             if parts:
-                for complaint in await vet(request, parts, self._token_keys, time.time()):
+                now_s = await self._clock.now_s() if holder.role == "gateway" else time.time()
+                for complaint in await vet(request, parts, self._token_keys, now_s):
                     self._note_refusal(holder, complaint)
                 await self._payroll.open_for(parts)
             send: Any = partial(call_once, upstream)
