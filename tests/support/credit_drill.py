@@ -55,7 +55,7 @@ class CreditDrill(Drill):
         self._counts, self._folded_below = Counter[str](), 0
         self._answers = {}
 
-    def run(self) -> dict[str, object]:
+    def run(self) -> None:
         self._found()
         with ThreadPoolExecutor(1 + len(_KINDS)) as pool:
             jobs = [pool.submit(self._watch), *(pool.submit(self._live, it) for it in _KINDS)]
@@ -74,7 +74,7 @@ class CreditDrill(Drill):
                 each.result()
         for member in _KINDS:
             self._stop(member)
-        return self._figures()
+        sys.stdout.write(json.dumps(self._figures(), indent=2) + "\n")
 
     def _found(self) -> None:
         apart = self._apart
@@ -102,7 +102,7 @@ class CreditDrill(Drill):
             if is_in or not self._sign_in(kind, self._codes[kind]):
                 getattr(self, f"_{kind}")(random)
 
-    def _steady(self, _: Random) -> None:
+    def _steady(self, _random: Random) -> None:
         self._ask("steady")
 
     def _killed(self, random: Random) -> None:
@@ -113,7 +113,7 @@ class CreditDrill(Drill):
         if fate == 2:
             shutil.rmtree(self._root / "killed")
 
-    def _copied(self, _: Random) -> None:
+    def _copied(self, _random: Random) -> None:
         wallet = self._root / "copied/wallet"
         self._ask("copied")
         backup = wallet.read_bytes()
@@ -152,10 +152,10 @@ class CreditDrill(Drill):
     def _ask(self, member: str, harm=None, after_s: float = 0) -> None:
         question = f"Question {next(_NUMBERS)}?"
         words = ("ask", "--dir", member, "--now", "--seed=1", f"--max-tokens={_TOKENS}", question)
-        pipes = dict.fromkeys(("stdout", "stderr"), subprocess.PIPE)
+        pipe, null = subprocess.PIPE, subprocess.DEVNULL
         self._counts["questions"] += 1
         with subprocess.Popen(
-            [*COMMAND, *words], cwd=self._root, stdin=subprocess.DEVNULL, text=True, **pipes
+            [*COMMAND, *words], cwd=self._root, stdin=null, stdout=pipe, stderr=null, text=True
         ) as asking:
             while harm and asking.poll() is None and not processes_of(self._root / member):
                 time.sleep(0.1)
@@ -252,8 +252,7 @@ def main() -> None:
     os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
     signal.signal(signal.SIGINT, signal.default_int_handler)  # or a background job ignores it
     with contextlib.closing(Apart(options.folder.absolute())) as apart:
-        figures = CreditDrill(apart, options.key_s).run()
-    sys.stdout.write(json.dumps(figures, indent=2) + "\n")
+        CreditDrill(apart, options.key_s).run()
 
 
 if __name__ == "__main__":

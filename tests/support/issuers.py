@@ -59,7 +59,8 @@ class Issuers:
         self.roster = self.federation.roster()
 
     async def paid(self) -> int:
-        account = records.decode_group((await self.store.get(records.GROUPS + GROUP)).value)
+        assert (entry := await self.store.get(records.GROUPS + GROUP))
+        account = records.decode_group(entry.value)
         return account.drawn - account.returned
 
     @contextlib.asynccontextmanager
