@@ -48,6 +48,27 @@ The parts then add up exactly, and each is within one credit. A further draw rai
 - I took a restore's `excess` to be unaffected. But the lost ledger may have folded a key after the backup, and the groups may have drawn what came back. Honest issuers would then have been accused. It now also allows for what was unspent under the retired keys.
 - A restore could already put another copy's draws under a key that the furthest had folded while it was empty. They stayed for good, which did no harm until they had credit to return.
 
+## The record
+
+`python -m tests.support.credit_drill FOLDER` founds a federation of real processes whose key changes every 90 s, and gives five groups 1,000 credits each. One run took 486 s on six busy cores, and passed at the first try. The ledger was backed up before the first fold, lost after it, and restored from that backup and two salvages.
+
+Of 167 questions, 98 were answered. 30 agents were killed, 24 could write nothing, 24 wallets were put back from a copy, and 19 pages were closed in Chromium. The drill noted every draw and charge while the ledger held it, and the sums below come from those notes.
+
+| Key | 0 | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| Drawn | 105 | 184 | 78 | 123 | 151 |
+| Charged | 32 | 35 | 12 | 23 | 9 |
+| Returned | 73 | 149 | 66 | not yet folded | not yet folded |
+
+**5,000 granted = 4,647 in balances + 111 charged + 242 drawn and uncharged under keys 3 and 4.** Nothing was unpaid. Without the returns, 288 credits would have gone. Only 77 tokens were still in wallets, so most of the 242 also wait for their fold.
+
+| Group | Steady | Killed agents | Copied wallets | Full disks | Closed pages |
+|---|---|---|---|---|---|
+| Drawn | 84 | 64 | 410 | 64 | 19 |
+| Returned | 33 | 39 | 172 | 33 | 11 |
+
+The 13 charges without an answer are questions that were given up after their charge, such as by `stop` (N-credit-3). A full disk was a limit of 0 on the size of the agent's files, and no real file system. The drill runs no cover.
+
 ## What remains
 
 The credit comes back 60 to 90 days after the draw, since a key's records wait for their last tickets. Until then a small group lacks it.

@@ -59,7 +59,8 @@ class Issuers:
         self.roster = self.federation.roster()
 
     async def paid(self) -> int:
-        assert (entry := await self.store.get(records.GROUPS + GROUP))
+        entry = await self.store.get(records.GROUPS + GROUP)
+        assert entry
         account = records.decode_group(entry.value)
         return account.drawn - account.returned
 
