@@ -11,6 +11,7 @@ from pathlib import Path
 from blindpair.base.errors import BlindpairError
 
 _DAMAGE = {sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_CONSTRAINT}
+_UNREADABLE = {sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS}  # The second is for EIO.
 _BAD_HEADER = {sqlite3.SQLITE_ERROR, sqlite3.SQLITE_READONLY}  # Later, these would be our own bugs.
 
 
@@ -32,7 +33,8 @@ def open_database(path: Path | str, schema: str, settings: str = "") -> sqlite3.
             model.executescript(schema)
             if _schema_of(database) != _schema_of(model):
                 raise Damaged("a database does not have its tables")
-        database.executescript("begin immediate; commit;")  # Its header may forbid writing.
+        with contextlib.suppress(OSError), verdicts(_BAD_HEADER):  # A full disk is no damage.
+            database.execute("pragma user_version = 0")  # Its header may forbid writing.
         on_failure.pop_all()
     return database
 
@@ -46,7 +48,7 @@ def verdicts(also: Collection[int] = ()) -> Iterator[None]:
         raise Damaged("a database does not have its tables") from None
     except sqlite3.DatabaseError as error:
         code = getattr(error, "sqlite_errorcode", 0)
-        is_damage = code == sqlite3.SQLITE_IOERR_READ or code & 0xFF in {*_DAMAGE, *also}
+        is_damage = code in _UNREADABLE or code & 0xFF in {*_DAMAGE, *also}
         raise (Damaged if is_damage else OSError)(f"SQLite says: {error}") from None
 
 
