@@ -52,7 +52,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 ## Hiding the asker
 
-- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group.
+- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group, and [drawing less when little is left](drawing-less-when-little-is-left.md).
 - [The cost of a poll](cost-of-a-beat.md), and [the pace of polls](pace-of-beats.md).
 - [What the linking attacker found](what-the-attacker-found.md), and [larger anonymity sets](larger-crowds.md) through fewer gateways.
 - [Linking at the peak](linking-at-the-peak.md): a fault in our own instrument, and how large a batch must be.
@@ -63,6 +63,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
 - [`serve`, for real programs](serve.md): keep-alives that leave errors as errors, and what four libraries made of them.
+- [One pause for every question](one-pause-for-every-question.md): why it cannot be a batch, and three sessions for `serve`.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
@@ -105,7 +106,9 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## The ledger and the federation
 
 - [Amendments](amendments.md): a chain of roots that the groups sign, in force only with a roster.
+- [The agreement](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
+- [The books](the-books.md): the ledger's rules as a function of blocks, and what the switch from etcd must still do.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).
@@ -161,8 +164,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 3 | 2 | 60 |
+| New | 132 | 107 | 4 | 4 | 17 |
+| Of 0.5.0 | 237 | 175 | 3 | 2 | 57 |
 
 ### Wrong answers, and who can read
 
@@ -215,7 +218,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. Fixed.
-- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* each seat's own books, and signed draws for cover.
+- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* the switch to each seat's own books.
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.** *Tried and failed.*
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
@@ -406,7 +409,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-14](bug-n-clients-14-an-abort-at-the-exit.md): `ask -` once aborted as it refused a paste. Fixed, but for a gap. *Not reached.*
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
 - [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed, but for a gap. *Unfixable.*
-- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
+- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed.
 - [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md): the lab still lost a cheater's lie. Fixed.
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 
@@ -417,7 +420,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 The decisions, reviews and runs that go with them:
 
 - [A line for each question](a-line-for-each-question.md)
-- [One question at a time](one-question-at-a-time.md)
+- [One question at a time](one-question-at-a-time.md). **Overturned** in part by [one pause for every question](one-pause-for-every-question.md).
 - [A question that outlives its agent](a-question-that-outlives-its-agent.md)
 - [A restore merges what survives](a-restore-merges-what-survives.md)
 - [A review of the changed tests](a-review-of-the-changed-tests.md)
@@ -572,7 +575,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-1, T-answers-5](bug-t-record-1-a-long-question-on-small-machines.md): a question of over about 1,150 bytes is charged and never answered if each of its committees has a member that lends under 400 MB. Fixed.
 - [T-record-2](bug-t-record-2-a-restore-paid-twice.md): a restore charged one question twice, and paid twice for it. Fixed.
 - [T-record-3](bug-t-record-3-a-restore-debited-twice.md): a restore debited one draw twice. Fixed.
-- [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Not reached.*
+- [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Unfixable:* for cut words after a kill. *Not reached:* at `serve`.
 - [T-record-5](bug-t-record-5-admission-ignores-lines.md): admission ignores volunteers' upload limits, so on slow lines a long answer is accepted and then runs out of time. Fixed.
 - [T-record-6, K-30](bug-t-record-6-forgers-keep-their-work.md): forgers that only a person's device catches keep getting work. **Open.** *Tried and failed.*
 - [T-record-7](bug-t-record-7-pay-is-taken-back.md): a later ticket takes back an earlier committee's pay: after a change of model, or at a changed client's wish. Fixed.
@@ -634,7 +637,7 @@ The decisions, reviews and runs that go with them:
 - [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed, but for a gap. *Not reached.*
 - [U-office-2](bug-u-office-2-a-wiped-replica-salvages-an-older-ledger.md): a wiped replica salvages the ledger before last, and so undoes a restore. Fixed.
 - [U-office-3](bug-u-office-3-a-second-write-off-takes-back-the-first.md): a second write-off takes back the first. Fixed.
-- [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed, but for a gap. *Not reached.*
+- [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed.
 - [U-office-5](bug-u-office-5-a-stolen-machine-key-serves-again.md): a stolen machine's keys serve again under the new name. Fixed.
 - [U-office-6](bug-u-office-6-a-refused-join-replaces-the-credential.md): a `join` that is refused has replaced the running machine's credential. Fixed.
 - [U-office-7](bug-u-office-7-a-frozen-volunteer-is-called-well.md): `status` says that a frozen volunteer is serving. Fixed.
@@ -654,7 +657,7 @@ The decisions, reviews and runs that go with them:
 - [U-record-1](bug-u-record-1-fast-clocks-void-tokens.md): half a minute of fast clocks at three registries voids paid tokens for good. Fixed.
 - [U-record-2](bug-u-record-2-an-unheard-charge-at-a-retirement.md): a charge that its client has not heard of is made again when its key is retired. Fixed.
 - [U-record-3](bug-u-record-3-a-whole-answer-is-not-fetched.md): an accepted ask fails while its whole answer lies at the gateway. **Open.** *Not reached.*
-- [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. **Partly fixed.** *Not reached.*
+- [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. Fixed.
 - [U-restores-1](bug-u-restores-1-a-late-salvage-drops-live-pay.md): a late salvage drops the live ledger's draws and pay. Fixed, but for a gap. *Not reached.*
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.
@@ -678,7 +681,7 @@ The decisions, reviews and runs that go with them:
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed, but for a gap. *Not reached.*
 - [U-desks-1](bug-u-desks-1-on-show-after-a-sleep.md): a question was on show after a sleep. Fixed.
-- [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. **Open.** *Not reached.*
+- [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. Fixed.
 - [U-turns-4](bug-u-turns-4-a-credit-lapses-in-the-queue.md): an inherited question lost its credit in a long queue. Fixed.
 - [U-receipts-1](bug-u-receipts-1-a-thief-stops-a-second-try.md): a second try fails while a thief spends the same token. **Open.** *Not reached.*
 - [U-receipts-2](bug-u-receipts-2-a-write-that-the-keyring-refused.md): a write that the keyring refused leaves the next agent behind. **Partly fixed.** *Not reached.*
