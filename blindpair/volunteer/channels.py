@@ -15,6 +15,7 @@ from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol.committee_messages import SILENCE_S, Ping, Pong
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
@@ -80,6 +81,14 @@ def partner_in(roster: Roster, key: bytes) -> Channel | None:
     if partner := roster.partner(key):
         return Channel(Peer.HOST_B if (key, partner) in roster.pairs else Peer.HOST_A, partner)
     return None
+
+
+def standing_channels(directory: Directory, key: bytes) -> Iterator[Channel]:
+    """Every gateway, and our partner of every epoch whose requests may still come."""
+    for roster in directory.rosters.values():
+        yield from (Channel(Peer.GATEWAY, gateway.key) for gateway in roster.listed(Role.GATEWAY))
+        if partner := partner_in(roster, key):
+            yield partner
 
 
 @dataclass(frozen=True, repr=False)

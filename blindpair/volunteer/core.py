@@ -20,7 +20,6 @@ from blindpair.protocol.committee_messages import (
     Stop,
     Want,
 )
-from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
@@ -36,7 +35,7 @@ from blindpair.volunteer.channels import (
     Request,
     Watch,
     forwarder_of,
-    partner_in,
+    standing_channels,
 )
 from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.dealer import Dealing, Order
@@ -140,7 +139,7 @@ class Volunteer:
         return standing.union(self._dealing.summoners, self._complaints.awaited, *in_use)
 
     def read_directory(self) -> None:
-        self._standing = set(_standing_channels(self._directory, self._own.signer.public))
+        self._standing = set(standing_channels(self._directory, self._own.signer.public))
         self._advertiser.read_directory()
         self._disputes.read_directory()
 
@@ -383,14 +382,5 @@ def _is_lawful(directory: Directory, terms: Terms) -> bool:
         check_committee(roster, terms.committee)
     except PeerFault:
         return False
-    members = terms.committee.members
-    is_fed = roster.topology.can_feed(members, directory.newest)
+    is_fed = roster.topology.can_feed(members := terms.committee.members, directory.newest)
     return is_fed and not any(directory.verdict_on(roster[key]) for key in members)
-
-
-def _standing_channels(directory: Directory, key: bytes) -> Iterator[Channel]:
-    """Every gateway, and our partner of every epoch whose requests may still come."""
-    for roster in directory.rosters.values():
-        yield from (Channel(Peer.GATEWAY, gateway.key) for gateway in roster.listed(Role.GATEWAY))
-        if partner := partner_in(roster, key):
-            yield partner
