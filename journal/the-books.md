@@ -62,4 +62,5 @@ So 1,000 charges a second take 0.3 of a core at each seat, and the books alone c
 ## Tests
 
 `tests/ledger/books/`. Seats that restart, reload from checkpoints and run under other hash seeds give the same replies and the same checkpoint. The books equal a plain model, also at earlier revisions. Flipped bits are noticed or harmless, and changed calls raise nothing.
+Of 16 faults planted by editing one line each, the first tests missed eight, among them a comparison of values that always held. Each now has a test.
 The gate's tests of the rights and the vetting now go through the same code as the books.

@@ -62,6 +62,47 @@ async def test_two_writes_of_one_key_in_one_block_have_two_versions(ledger):
     assert (await registry.store.get(AGENDA)).value == b"second"
 
 
+def test_a_write_that_misstates_the_old_value_fails(ledger):
+    """All the rules of the accounts rest on that."""
+    registry = ledger.registry
+    registry.ask(put(VOTE, b"true"))
+    (row,) = registry.ask(Batch([Part(reads=[VOTE])])).parts[0].rows
+    for stored in (bytes(8) + b"false", row.stored):
+        part = Part({VOTE: row.version}, {VOTE: stored}, writes={VOTE: bytes(9)})
+        assert registry.ask(Batch([part])).parts == [Outcome(stored == row.stored)]
+
+
+def test_not_even_a_replica_may_ask_for_a_huge_reply_or_name_countless_keys(ledger):
+    huge, many = Part(reads=[AGENDA]), Part(reads=[f"{at}" for at in range(2048)])
+    assert "read too much" in ledger.replica.ask(Batch([huge] * 100)).detail
+    assert "too many keys" in ledger.replica.ask(Batch([many] * 33)).detail
+
+
+async def test_a_listing_of_large_values_comes_in_several_pages(ledger):
+    keys = [f"{layout.AGENDAS}registry:{at}" for at in range(5)]
+    for key in keys:
+        await ledger.registry.store.put(key, bytes(2_000_000))
+    assert len(ledger.office.ask(Listing(*span_of(layout.AGENDAS))).rows) == 3
+    assert list(await ledger.office.store.list(layout.AGENDAS)) == keys
+
+
+async def test_a_watch_from_before_the_past_that_is_kept_is_told_to_look(ledger):
+    await ledger.registry.store.put(VOTE, b"")
+    after = ledger.head.revision
+    ledger.apply()
+    assert not await ledger.registry.store.watch(after, [VOTE])
+    ledger.wait(PAST_S + 1)
+    assert await ledger.registry.store.watch(after, [VOTE])
+
+
+async def test_the_larger_the_books_the_longer_a_wanted_checkpoint_waits(ledger):
+    await ledger.office.store.put("ballast", bytes(4_500_000))
+    ledger.registry.ask(WantCheckpoint())
+    for after_s, is_due in ((2, False), (1, True)):
+        ledger.now_s += after_s
+        assert ledger.apply().is_checkpoint_due == is_due
+
+
 async def test_a_replayed_call_does_nothing_and_is_told_what_it_did(ledger):
     registry = ledger.registry
     await registry.store.put(VOTE, b"")

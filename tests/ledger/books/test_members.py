@@ -84,6 +84,8 @@ def test_an_amendment_needs_its_signatures_and_an_old_one_changes_nothing(ledger
     assert isinstance(ask(Amend(Proof(amended(ledger.config, [*signers][:2])[1], None))), Refusal)
     second, old = amended(ledger.config, signers)
     third, new = amended(second, signers, old)
+    unsigned = roster_of(ledger, third, new, signer="gateway").certificate
+    assert isinstance(ask(Amend(Proof(new, unsigned))), Refusal)
     for config, chain in ((third, new), (second, old)):
         certificate = roster_of(ledger, config, chain).certificate
         assert ask(Amend(Proof(chain, certificate))) == Versions(3, 3)
@@ -159,6 +161,17 @@ async def test_a_retired_key_is_folded_in_slices_when_its_tickets_have_had_their
     assert (audit.folded.folded_below, audit.draws) == (1, [])
     assert audit.payouts == dict.fromkeys(MEMBERS[:3], 250 * LENGTH)
     assert audit.unlisted == 250 * LENGTH
+
+
+async def test_a_restored_record_that_is_dated_years_ahead_hides_no_young_one(ledger):
+    await charged(ledger, 1)
+    book, rules = issued(), ledger.config.rules
+    record = encode(book.record(charged_at_s=2**32 - 1))
+    await ledger.office.store.put(records.token_key(book.id), record)
+    await ledger.publish(1)
+    for wait_s, left in ((rules.deadline_s, 2), (rules.token_key_s, 0)):
+        ledger.wait(wait_s)
+        assert len((await take_audit(ledger.office.store)).tokens) == left
 
 
 async def test_a_floor_that_rises_by_billions_takes_few_blocks(ledger):
