@@ -52,7 +52,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 ## Hiding the asker
 
-- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group.
+- [Drawing tokens](drawing-tokens.md): paid once, and never lost. [Returning unspent credit](returning-unspent-credit.md), exactly in total and by average for each group, and [drawing less when little is left](drawing-less-when-little-is-left.md).
 - [The cost of a poll](cost-of-a-beat.md), and [the pace of polls](pace-of-beats.md).
 - [What the linking attacker found](what-the-attacker-found.md), and [larger anonymity sets](larger-crowds.md) through fewer gateways.
 - [Linking at the peak](linking-at-the-peak.md): a fault in our own instrument, and how large a batch must be.
@@ -162,8 +162,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 174 | 3 | 2 | 58 |
+| New | 132 | 107 | 4 | 4 | 17 |
+| Of 0.5.0 | 237 | 175 | 3 | 2 | 57 |
 
 ### Wrong answers, and who can read
 
@@ -407,7 +407,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-14](bug-n-clients-14-an-abort-at-the-exit.md): `ask -` once aborted as it refused a paste. Fixed, but for a gap. *Not reached.*
 - [N-tickets-2](bug-n-tickets-2-a-receipts-turn.md): a relay could mark a token by having its ticket signed twice. Fixed.
 - [N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md): a retry with no seed that came before its hang-up paid again. Fixed, but for a gap. *Unfixable.*
-- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed, but for a gap. *Unfixable.*
+- [N-tickets-3](bug-n-tickets-3-kept-asks-prolong-a-booking.md): a relay could have a ticket charged 45 s after its asker had left. Fixed.
 - [N-trial-1](bug-n-trial-1-a-lie-that-was-moved.md): the lab still lost a cheater's lie. Fixed.
 - [N-offers-1](bug-n-offers-1-accepted-before-the-pace-is-heard.md): an ask can be accepted just before the gateway hears that its hosts are too slow. **Open.** *Not reached.*
 
@@ -573,7 +573,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-1, T-answers-5](bug-t-record-1-a-long-question-on-small-machines.md): a question of over about 1,150 bytes is charged and never answered if each of its committees has a member that lends under 400 MB. Fixed.
 - [T-record-2](bug-t-record-2-a-restore-paid-twice.md): a restore charged one question twice, and paid twice for it. Fixed.
 - [T-record-3](bug-t-record-3-a-restore-debited-twice.md): a restore debited one draw twice. Fixed.
-- [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Not reached.*
+- [T-record-4](bug-t-record-4-a-new-model-charged-twice.md): after a change of model, the same request was charged again, or refused. Fixed, but for a gap. *Unfixable:* for cut words after a kill. *Not reached:* at `serve`.
 - [T-record-5](bug-t-record-5-admission-ignores-lines.md): admission ignores volunteers' upload limits, so on slow lines a long answer is accepted and then runs out of time. Fixed.
 - [T-record-6, K-30](bug-t-record-6-forgers-keep-their-work.md): forgers that only a person's device catches keep getting work. **Open.** *Tried and failed.*
 - [T-record-7](bug-t-record-7-pay-is-taken-back.md): a later ticket takes back an earlier committee's pay: after a change of model, or at a changed client's wish. Fixed.
@@ -655,7 +655,7 @@ The decisions, reviews and runs that go with them:
 - [U-record-1](bug-u-record-1-fast-clocks-void-tokens.md): half a minute of fast clocks at three registries voids paid tokens for good. Fixed.
 - [U-record-2](bug-u-record-2-an-unheard-charge-at-a-retirement.md): a charge that its client has not heard of is made again when its key is retired. Fixed.
 - [U-record-3](bug-u-record-3-a-whole-answer-is-not-fetched.md): an accepted ask fails while its whole answer lies at the gateway. **Open.** *Not reached.*
-- [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. **Partly fixed.** *Not reached.*
+- [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. Fixed.
 - [U-restores-1](bug-u-restores-1-a-late-salvage-drops-live-pay.md): a late salvage drops the live ledger's draws and pay. Fixed, but for a gap. *Not reached.*
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.
