@@ -68,20 +68,30 @@ The model corrected us once. We had claimed that a seat never catches up without
 
 So it stops when one of those speaks. A seat stops for good when it sees a quorum's precommits for a rival of one of its blocks, or for a block that follows a rival, or a caller's proof of a rival. A caller's proof that comes before the rival keeps the seat from voting for one. At first a seat compared only its last block. The two holders would then have stopped, while the five that had lost the write went on. Now it compares any block that its process has at hand.
 
+900 seeds of `three_bad_disks` aim at that moment. In none did the ledger go on once the late seats and the caller had spoken against it.
+
+| Disks | Nothing lost | The late seats stopped it | Only a caller could |
+|---|---|---|---|
+| One rewound, two empty | 300 | 0 | 0 |
+| Two rewound, one empty | 86 | 174 | 40 |
+| Three rewound | 71 | 177 | 52 |
+
+A fork that is older than the blocks at hand goes unnoticed, and so does one that a seat jumps over with a checkpoint.
+
 A ledger of three seats has a quorum of three, so every disk has every write. With two bad disks it waits for the third, and loses nothing (K-6). If both are empty it waits for a restore.
 
 ## The schedules
 
 `tests/support/agreement/` runs the real class under a seeded clock, links and disks. A hash stands in for Ed25519, except in `test_messages.py`. The liars hear everything at once, and sign with each other's keys. The checker counts them into every quorum, so it reports two blocks that *could* be decided, and reads that *could* be stale.
 
-| Schedule | What happens |
-|---|---|
-| `storm` | Delay, loss, copies, narrow links, partitions, pauses, slow disks, crashes between any two effects, total stops, old and empty disks, old packets replayed, and changes of seats, with no, one or two liars |
-| `duel` | Liars equivocate, forge, replay and flood. Crashes, cuts and bad disks strike at the moment of signing |
-| `stall` | Two liars try to stop a sound network |
-| `amnesia` | Two seats miss some writes, then holders' disks go bad and the other holders are late |
+| Schedule | What happens | Seeds | Blocks | Crashes |
+|---|---|---|---|---|
+| `storm` | Delay, loss, copies, narrow links, partitions, pauses, slow disks, crashes between any two effects, total stops, old and empty disks, old packets replayed, and changes of seats, with no, one or two liars | 1,500 | 57,233 | 38,980 |
+| `duel` | Liars equivocate, forge, replay and flood. Crashes, cuts and bad disks strike at the moment of signing | 1,500 | 20,849 | 35,613 |
+| `stall` | Two liars try to stop a sound network | 400 | 4,976 | 0 |
+| `amnesia` | Two seats miss some writes, then holders' disks go bad and the other holders are late | 1,500 | 11,427 | 6,213 |
 
-Two kinds of alarm were the schedules' own fault. Calls that only one seat had got never expired, so it never fell silent. And rounds were counted from zero while seats were still catching up.
+None of those broke a promise. The suite plays 96 of them. Earlier, two kinds of alarm were the schedules' own fault. Calls that only one seat had got never expired, so it never fell silent. And rounds were counted from zero while seats were still catching up.
 
 **All 25 planted faults are caught,** each by a broken promise. They include the five finds against the earlier design:
 
