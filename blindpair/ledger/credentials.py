@@ -185,6 +185,11 @@ class Authority:
         self._replicas = _Root(folder / "ledger-replica-authority.pem")
         self._clients = _Root(folder / "ledger-client-authority.pem")
 
+    @property
+    def pem(self) -> bytes:
+        """Both certificates, for the terms of a ledger's first checkpoint."""
+        return self._replicas.pem + self._clients.pem
+
     def renew(self) -> None:
         """Start afresh: no certificate that was issued before is good for what comes after."""
         self._replicas.renew()
@@ -201,7 +206,7 @@ class Authority:
         """`hosts` are the names or addresses at which the other replicas reach this one."""
         names = [replica_name(holder.place.decode()), *sorted(set(hosts))]
         certificate = self._replicas.certify(public_key, holder, signature, names)
-        return Admission(certificate, self._replicas.pem, self._replicas.pem + self._clients.pem)
+        return Admission(certificate, self._replicas.pem, self.pem)
 
     def admit_client(self, folder: Path, holder: Holder, group: Signer | None = None) -> None:
         """The office is of no group."""

@@ -2,24 +2,75 @@
 
 import contextlib
 import tempfile
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
+from blindpair.ledger.books import Terms, first_checkpoint
 from blindpair.ledger.credentials import OFFICE, Authority, Credentials, consent, holder_in
 from blindpair.ledger.membership import CONFIG_FILE
 from blindpair.ledger.replica.disk import Disk, alone_in
 from blindpair.ledger.replica.migration import migrate
 from blindpair.ledger.replica.settings import Settings, majority
 from blindpair.ledger.replica.wal import Log
+from blindpair.ledger.seat.founding import found_seat, succession_from
+from blindpair.ledger.succession import Succession
 from blindpair.net.folder import write_atomically
 from blindpair.net.links import split_address
-from blindpair.protocol.config import Config
+from blindpair.protocol.config import Config, Replica
 
 _FORMER = "former-replica-"
 _SUPERSEDED_FILE = "superseded"
+
+
+@contextlib.contextmanager
+def empty_ledger(scratch: Path, genesis: Config, terms: Terms) -> Iterator[Path]:
+    """The file of its first checkpoint. That follows from the arguments alone, so each founder
+    makes it for itself, and the office can put nothing in it."""
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        first_checkpoint(first := Path(folder, "first"), genesis, terms, revision=1)
+        yield first
+
+
+def ledger_in(folder: Path) -> bytes | None:
+    """The name of the ledger that a seat's or a caller's folder is set up for, if any."""
+    with contextlib.suppress(BadInput):
+        return Succession.read(folder).ledger
+    return None
+
+
+def found_seats(
+    office: Path,
+    folders: Sequence[Path],
+    genesis: Config,
+    groups: Mapping[str, Signer],
+    terms: Terms | None = None,
+) -> None:
+    """All in one place, as for a local network. `office` keeps the authority's keys."""
+    authority = Authority(office)
+    authority.admit_client(office, OFFICE)
+    for folder, seat in zip(folders, genesis.replicas, strict=True):
+        equip_seat(authority, folder, seat, genesis, groups[seat.operator])
+    terms = replace(terms or Terms(b""), authorities=authority.pem)
+    with empty_ledger(office, genesis, terms) as first:
+        succession_from(first).save(office)
+        for folder in folders:
+            found_seat(folder, first)
+
+
+def equip_seat(
+    authority: Authority, folder: Path, seat: Replica, config: Config, group: Signer
+) -> None:
+    """Its certificate is for its group, which reads the ledger and the seats' standings with it."""
+    holder = holder_in(config, "ledger", seat.operator, seat.client.encode())
+    key = Credentials(folder).public_key()
+    signature = consent(group, "ledger", key)
+    Credentials(folder).install(authority.certify_replica(key, holder, signature, []))
+    write_atomically(folder / CONFIG_FILE, encode(config))
 
 
 def found_ledger(

@@ -18,9 +18,12 @@ from blindpair.base.signing import Signer
 from blindpair.cover.phrases import PHRASES_FILE, read_phrases
 from blindpair.issuer.folder import forget_good_codes
 from blindpair.issuer.members import code_hash
+from blindpair.ledger.books import Terms, hash_of
+from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
-from blindpair.ledger.founding import start_afresh, supersede_former_ledgers
-from blindpair.ledger.store import StoreSettings
+from blindpair.ledger.founding import empty_ledger, ledger_in
+from blindpair.ledger.seat.founding import found_seat, seat_key
+from blindpair.ledger.succession import Succession
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
@@ -49,7 +52,12 @@ RECORD_FILE = "group.json"
 WITHDRAWN_FOLDER = "withdrawn"
 _ACCEPTED_FILE = "accepted-bundle"
 _OF_ANOTHER = "that bundle is from another federation than this group joined"
-METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
+_OTHER_LEDGER = (
+    "the ledger in that bundle is not the empty one that its founders' seats would start with. "
+    "Do not use it, and tell the other groups"
+)
+_METERED = ("supervisor", *ROLES[1:], "ledger")
+METRICS_PORTS = {role: 7420 + at for at, role in enumerate(_METERED)}
 _REPORT_TIMEOUT_S = 10.0
 _ENROLLING = {role.value for role in LISTED_ROLES}
 
@@ -94,7 +102,8 @@ class GroupFolder(Anchored):
         given = {role.value for role in group.roles}
         if any(registry.key == ours.registry_key for registry in config.registries):
             given.add("registry")
-        if any(each.client == ours.addresses("ledger")["client"] for each in config.replicas):
+        seat = ours.addresses("ledger")["client"], ours.seat_key or b""
+        if seat in Seats.of(config).members:
             given.add("ledger")
         return [role for role in ours.roles if role in given]
 
@@ -161,13 +170,6 @@ class GroupFolder(Anchored):
     def prepare(self, role: str) -> None:
         """Before a role starts. One that is running follows amendments by itself."""
         folder, config = self.path / role, self.config
-        # A replica that is emptied during a restore must still help to found the new ledger.
-        if (
-            role == "ledger"
-            and not (folder / "replica").exists()
-            and self.bundle().is_ledger_closed
-        ):
-            start_afresh(folder)
         path = folder / CONFIG_FILE
         if not path.exists() or read_config(path).version < config.version:
             write_atomically(path, encode(config))
@@ -207,17 +209,6 @@ class GroupFolder(Anchored):
             for role in self.duties():
                 self.prepare(role)
         return config
-
-    def follow_replicas(self) -> None:
-        """Have the settings name the configuration's replicas. Nothing else in them changes."""
-        replicas, ours = self.config.replicas, self.application.addresses("ledger")["client"]
-        store = StoreSettings(tuple(each.client for each in replicas), ".")
-        for role in sites.LEDGER_USERS.intersection(self.duties()):
-            if (path := self.path / role / SETTINGS_FILE).exists():
-                wanted = sites.seat_in(replicas, ours) if role == "ledger" else {"store": store}
-                saved = sites.read_settings(path, sites.module_of(role).Settings)
-                if (changed := msgspec.structs.replace(saved, **wanted)) != saved:
-                    sites.write_settings(path, changed)
 
     def follow_cover(self) -> None:
         """Cover nodes divide the floor among them, so each must know when another has left.
@@ -305,14 +296,33 @@ class GroupFolder(Anchored):
         return {self.path / name: content for name, content in made.items()}
 
     def _change_ledger(self, bundle: Bundle, earlier: Bundle | None) -> None:
-        # A replica that joins a ledger in use must start empty, and copy the others.
         is_new_ledger = self._is_new_ledger(bundle, earlier)
-        if "ledger" in self.application.roles and is_new_ledger:
-            if earlier and not earlier.is_ledger_closed:
-                supersede_former_ledgers(self.path / "ledger", earlier.ledger_number)
-            start_afresh(self.path / "ledger")
+        if bundle.ledger_seats:
+            self._join_ledger(bundle, is_founder=is_new_ledger and not earlier)
         if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
             forget_good_codes(self.path / "issuer", bundle.office_key)
+
+    def _join_ledger(self, bundle: Bundle, *, is_founder: bool) -> None:
+        """Only a founder's seat starts with the books. Any other copies them from the rest."""
+        succession = Succession.decode(bundle.ledger_seats, "the bundle's list of seats")
+        first_seats = succession.first.head.seats
+        if (is_founder or first_seats.version == 1) and first_seats != Seats.of(bundle.genesis):
+            raise BadInput(_OTHER_LEDGER)
+        for role in self.application.ledger_keys:
+            if ledger_in(folder := Folder(self.path / role).path) == succession.ledger:
+                continue
+            if role == "ledger" and is_founder and not bundle.ledger_number:
+                self._found_seat(bundle, succession.ledger)
+            else:
+                succession.save(folder)
+
+    def _found_seat(self, bundle: Bundle, ledger: bytes) -> None:
+        admission = bundle.certificates.get(f"{self.application.name}/ledger")
+        terms = Terms(admission.trusted_callers if admission else b"")
+        with empty_ledger(self.path, bundle.genesis, terms) as first:
+            if hash_of(first) != ledger:
+                raise BadInput(_OTHER_LEDGER)
+            found_seat(self.path / "ledger", first)
 
     def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
         """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
@@ -440,9 +450,7 @@ class GroupFolder(Anchored):
             nodes = founding.cover_nodes(config)
             settings = sites.cover_settings(site, self._warranted_code(), nodes)
             return msgspec.structs.replace(settings, texts=self._phrases())
-        if role == "ledger":
-            return sites.replica_settings(site, config.replicas)
-        return sites.node_settings(site, [replica.client for replica in config.replicas])
+        return sites.node_settings(site)
 
 
 def apply(
@@ -473,6 +481,7 @@ def apply(
         keys,
         {role: consent(signer, role, key) for role, key in keys.items()},
         code_hash(_cover_code(path)) if "cover" in roles else "",
+        seat_key(path / "ledger") if "ledger" in roles else None,
     )
     listen = listen or sites.loopback_or(host, sites.EVERYWHERE)
     record = Record(application, listen, tls, is_later=is_later)

@@ -16,10 +16,14 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.mirror import Mirror
+from blindpair.ledger.books import Terms
 from blindpair.ledger.credentials import OFFICE, Authority, Holder, holders
+from blindpair.ledger.founding import empty_ledger
+from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.calls import Caller
-from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
@@ -121,9 +125,7 @@ class Office(Anchored):
         return (self.path / BUNDLE_FILE).exists() and self.bundle().is_ledger_closed
 
     def store(self) -> Store:
-        return Store(
-            StoreSettings(tuple(each.client for each in self.config.replicas), str(self.path))
-        )
+        return Store(StoreSettings(str(self.path)))
 
     async def gather(self) -> None:
         """Before a backup or a restore: each registry's last roster, though it may have expired,
@@ -188,7 +190,9 @@ class Office(Anchored):
                 elif not draft.is_ledger_closed:
                     certificates[name] = authority.certify_client(*signed)
         certificates |= draft.certificates
-        bundle = replace(draft, serial=draft.serial + 1, certificates=certificates)
+        seats = read_file(file) if (file := self.path / SEATS_FILE).exists() else b""
+        draft = replace(draft, certificates=certificates, ledger_seats=seats)
+        bundle = replace(draft, serial=draft.serial + 1)
         enclosure = self.enclosure() if bundle.ledger_number else None
         content = bundle.signed_by(Folder(self.path).signer(), enclosure)
         write_atomically(self.path / BUNDLE_FILE, content)
@@ -240,7 +244,6 @@ def open_office(path: Path, config: Config) -> Office:
 def found(
     path: Path, config: Config, groups: Sequence[Application], files: Sequence[bytes]
 ) -> Office:
-    founding.check_enough(groups)
     founding.check_roles_filled(config)
     founding.check_machines(groups, config.rules)
     # Every other folder of ours has one of these, and must keep its own.
@@ -250,6 +253,8 @@ def found(
             raise BadInput(f"{path} is in use; give the office a folder of its own")
         write_atomically(Folder(path).path / _UNFINISHED_FILE, b"")
     office = open_office(path, config)
+    with empty_ledger(path, office.config, Terms(Authority(path).pem)) as first:
+        succession_from(first).save(path)
     key = Folder(path).signer().public
     office.issue(Bundle(key, 0, office.config, tuple(files), tuple(groups), {}))
     (path / _UNFINISHED_FILE).unlink()

@@ -16,10 +16,10 @@ from blindpair.client import settings as client_settings
 from blindpair.client.agent_socket import stop_in
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.ledger.backup import Tally, tally
-from blindpair.ledger.replica.settings import majority
 from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE, render_bookmark
+from blindpair.protocol.receipts import quorum
 from blindpair_lab.internet.conditions import Router
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
@@ -94,12 +94,12 @@ def status(layout: Layout) -> NetworkStatus:
 async def accounts(layout: Layout) -> Tally | None:
     """None at once if too few replicas run, since scripts ask for the status during faults."""
     replicas = [node.process.state for node in layout.census().nodes if node.role == "ledger"]
-    if replicas.count("running") < majority(len(replicas)):
+    if replicas.count("running") < quorum(len(replicas)):
         return None
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_LEDGER_WITHIN_S), Office(layout.office).store() as store:
             while True:
-                with contextlib.suppress(Unavailable):  # as while it elects a leader
+                with contextlib.suppress(Unavailable):  # as while seats catch up
                     return await tally(store)
                 await asyncio.sleep(_LOOK_EVERY_S)
     return None

@@ -28,7 +28,8 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.folder import add_members
-from blindpair.ledger.replica.etcd import find_etcd
+from blindpair.ledger.calls import Seats
+from blindpair.ledger.survey import next_proposer, survey
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.files import Files
@@ -63,6 +64,7 @@ OPENING_TOKENS = 256
 NOT_STARTED = Process(pid=0, started_ticks=0)
 _READY_WITHIN_S = 120.0
 _LOOK_EVERY_S = 0.1
+_SURVEY_S = 1.0
 _CORES_PER_WIRE = 3
 _IN_THE_CONFIG = ("ledger", "registry", "relay", "mirror")
 
@@ -188,16 +190,19 @@ class Network:
         return Program(self.layout.root, node.name, node.role, self.plan)
 
     def core_s(self) -> float:
-        """Of all nodes so far, with etcd. The fork server reaps the dead, and inherits their
-        time."""
+        """Of all nodes so far. The fork server reaps the dead, and inherits their time."""
         return sum(
             process.core_s() for process in (self.fork_server, *self.fork_server.descendants())
         )
 
     async def ledger_leader(self) -> Node | None:
-        async with self.office.store() as store:
-            index = await store.leader()
-        return None if index is None else self.of_role("ledger")[index]
+        """The seat that proposes the next block."""
+        place = await self.next_proposer()
+        return None if place is None else self.of_role("ledger")[place]
+
+    async def next_proposer(self) -> int | None:
+        seats = Seats.of(self.office.config).members
+        return next_proposer(await survey(self.office.path, seats, _SURVEY_S))
 
     async def gauge(self, node: Node, metric: str) -> float | None:
         return await scrape(node.site.options["metrics_listen"], metric, node.namespace)
@@ -278,7 +283,7 @@ class Network:
             port: await self.wiring.port(name, role, port, kept.get(port, ""))
             for port in PORTS[role]
         }
-        if role != "ledger" and (self.plan.audited or role in ("gateway", "cover")):
+        if self.plan.audited or role in ("gateway", "cover"):
             options["metrics_listen"] = self.wiring.unwired_port(name)
         site = Site(role, operator, self.layout.nodes / name, ports, options)
         (self.layout.notes / name).mkdir(parents=True, exist_ok=True)
@@ -333,7 +338,6 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
 async def empty_network(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     """It holds the folder and has its helpers, but no node yet."""
     layout = Layout(await asyncio.to_thread(folder.resolve))
-    find_etcd()
     allow_many_files()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(_claim(layout))

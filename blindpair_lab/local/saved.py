@@ -42,10 +42,10 @@ def saved_plan(layout: Layout) -> Plan:
 def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
     """Where others dial it, by the port's name. Signed configurations and rosters hold these."""
     folder = layout.nodes / node.name
-    settings = _settings(node.role, folder)
     if node.role == "ledger":
-        seat = settings.advertised
-        return dict(zip(PORTS["ledger"], (seat.client, seat.supervisor, *seat.peers), strict=True))
+        seats = read_config(folder / CONFIG_FILE).replicas
+        return {"client": each.client for each in seats if each.operator == node.operator}
+    settings = _settings(node.role, folder)
     if node.role == "volunteer" and not settings.address.startswith(LOOPBACK):
         return {}  # It lived in a home, which is made anew.
     if node.role == "registry":

@@ -46,7 +46,6 @@ from blindpair_lab.trial.history import Corruption, Wait
 MODEL = "tiny"
 MEMBER_CODE = "simulated"
 _SERVICES = {"gateway": 2, "relay": 2, "issuer": 1, "judge": 9}
-_LEDGER = (f"{ledger.NAME}:1",)
 _CREDIT = 1000
 
 
@@ -117,7 +116,7 @@ class World:
 
     def start(self, name: str) -> None:
         site = self._sites[name]
-        settings = sites.node_settings(site, _LEDGER)
+        settings = sites.node_settings(site)
         if site.role == "volunteer":
             self.launch(name, site.role, self._volunteer(name, settings))
         else:
@@ -249,7 +248,7 @@ def _publication() -> Publication:
 
 async def _grant_credit() -> None:
     """The ledger's process lives on, so that faults can strike it."""
-    async with Store(StoreSettings(_LEDGER, "")) as store:
+    async with Store(StoreSettings("")) as store:
         for group in ("issuer-0", COVER_ACCOUNT):
             await Accounts(store).grant(group, _CREDIT, b"opening credit")
     await asyncio.Event().wait()
