@@ -18,6 +18,7 @@ from unittest import mock
 
 import typer
 from aetcd import rpc
+from blindpair.ledger.connection import Replica, call_once, through_log
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -25,7 +26,6 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.wallet import Wallet
 from blindpair.ledger import layout, records
-from blindpair.ledger.connection import Replica, call_once, through_log
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.dated import dated
 from blindpair.ledger.store import ABSENT, Entry, Store, StoreSettings
@@ -186,8 +186,7 @@ def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
             with contextlib.suppress(Unavailable):
                 roster = await Office(founded / "office").roster()
                 entries = [entry(roster, it.key) for it in 3 * roster.listed(Role.VOLUNTEER)]
-                replicas = tuple(each.client for each in roster.config.replicas)
-                async with Store(StoreSettings(replicas, str(founded / _REGISTRY))) as store:
+                async with Store(StoreSettings(str(founded / _REGISTRY))) as store:
                     await write(store, entries)
                 for _ in entries:
                     note("attack", name="complaints", tried="a complaint: taken")

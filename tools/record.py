@@ -56,7 +56,6 @@ from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.ops import volunteering
-from blindpair.ops.office import Office
 from blindpair.ops.roles import run_node
 from blindpair.protocol.assignment import Committee, View
 from blindpair.protocol.config import decode_config
@@ -350,10 +349,9 @@ def retire(office: Path, below: int, ledger_folders: list[Path]) -> None:
 
     async def raise_floor() -> None:
         """Only a replica may, and an amendment may have replaced one."""
-        replicas = tuple(each.client for each in Office(office).config.replicas)
         for folder in ledger_folders:
             with contextlib.suppress(Unavailable):
-                async with Store(StoreSettings(replicas, str(folder))) as store:
+                async with Store(StoreSettings(str(folder))) as store:
                     await Accounts(store).raise_floor(below)
                     for _ in range(below):  # The replicas would wait for the later tickets.
                         await fold_retired_epoch(store)

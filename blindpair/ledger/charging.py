@@ -7,7 +7,7 @@ from collections.abc import Mapping, Sequence
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, stubs
-from blindpair.ledger.connection import Full
+from blindpair.ledger.calls import Full
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import ABSENT, Change, Entry, Overtaken, Store
 from blindpair.protocol.tickets import Record, Stub, Use, decode_record, propose

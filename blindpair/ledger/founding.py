@@ -11,16 +11,17 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
 from blindpair.ledger.books import Terms, first_checkpoint
-from blindpair.ledger.credentials import OFFICE, Authority, Credentials, consent, holder_in
-from blindpair.ledger.membership import CONFIG_FILE
-from blindpair.ledger.replica.disk import Disk, alone_in
-from blindpair.ledger.replica.migration import migrate
-from blindpair.ledger.replica.settings import Settings, majority
-from blindpair.ledger.replica.wal import Log
+from blindpair.ledger.credentials import (
+    CONFIG_FILE,
+    OFFICE,
+    Authority,
+    Credentials,
+    consent,
+    holder_in,
+)
 from blindpair.ledger.seat.founding import found_seat, succession_from
 from blindpair.ledger.succession import Succession
 from blindpair.net.folder import write_atomically
-from blindpair.net.links import split_address
 from blindpair.protocol.config import Config, Replica
 
 _FORMER = "former-replica-"
@@ -73,41 +74,6 @@ def equip_seat(
     write_atomically(folder / CONFIG_FILE, encode(config))
 
 
-def found_ledger(
-    founder: Path, replicas: Sequence[Settings], config: Config, groups: Mapping[str, Signer]
-) -> None:
-    """Prepare the replicas' folders, and give the founder the office's certificate.
-
-    The authority's keys stay in `founder`, where `Authority` can admit more nodes later.
-    """
-    authority = Authority(founder)
-    for replica in replicas:
-        equip_replica(authority, replica, config, groups)
-        Disk(replica.folder).note_founding(is_founding=True)
-    authority.admit_client(founder, OFFICE)
-
-
-def equip_replica(
-    authority: Authority, replica: Settings, config: Config, groups: Mapping[str, Signer]
-) -> None:
-    entry, credentials = config.replicas[replica.index], Credentials(replica.folder)
-    holder = holder_in(config, "ledger", entry.operator, entry.client.encode())
-    hosts = [split_address(address)[0] for address in entry.peers]
-    key = credentials.public_key()
-    signature = consent(groups[entry.operator], "ledger", key)
-    credentials.install(authority.certify_replica(key, holder, signature, hosts))
-    write_atomically(Path(replica.folder, CONFIG_FILE), encode(config))
-
-
-def start_afresh(folder: Path) -> None:
-    """Make a stopped replica one of a new, empty ledger. What it held is kept beside it."""
-    with alone_in(folder):
-        root = Disk(folder).root
-        if any(root.iterdir()):
-            root.rename(tempfile.mkdtemp(prefix=_FORMER, dir=folder))
-        Disk(folder).note_founding(is_founding=True)
-
-
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:
     """Call it before a ledger that was in use is given up. Its own restore took all that was wanted
     of the earlier ones, and may have left out a thief's work. A repeat changes nothing."""
@@ -126,32 +92,3 @@ def _superseded(folder: Path) -> list[str]:
     with contextlib.suppress(FileNotFoundError):
         return (folder / _SUPERSEDED_FILE).read_text(errors="replace").split()
     return []
-
-
-def vouch(replica: Settings) -> None:
-    """Have a stopped replica's database count, although nothing has checked it.
-
-    The word covers that one database, and none that the replica is sent later.
-    """
-    with alone_in(Path(replica.folder)):
-        migrate(disk := Disk(replica.folder))
-        if not isinstance(found := disk.read_log(), Log) or found.member not in found.voters:
-            raise BadInput("this replica has no whole copy of the ledger to vouch for")
-        disk.vouch(found.index)
-
-
-def write_off(survivor: Settings, *gone: int) -> set[int]:
-    """Consent to one recovery without the replicas `gone`. Every survivor's operator must give it.
-
-    Each counts as one of the bad disks that the ledger survives. An earlier consent stands, unless
-    both together are too many. Returns all that are now written off.
-    """
-    seats = len(survivor.replicas)
-    if not gone or not set(gone) <= set(range(seats)) - {survivor.index}:
-        raise BadInput("name one of the other replicas, by its index")
-    if len(set(gone)) > (most := seats - majority(seats)):
-        raise BadInput(f"a ledger of {seats} can do without {most} at most: restore a backup")
-    disk = Disk(survivor.folder)
-    both = {*disk.written_off, *gone}
-    disk.written_off = now = both if len(both) <= most else set(gone)
-    return now

@@ -19,14 +19,15 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import layout, records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import Sink, copy_ledger
-from blindpair.ledger.connection import MAX_REQUEST_BYTES, call_once, empty_batch
-from blindpair.ledger.replica import tether, wal
+from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.disk import PEER_SOCKETS, SOCKET, record_in
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.state import Origin
 from blindpair.ledger.store import Entry, Store, payload, span_of
 
 _CALL_S = 60.0
+_TETHER = Path(__file__).parents[1] / "ops/tether.py"
+_NOTHING = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest())])
 _LOADING_S = 1800.0
 _OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.max_reconnect_backoff_ms", 500))
 
@@ -155,7 +156,7 @@ class _Alone(Store):
 
     async def _range(self, request: Any) -> Any:
         try:
-            return await call_once(self._keys.Range, request, _CALL_S)
+            return await _call(self._keys.Range, request, _CALL_S)
         except Unavailable:  # A backup would wait for it to come back.
             raise BadInput("etcd cannot read the database") from None
 
@@ -173,7 +174,7 @@ async def _opened(member: Path, scratch: Path) -> AsyncIterator[Store]:
             await _until_loaded(etcd, keys)
             # The leader may have confirmed these just before it died, and etcd has dropped them.
             for batch in wal.uncommitted(_contents(member, "wal/*.wal")):
-                await call_once(keys.Txn, rpc.TxnRequest.FromString(batch), _CALL_S)
+                await _call(keys.Txn, rpc.TxnRequest.FromString(batch), _CALL_S)
         except (Unavailable, TimeoutError):
             raise BadInput("etcd cannot load the data") from None
         yield _Alone(keys)
@@ -199,14 +200,21 @@ async def _start_alone(folder: Path) -> asyncio.subprocess.Process:
     flags = {
         "quota-backend-bytes": -1,
         "max-txn-ops": 2**20,
-        "max-request-bytes": MAX_REQUEST_BYTES,
+        "max-request-bytes": 8 << 20,
         "data-dir": "data",
         "force-new-cluster": "true",
         "listen-client-urls": f"unix://{SOCKET}",
         "advertise-client-urls": f"unix://{SOCKET}",
         "listen-peer-urls": f"unix://{PEER_SOCKETS[0]}",
     }
-    tethered = (sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), find_etcd())
+    tethered = (
+        sys.executable,
+        "-I",
+        "-S",
+        _TETHER,
+        str(os.getpid()),
+        find_etcd(),
+    )
     options, quiet = (f"--{flag}={it}" for flag, it in flags.items()), asyncio.subprocess.DEVNULL
     return await asyncio.create_subprocess_exec(
         *tethered, *options, stdin=quiet, stderr=quiet, env={}, cwd=folder
@@ -217,7 +225,7 @@ async def _until_loaded(etcd: asyncio.subprocess.Process, keys: Any) -> None:
     async with asyncio.timeout(_LOADING_S):
         while etcd.returncode is None:
             with contextlib.suppress(Unavailable):
-                await call_once(keys.Txn, empty_batch())
+                await _call(keys.Txn, _NOTHING)
                 return
             await asyncio.sleep(0.1)
     raise Unavailable("etcd has given up")
@@ -227,3 +235,10 @@ async def _stop(etcd: asyncio.subprocess.Process) -> None:
     with contextlib.suppress(ProcessLookupError):
         etcd.kill()
     await etcd.wait()
+
+
+async def _call(method: Any, request: Any, timeout_s: float = 1.0) -> Any:
+    try:
+        return await method(request, timeout=timeout_s, metadata=(("hasleader", "true"),))
+    except grpc.aio.AioRpcError as error:
+        raise Unavailable(f"etcd failed a call: {error.code().name}") from None

@@ -10,8 +10,8 @@ from blindpair.issuer.folder import amend_members, read_members
 from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, new_code
 from blindpair.ledger import backup, codes, layout, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.calls import Full
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.connection import Full
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store, Transaction
 from blindpair.net.folder import Folder, write_if_room

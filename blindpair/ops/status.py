@@ -151,14 +151,12 @@ async def _of_group(ours: group.GroupFolder) -> Status:
 async def _of_federation(ours: office.Office) -> Status:
     status = Status(ours.config.name)
     roster, config = await _roster(status, ours)
-    seats = [] if config.awaits_upgrade else Seats.of(config).members
-    try:
-        standings = await survey(ours.path, seats) or [None] * len(config.replicas)
-    except BadInput:  # It has no list of the seats.
-        standings = [None] * len(config.replicas)
-    assess_ledger(
-        status, {it.operator: each for it, each in zip(config.replicas, standings, strict=True)}
-    )
+    standings: Sequence[Standing | None] = [None] * len(config.replicas)
+    if not config.awaits_upgrade:
+        with contextlib.suppress(BadInput):  # The office has no list of the seats.
+            standings = await survey(ours.path, Seats.of(config).members)
+    keepers = (each.operator for each in config.replicas)
+    assess_ledger(status, dict(zip(keepers, standings, strict=True)))
     for role, groups in (await probes.missing(config, roster)).items():
         status.problems[role] = f"No {role} answers at: {', '.join(groups)}."
     if "gateway" in status.problems:

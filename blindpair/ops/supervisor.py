@@ -19,12 +19,11 @@ from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.cover.phrases import PHRASES_FILE
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.replica import tether
 from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
-from blindpair.ops import founding, status
+from blindpair.ops import founding, status, tether
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.sites import PORTS, SETTINGS_FILE
 from blindpair.protocol.config import HOW_TO_UPGRADE

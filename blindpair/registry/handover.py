@@ -14,7 +14,7 @@ from pathlib import Path
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import layout
-from blindpair.ledger.connection import CALL_TIMEOUT_S
+from blindpair.ledger.calls import CALL_TIMEOUT_S
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.logs import Event, log

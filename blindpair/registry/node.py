@@ -13,7 +13,7 @@ from prometheus_client import Gauge
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import ModelFault, PeerFault, Unavailable
-from blindpair.ledger.membership import keep_informed
+from blindpair.ledger.informing import keep_informed
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, add_page, write_atomically, write_if_room

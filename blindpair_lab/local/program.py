@@ -85,7 +85,7 @@ class Program:
             if self.role in ("issuer", "relay", "mirror"):
                 curious.watch_callers(self._notes)
             if self.role == "ledger":
-                curious.watch_gate(self._notes)
+                curious.watch_desk(self._notes)
             prying = [curious.pry_into_ledger(self._notes, store)] if store else []
             if self.role in onlookers.ROLES:
                 prying.append(onlookers.look_on(Layout(self.root), self._notes, self.role))

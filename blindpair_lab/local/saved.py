@@ -44,7 +44,7 @@ def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
     folder = layout.nodes / node.name
     if node.role == "ledger":
         seats = read_config(folder / CONFIG_FILE).replicas
-        return {"client": each.client for each in seats if each.operator == node.operator}
+        return {"client": next(each.client for each in seats if each.operator == node.operator)}
     settings = _settings(node.role, folder)
     if node.role == "volunteer" and not settings.address.startswith(LOOPBACK):
         return {}  # It lived in a home, which is made anew.

@@ -110,8 +110,6 @@ class Ledger:
 class Line:
     """One process's. It repeats a call that gets no reply, and keeps the earlier tries open."""
 
-    replicas = ()
-
     def __init__(self, ledger: Ledger, *_settings: object) -> None:
         self._ledger, self._process = ledger, cast(Process, asyncio.get_running_loop())
         self.name = _certificate_name(self._process.name)

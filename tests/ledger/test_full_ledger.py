@@ -10,9 +10,9 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import records, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.calls import Full
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import REVOKED, Codes
-from blindpair.ledger.connection import Full
 from blindpair.ledger.folding import SETTLED_AFTER_S, fold_retired_epoch, fold_settled_records
 from blindpair.ledger.store import Change, Store
 from blindpair.protocol.rotation import BALLOTS

@@ -8,13 +8,14 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from blindpair.ledger.connection import Replica, call_once
+from blindpair.ledger.membership import CONFIG_FILE, Membership, Proof
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger import layout
-from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import (
     Authority,
     Credentials,
@@ -23,14 +24,13 @@ from blindpair.ledger.credentials import (
     holder_in,
     replica_name,
 )
-from blindpair.ledger.membership import CONFIG_FILE, Membership, Proof
 from blindpair.ledger.store import Store
 from blindpair.net.links import split_address
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.roster import Certificate, RosterVersion, SignedRoster, sign_version
 from tests.support.ledger import PATIENCE_S, LocalLedger
-from tests.support.one_write import patiently
+from tests.support.waiting import patiently
 
 NEW_REGISTRY = Signer(bytes(32))
 

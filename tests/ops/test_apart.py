@@ -384,8 +384,7 @@ def _replace_ledger(apart: Apart) -> None:
 
 
 def _store(apart: Apart, folder: str) -> Store:
-    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
-    return Store(StoreSettings(replicas, str(Path(apart.root, folder))))
+    return Store(StoreSettings(str(Path(apart.root, folder))))
 
 
 def _is_reachable(apart: Apart, folder: str) -> bool:
@@ -416,8 +415,7 @@ def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: 
 
 
 async def _may_use_ledger(apart: Apart, node: str) -> bool:
-    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
-    async with Store(StoreSettings(replicas, str(apart.root / node))) as store:
+    async with Store(StoreSettings(str(apart.root / node))) as store:
         with contextlib.suppress(Unavailable):
             return bool(await store.revision())
     return False

@@ -17,7 +17,6 @@ from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.ops.amendments import stored_chain
 from blindpair.ops.group import GroupFolder
-from blindpair.ops.office import Office
 from blindpair.protocol.amendments import roots_of
 from blindpair.protocol.launching import Proof
 from blindpair.protocol.tickets import Entry, Receipt, Ticket, Use, pay
@@ -239,8 +238,7 @@ class Life:
         receipt = Receipt(0, last.length)
         ticket = Ticket.signed(holder, last.number + 1, 16, MEMBERS, first.mark, receipt)
         use = Use(record.token, record.holder, Entry(ticket, bytes(8)))
-        replicas = tuple(each.client for each in Office(self.apart.root / "office").config.replicas)
-        async with Store(StoreSettings(replicas, str(self.apart.root / "alder/gateway"))) as store:
+        async with Store(StoreSettings(str(self.apart.root / "alder/gateway"))) as store:
             found = await write_batch(store, {token: use}, int(time.time()))
         assert pay(found[token]) == dict(pay(record)) | dict.fromkeys(MEMBERS, 16)
         assert (await audit(self.apart)).violations() == []

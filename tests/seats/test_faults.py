@@ -2,11 +2,11 @@
 
 from functools import partial
 
-from tests.support.ledger_faults import FAULTS, endure
+from tests.support.ledger import MAY_BE_FULL, patched
+from tests.support.ledger_faults import FAULTS, endure, seated
 from tests.support.ledger_storm import DAMAGES
 from tests.support.ledger_trials import storm, two_bad_disks, under_load
 from tests.support.seat_trials import replace_seats
-from tests.support.seats import MAY_BE_FULL, patched, seated
 
 
 async def test_no_fault_loses_or_doubles_a_charge(tmp_path):

@@ -28,7 +28,8 @@ from blindpair.ledger.succession import (
     Succession,
     keys_of,
 )
-from tests.support.seats import LocalSeats, flip
+from tests.support.ledger import LocalLedger
+from tests.support.ledger_faults import flip
 
 SIGNERS = [Signer(bytes([each]) * 32) for each in range(14)]
 LEDGER = bytes(32)
@@ -129,7 +130,7 @@ def test_the_journal_drops_only_blocks_well_before_its_checkpoint(tmp_path):
 
 def test_a_seat_is_founded_once(tmp_path):
     """Or a founder that had lost its disk would count as whole again."""
-    with LocalSeats(tmp_path) as ledger:
+    with LocalLedger(tmp_path) as ledger:
         disk = Disk(ledger.folder(0))
         first = (
             disk.path(Part.CHECKPOINTS).rename(tmp_path / "kept") / ledger.succession.ledger.hex()

@@ -18,7 +18,7 @@ KEEPERS = [f"keeper-{at}" for at in range(7)]
 
 
 def seat_of(name: str, key: bytes) -> Replica:
-    return Replica(name, f"{name}:1", f"{name}:2", (f"{name}:3", f"{name}:4"), key)
+    return Replica(name, f"{name}:1", key=key)
 
 
 def charge(book, use, at_s=START_S, floor=None) -> Part:
@@ -37,7 +37,7 @@ class Member:
         papers = Credentials(folder)
         self._ledger, self.name, self.sign = ledger, papers.name(), papers.signer()
         self.certificate = papers.certificate.read_bytes()
-        self.store = Store(StoreSettings((), ""), line=self)
+        self.store = Store(StoreSettings(""), line=self)
 
     def signed(self, request: Request, after: int | None = None) -> Call:
         after = self._ledger.head.height if after is None else after

@@ -1,4 +1,4 @@
-"""Tokens that a ledger's gate will take from a gateway, without issuers or registries."""
+"""Tokens that a ledger will take from a gateway, without issuers or registries."""
 
 import functools
 import time
@@ -21,14 +21,8 @@ from blindpair.protocol.roster import (
     sign_version,
 )
 from blindpair_lab.bench.books import Book
-from tests.support.ledger import LocalLedger, patched
+from tests.support.ledger import LocalLedger
 from tests.support.tokens import mint
-
-
-def with_quota(quota_bytes: int, *more: str) -> str:
-    """A replica's program, for `LocalLedger`. `more` are statements to run before it starts."""
-    lines = ["from blindpair.ledger.replica import etcd", f"etcd._QUOTA_BYTES = {quota_bytes}"]
-    return patched("\n".join([*lines, *more]))
 
 
 @functools.cache

@@ -25,6 +25,7 @@ from random import Random
 from typing import Any, get_args
 
 import grpc
+from blindpair.ledger.membership import Proof
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -38,7 +39,6 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.dated import dated
-from blindpair.ledger.membership import Proof
 from blindpair.ledger.replica import recovery, witness
 from blindpair.ledger.reports import HourlyReport
 from blindpair.ledger.store import Store, StoreSettings, Transaction
@@ -782,8 +782,7 @@ class Fuzzer:
         await self._submit(caller, token, is_sound=True, number=rng.choice((0, 1, 2, 15)))
 
     def _as_a_replica(self) -> Store:
-        replicas = tuple(self._of("gateway")[-1].settings["store"]["replicas"])
-        return Store(StoreSettings(replicas, str(self._of("ledger")[-1].dir)))
+        return Store(StoreSettings(str(self._of("ledger")[-1].dir)))
 
     # Impostors, for what a node takes only on links that it has dialled
 

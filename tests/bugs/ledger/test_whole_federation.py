@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 from aetcd import rpc
+from blindpair.ledger.connection import Replica, call_once, through_log
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import Replica, call_once, through_log
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ops.group import GroupFolder
@@ -37,7 +37,7 @@ def replica_of(apart: Apart, group: str) -> str:
 
 
 async def longest_outage_s(apart: Apart, addresses: tuple[str, ...], seconds: float) -> float:
-    async with Store(StoreSettings(addresses, str(apart.root / "office"))) as store:
+    async with Store(StoreSettings(str(apart.root / "office"))) as store:
         began_s = last_s = time.monotonic()
         longest_s = 0.0
         while time.monotonic() < began_s + seconds:
