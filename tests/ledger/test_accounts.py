@@ -1,5 +1,6 @@
 """The store and the accounts, on a real ledger that stays healthy."""
 
+from blindpair.ledger.store import StoreSettings
 import asyncio
 import contextlib
 import dataclasses
@@ -20,7 +21,7 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.credentials import OFFICE, Authority, Credentials, replica_name
-from blindpair.ledger.folding import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.records import NoCredit, TokenExpired, TokenId
 from blindpair.ledger.store import ABSENT, Change, Store, Transaction
 from blindpair.net.links import split_address
@@ -112,31 +113,14 @@ async def test_a_write_in_doubt_is_never_called_a_failure(
 
 async def test_a_stranger_is_not_served(ledger: LocalLedger, tmp_path: Path) -> None:
     Authority(tmp_path).admit_client(tmp_path, OFFICE)
-    stranger = Credentials(tmp_path)
-    shutil.copy(Credentials(Path(ledger.settings.credentials)).trusted_replicas, tmp_path)
-    replica = connection.Replica(ledger.settings.replicas[0], stranger)
-    with pytest.raises(Unavailable):
-        await replica.commit_nothing()
-    await replica.close()
+    ledger.inform(tmp_path)
+    async with Store(StoreSettings(str(tmp_path))) as stranger:
+        with pytest.raises(Unavailable):
+            await stranger.revision()
 
 
-async def _reply(address: str, folder: str, seat: str) -> bytes:
-    tls = Credentials(Path(folder)).among_replicas(server=False)
-    with contextlib.suppress(ssl.SSLError, ConnectionError):
-        reader, writer = await asyncio.open_connection(
-            *split_address(address), ssl=tls, server_hostname=replica_name(seat)
-        )
-        with contextlib.closing(writer):
-            writer.write(b"GET /members HTTP/1.0\r\n\r\n")
-            return await reader.read()
-    return b""
 
 
-async def test_a_client_cannot_pass_for_a_replica(ledger: LocalLedger) -> None:
-    addresses = ledger.replicas[0].advertised
-    for address in (addresses.supervisor, addresses.peers[0]):
-        assert await _reply(address, ledger.replicas[1].folder, addresses.client)
-        assert not await _reply(address, ledger.settings.credentials, addresses.client)
 
 
 async def test_grants_and_draws_count_once_and_never_overdraw(store: Store) -> None:

@@ -18,7 +18,7 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.folding import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.records import Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Entry, Store
@@ -37,8 +37,8 @@ EMPTY = {records.TOTALS: encode(Totals())}
 @pytest.fixture
 async def store(tmp_path: Path) -> AsyncIterator[Store]:
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
             yield store
 

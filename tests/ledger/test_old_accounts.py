@@ -16,7 +16,7 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.folding import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
 from blindpair.ops.backups import Backup
@@ -37,8 +37,8 @@ CUT_SHORT = 4  # of those answers
 @pytest.fixture
 async def new(tmp_path: Path) -> AsyncIterator[LocalLedger]:
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         yield ledger
 
 

@@ -7,7 +7,7 @@ from blindpair.base.codec import encode
 from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.folding import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.protocol.tickets import Record
@@ -24,8 +24,8 @@ GONE, PRESENT, EARLY, MADE_UP = (
 async def test_a_fold_pays_whoever_was_ever_seated_or_worked_before_the_lists(tmp_path):
     since_s = int(time.time())
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
             forged = signed_roster(ledger, 0, signer="gateway", seated=MADE_UP)
             await store.put(layout.HANDOVERS + "0" * 64, forged)

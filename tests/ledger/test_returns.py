@@ -16,7 +16,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import backup, folding, records, returning
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import read_audit, take_audit
-from blindpair.ledger.folding import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store

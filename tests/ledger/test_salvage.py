@@ -9,7 +9,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.folding import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.salvage import salvage
@@ -23,13 +23,13 @@ from tests.support.ledger import LocalLedger
 @pytest.fixture
 async def doomed(tmp_path):
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         yield ledger
 
 
 def furthest_disk(ledger):
-    ledger.kill(0, 1, 2)
+    ledger.kill(*ledger.everyone)
     disks = [Disk(ledger.replicas[at].folder) for at in range(3)]
 
     def reach(disk):

@@ -1,5 +1,7 @@
 """What founding refuses, and what never leaves a group's machine. No node runs here."""
 
+from blindpair.ledger.calls import Seats
+from blindpair.ledger.succession import Succession
 import base64
 import contextlib
 import json
@@ -176,7 +178,7 @@ def test_a_later_group_makes_the_same_exchange_and_disturbs_nobody(tmp_path: Pat
     assert elms.duties() == ["gateway"]
 
 
-def test_a_replica_that_joins_starts_empty_and_the_others_learn_its_address(tmp_path: Path) -> None:
+def test_a_replica_that_joins_starts_empty_and_knows_the_founders(tmp_path: Path) -> None:
     apart = applied(tmp_path)
     apart.found()
     apart.apply("elms", "ledger")
@@ -184,26 +186,23 @@ def test_a_replica_that_joins_starts_empty_and_the_others_learn_its_address(tmp_
     alder, cedar, elms = folders = [GroupFolder(tmp_path / n) for n in ("alder", "cedar", "elms")]
     genesis = Office(tmp_path / "office").config
     joining = founding.config_of("", [alder.application, elms.application], genesis.rules)
-    replicas = (*genesis.replicas[:2], joining.replicas[1])
+    replicas = (*genesis.replicas[:2], joining.replicas[1], *genesis.replicas[3:])
     amended = replace(genesis, groups=(*genesis.groups, joining.groups[1]), replicas=replicas)
     for group in folders:
         apart.accept(group.path.name)
         (group.path / "config").write_bytes(encode(amended))
-        group.follow_replicas()
     elms.prepare("ledger")
     assert ("ledger" in cedar.duties(), elms.duties()) == (False, ["ledger"])
-    assert not (elms.path / "ledger" / "replica").exists()
-    assert "index = 2" in (elms.path / "ledger" / "settings.toml").read_text()
-    for role in ("ledger", "registry", "gateway"):
-        assert replicas[2].client in (alder.path / role / "settings.toml").read_text()
+    assert not (elms.path / "ledger" / "disk").exists()
+    assert Succession.read(elms.path / "ledger").seats == Seats.of(genesis)
 
 
 def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) -> None:
     ledger = founded.root / "cedar" / "ledger"
-    shutil.rmtree(ledger / "replica")
+    shutil.rmtree(ledger / "disk")
     (ledger / "settings.toml").write_text("edited")
     founded.accept("cedar")
-    assert not (ledger / "replica").exists()  # and so it does not claim to be a founding one
+    assert not (ledger / "disk").exists()  # and so it does not claim to be a founding one
     assert (ledger / "settings.toml").read_text() == "edited"
 
 

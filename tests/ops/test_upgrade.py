@@ -324,7 +324,7 @@ def host_of(apart: Apart, group: str) -> str:
 async def commits(apart: Apart, group: str) -> bool:
     address = GroupFolder(apart.root / group).application.addresses("ledger")["client"]
     with contextlib.suppress(Unavailable):
-        async with Store(StoreSettings((address,), str(apart.root / "office"))) as store:
+        async with Store(StoreSettings(str(apart.root / "office"))) as store:
             return bool(await store.revision())
     return False
 

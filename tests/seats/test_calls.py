@@ -187,7 +187,7 @@ async def test_a_caller_that_floods_starves_no_other(seats):
 
 
 async def test_the_status_file_names_every_seat(seats):
-    everyone = dict.fromkeys(seats.settings.replicas, "serving")
+    everyone = {each.client: "serving" for each in seats.config.replicas}
     await eventually(lambda: (it := read_status(seats.folder(1))) and it.seats == everyone)
 
 

@@ -32,7 +32,8 @@ GROUPS = {
     "dunes": "issuer,relay,cover",
     "gorse": "ledger,registry,judge",
     "hazel": "ledger,judge",
-    "larch": "judge",
+    "larch": "ledger,judge",
+    "nettle": "ledger",
     "holly": "mirror",
 }
 LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no server, and only invite.

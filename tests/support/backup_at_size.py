@@ -5,6 +5,7 @@
 Three million tokens take about 8 GB of disk in FOLDER.
 """
 
+from tests.support.ledger import held_bytes
 import asyncio
 import contextlib
 import os
@@ -62,7 +63,7 @@ async def _copy_under_load(ledger: LocalLedger, count: int) -> dict[str, bytes]:
     begun = asyncio.Future[History]()
     async with Store(ledger.settings) as store:
         await fill(store, count)
-        _say(f"{count} tokens take {await store.size_bytes() // 10**6} MB")
+        _say(f"{count} tokens take {await held_bytes(store) // 10**6} MB")
         async with background(_spend(ledger.settings, begun)):
             history = await begun
             await asyncio.sleep(5)
@@ -92,13 +93,13 @@ async def _restart(ledger: LocalLedger, *indexes: int) -> None:
 
 async def _main(folder: Path, count: int) -> None:
     with LocalLedger(folder / "old") as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         values = await _copy_under_load(ledger, count)
         await _restart(ledger, 0, 1, 2)
     with LocalLedger(folder / "new") as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
             await Restore([values]).run(store)
             audit = await take_audit(store)

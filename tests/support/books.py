@@ -114,7 +114,7 @@ class BareLedger:
             pass
 
     async def publish(self, *epochs: int, **roster) -> None:
-        signed = signed_roster(self, *epochs, **roster)  # type: ignore[arg-type]
+        signed = signed_roster(self, *epochs, **roster)
         await self.registry.store.put(layout.HANDOVERS + self.registry.name, signed)
 
     async def enter(self, *books, number=0):

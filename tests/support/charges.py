@@ -1,5 +1,9 @@
 """Tokens that a ledger will take from a gateway, without issuers or registries."""
 
+import contextlib
+from blindpair.base.errors import ClientFault
+from blindpair.ledger import vetting
+from blindpair.ledger.calls import Part
 import functools
 import time
 from collections.abc import Sequence
@@ -40,7 +44,7 @@ def publication(*epochs: int) -> Publication:
 
 
 def signed_roster(
-    ledger: LocalLedger,
+    ledger,
     *epochs: int,
     signer: str = "registry",
     seated: Sequence[bytes] = (),
@@ -67,6 +71,12 @@ async def seat(ledger: LocalLedger, *machines: bytes, since_s: int = 0) -> None:
     async with Store(ledger.settings_of("registry")) as registry:
         roster = signed_roster(ledger, 0, 1, seated=machines, since_s=since_s)
         await registry.put(layout.HANDOVERS + registry.name, roster)
+
+
+def is_vetted(part: Part, keys: vetting.Keys, now_s: float) -> bool:
+    with contextlib.suppress(ClientFault):
+        return vetting.vet(part, keys, now_s)
+    return False
 
 
 async def enter(store: Store, *books: Book, number: int = 0) -> list[Found]:

@@ -120,7 +120,7 @@ class LocalLedger:
         self._running: dict[int, subprocess.Popen[bytes]] = {}
         self.replicas = [self._place(str(folder / f"ledger-{at}"), at) for at in range(seats)]
         self.settings = StoreSettings(str(folder / "client"))
-        roles = _ROLES | {f"keeper-{each.index}": () for each in self.replicas}
+        roles = _ROLES | {f"keeper-{at}": () for at in range(seats + 2)}  # two may get seats later
         self.signers = {name: Signer.generate() for name in roles}  # for amendments and rosters
         groups = tuple(Group(name, self.signers[name].public, roles[name]) for name in roles)
         registry = Registry(self.signers["registry"].public, f"{LOOPBACK}:1", "registry")
@@ -269,6 +269,10 @@ class LocalLedger:
         address = f"{LOOPBACK}:{self._ports.reserve()}"
         listen = f"{LOOPBACK}:{self._ports.reserve()}" if self._forwarded else address
         return Place(folder, index, listen, address)
+
+
+async def held_bytes(store: Store) -> int:
+    return sum(len(key) + len(entry.stored) for key, entry in (await store.list("")).items())
 
 
 @pytest.fixture(scope="module")

@@ -1,5 +1,6 @@
 """One caller at one address against real registries, on loopback."""
 
+from tests.support.changed_calls import in_a_block, put, send
 import asyncio
 import contextlib
 import hashlib
@@ -9,12 +10,10 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
-from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
-from blindpair.ledger.connection import Rotation, through_log
 from blindpair.ledger.store import Store
 from blindpair.net import links
 from blindpair.net.files import Files
@@ -198,11 +197,7 @@ async def test_a_key_that_is_not_text_stops_no_registry(
     ledger: LocalLedger, registries: Registries
 ) -> None:
     """Such a key would still be there at each start."""
-    async with Store(ledger.settings_of("registry")) as store:
-        put = rpc.PutRequest(key=archive.PREFIX.encode() + b"\x80", value=bytes(8))
-        write = rpc.TxnRequest(success=[rpc.RequestOp(request_put=put)])
-        with contextlib.suppress(Unavailable):  # The gate may refuse it.
-            await Rotation(store.replicas, 0).call(lambda it: it.keys.Txn, through_log([write]))
+    await send(ledger.settings_of("registry").credentials, put(archive.PREFIX.encode() + b"\x80"))
     await asyncio.sleep(archive.REREAD_S + 5)
     dead = {
         at: registries._tasks.pop(at).exception() for at in range(3) if registries._tasks[at].done()

@@ -1,5 +1,6 @@
 """A federation of real processes under `blindpair run`, founded by the guide's commands."""
 
+from tests.support.changed_calls import in_a_block, put, send
 import asyncio
 import contextlib
 import time
@@ -7,8 +8,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from aetcd import rpc
-from blindpair.ledger.connection import Replica, call_once, through_log
 
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.credentials import Credentials
@@ -32,11 +31,9 @@ def apart(tmp_path: Path) -> Iterator[Apart]:
         yield apart
 
 
-def replica_of(apart: Apart, group: str) -> str:
-    return GroupFolder(apart.root / group).application.addresses("ledger")["client"]
 
 
-async def longest_outage_s(apart: Apart, addresses: tuple[str, ...], seconds: float) -> float:
+async def longest_outage_s(apart: Apart, seconds: float) -> float:
     async with Store(StoreSettings(str(apart.root / "office"))) as store:
         began_s = last_s = time.monotonic()
         longest_s = 0.0
@@ -57,8 +54,7 @@ def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -
     host = GroupFolder(apart.root / "birch").application.host
     apart.apply("birch", "registry,judge", host)  # It gives up its replica, and keeps the rest.
     apart.amend(f"join={apart.root / 'birch/birch.application'}", f"join={application}")
-    addresses = tuple(replica_of(apart, group) for group in ("alder", "cedar", "maple"))
-    outage_s = asyncio.run(longest_outage_s(apart, addresses, 100))
+    outage_s = asyncio.run(longest_outage_s(apart, 100))
     assert "maple" in [
         each.operator
         for each in asyncio.run(Office(apart.root / "office").roster()).config.replicas
@@ -76,14 +72,7 @@ def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -
     ids=["gateway", "issuer", "registry"],
 )
 def test_one_key_does_not_end_every_process_of_a_role(apart: Apart, node: str, key: bytes) -> None:
-    async def write() -> None:
-        replica = Replica(replica_of(apart, "alder"), Credentials(apart.root / node))
-        put = rpc.RequestOp(request_put=rpc.PutRequest(key=key))
-        with contextlib.suppress(Unavailable):
-            await call_once(replica.keys.Txn, through_log([rpc.TxnRequest(success=[put])]))
-        await replica.close()
-
-    asyncio.run(write())
+    asyncio.run(send(apart.root / node, put(key)))
     time.sleep(50)
     exits = {group: apart.said(group).count("RoleExited") for group in GROUPS}
     assert not any(exits.values()), exits
