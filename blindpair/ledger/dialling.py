@@ -10,6 +10,7 @@ from typing import TypeVar
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.net.links import FRAMES_PER_S, Link, Links, RateLimit
+from blindpair.net.logs import log_bug
 
 T = TypeVar("T")
 
@@ -82,8 +83,12 @@ class Dialler:
 
     async def _run(self, most_reply_bytes: int) -> None:
         while True:
-            with contextlib.suppress(BlindpairError):
+            try:
                 await self._use(await self._links.dial(self.address, self.key), most_reply_bytes)
+            except BlindpairError:
+                pass
+            except Exception as error:
+                log_bug(error)
             await asyncio.sleep(_REDIAL_S)
 
     def tell(self, message: object, number: int = 0) -> None:

@@ -47,6 +47,11 @@ _MOST_RECEIPTS = 16384
 _UNCHANGED = encode(Watched(False))
 
 
+def _fits_a_block(read: Request) -> bool:
+    """The past does not, but neither does it change while we wait for the slower seats."""
+    return not (isinstance(read, Watch) or (isinstance(read, Listing) and read.revision))
+
+
 class _Tally:
     """The seats' words on one request. It ends with a reply, or with None to ask anew."""
 
@@ -122,9 +127,8 @@ class Quorum:
         """None if the seats differ, as they may while a block is being applied."""
         while True:
             reply = await self._gather(name := os.urandom(32), Read(name, request))
-            if reply or not (isinstance(request, Listing) and request.revision):
+            if reply or _fits_a_block(request):
                 return reply
-            await asyncio.sleep(_AGAIN_S)  # No block can hold a listing of the past.
 
     async def _order(self, request: Request) -> tuple[Reply, bool]:
         repeated = False
@@ -153,7 +157,7 @@ class Quorum:
 
     async def _end_if_split(self, tally: _Tally, request: Order | Read) -> None:
         """Those that have yet to speak may settle it, or may never speak."""
-        if isinstance(request, Read) and not isinstance(request.request, Watch):
+        if isinstance(request, Read) and _fits_a_block(request.request):
             began_s = time.monotonic()
             await tally.is_split.wait()
             if len(tally.heard) < len(self.seats.by_key):
@@ -163,6 +167,7 @@ class Quorum:
     async def _ask(self, seat: Dialler, name: bytes, request: Order | Read, tally: _Tally) -> None:
         """A seat that has started again may tell of a later block that held the same call. So
         while they differ, all are asked again."""
+        pause_s = _AGAIN_S
         while True:
             if word := await seat.ask(request, wire.decode_word):
                 if word.version > self.succession.seats.version:
@@ -173,9 +178,13 @@ class Quorum:
                     self._count(tally, seat.key, word.statement(name), word, request)
                     if isinstance(request, Order):
                         await tally.is_split.wait()
+                        pause_s = (
+                            CALL_TIMEOUT_S  # The rest may only be slower, and a call is large.
+                        )
                     elif word.reply != _UNCHANGED:
                         return
-            await asyncio.sleep(_AGAIN_S)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, CALL_TIMEOUT_S)
 
     def _count(
         self, tally: _Tally, seat: bytes, statement: Statement, word: Word, request: Order | Read

@@ -38,7 +38,7 @@ class Fetcher:
         self._holdings, self._peers = holdings, peers
         self._voting, self._checkpoints = voting, checkpoints
         self._busy: set[bytes] = set()
-        self._gap_at = -1  # our height when a seat last said that it has dropped the next block
+        self._gap_below = 0  # A seat has dropped blocks that we lack, before this checkpoint.
 
     async def keep_fetching_blocks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -50,9 +50,8 @@ class Fetcher:
 
     async def keep_copying_checkpoints(self) -> None:
         while True:
-            await self._peers.news.until(self._wanted)
-            if signed := self._wanted():
-                await self._copy(signed)
+            await self._peers.news.until(self._needs_checkpoint)
+            await self._copy(self._latest())
 
     def _sources(self) -> list[bytes]:
         peers, version = self._peers, self._holdings.succession.seats.version
@@ -76,7 +75,7 @@ class Fetcher:
                         self._peers.follow()
                 found = await seat.ask(wire.AskBlocks(height + 1), wire.decode_decisions)
             if found == []:
-                self._gap_at = height
+                self._gap_below = self._latest().height
                 self._peers.news.beat()
             for at, decision in enumerate(found or (), start=height + 1):
                 if decision.certificate.height != at:
@@ -89,14 +88,16 @@ class Fetcher:
         self._busy.discard(seat.key)
         self._peers.news.beat()
 
-    def _wanted(self) -> Signed | None:
-        """The latest that is certified, if we have none, or it is our only way forward."""
-        ours, height = self._checkpoints, self._holdings.height
-        if ours.has_file and self._gap_at != height:
-            return None
+    def _latest(self) -> Signed:
         offered = filter(self._holdings.succession.is_certified, self._peers.checkpoints())
-        latest = max([ours.certified, *offered], key=lambda it: it.height)
-        return latest if latest.height > height or not ours.has_file else None
+        return max([self._checkpoints.certified, *offered], key=lambda it: it.height)
+
+    def _needs_checkpoint(self) -> bool:
+        """Blocks are fetched meanwhile, so a false word of a gap costs only the start of a copy."""
+        height = self._holdings.height
+        return not self._checkpoints.has_file or height < min(
+            self._gap_below, self._latest().height
+        )
 
     async def _copy(self, signed: Signed) -> None:
         checkpoint, worker = signed.checkpoint, self._checkpoints.worker
@@ -127,6 +128,8 @@ class Fetcher:
         if await self._gather(signed, hashes, lambda *piece: worker.begin(write, *piece)):
             await self._checkpoints.take_copy(signed, found[0])
             self._voting.skip_to(checkpoint.head)
+        else:
+            await worker.begin(copy.unlink)
 
     async def _gather(
         self,
@@ -156,10 +159,10 @@ class Fetcher:
                 news.beat()
 
         def is_over() -> bool:
-            if not missing or not (wanted := self._wanted()) or sources != self._peers.diallers:
+            if not missing or not self._needs_checkpoint() or sources != self._peers.diallers:
                 return True
             is_lacked = len(lacking) > self._holdings.succession.most_faulty
-            return is_lacked and wanted.checkpoint != signed.checkpoint
+            return is_lacked and self._latest().checkpoint != signed.checkpoint
 
         sources = dict(self._peers.diallers)
         async with background(*map(drain, sources.values())):

@@ -75,8 +75,7 @@ class Journal:
         """As many in a row as are quickly sent."""
         found, size_bytes = list[Decision](), 0
         for at in range(max(1, height), min(height + most, self.height + 1)):
-            if (content := self._get(at)) is None and at > self.base.height:
-                raise Damaged("a block is missing")
+            content = self._block(at)
             size_bytes += len(content or b"")
             if content is None or (found and size_bytes > MAX_BLOCK_BYTES // 4):
                 break
@@ -88,6 +87,16 @@ class Journal:
         heights = range(self.height, max(0, self.height - _FEWEST_KEPT), -1)
         found = itertools.takewhile(bool, (self.since(height, 1) for height in heights))
         return [each for (each,) in found][::-1]
+
+    def _block(self, height: int) -> bytes | None:
+        """One that the checkpoint has replaced is kept only for others, and is no loss."""
+        if height <= self.base.height:
+            with contextlib.suppress(Damaged):
+                return self._get(height)
+            return None
+        if (content := self._get(height)) is None:
+            raise Damaged("a block is missing")
+        return content
 
     def _get(self, height: int) -> bytes | None:
         if (row := self._run("select sum, content from entries where height = ?", height)) is None:

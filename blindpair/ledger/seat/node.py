@@ -102,6 +102,8 @@ class Seat:
     async def _work(self) -> None:
         holdings, peers = self.holdings, self.peers
         recent = await holdings.on_journal.begin(holdings.journal.recent)
+        if holdings.learn_seats(recent):  # A full disk may have refused that file.
+            peers.follow()
         self.checkpoints = checkpoints = Checkpoints(holdings, peers)
         self.keeper = keeper = Bookkeeper(holdings, checkpoints)
         self.voting = voting = Voting(holdings, peers, keeper, recent)
