@@ -37,7 +37,7 @@ async def test_no_source_holds_a_refill_up(tmp_path, trick):
     offers, copied = [old if trick == "trickles an old one" else latest], asyncio.Future()
 
     async def honest(request, _):
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(0.15)
         if isinstance(request, wire.AskBlocks):
             return []
         offers.append(latest)
