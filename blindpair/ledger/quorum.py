@@ -10,15 +10,17 @@ from collections import OrderedDict, defaultdict
 from pathlib import Path
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger import wire
 from blindpair.ledger.calls import (
     CALL_TIMEOUT_S,
     MAX_REPLY_BYTES,
+    MAX_REQUEST_BYTES,
     PATIENCE_S,
     Batch,
     Call,
+    Denied,
     Listing,
     Outcomes,
     Reason,
@@ -29,6 +31,7 @@ from blindpair.ledger.calls import (
     Watch,
     Watched,
     decode_reply,
+    decode_request,
     needs_block,
 )
 from blindpair.ledger.credentials import Credentials
@@ -45,6 +48,14 @@ _HEIGHT_LASTS_S = 10.0  # far too short for `CALL_LIFE_BLOCKS` blocks
 _COMPARE_EVERY_S = 60.0
 _MOST_RECEIPTS = 16384
 _UNCHANGED = encode(Watched(False))
+
+
+def _checked_size(request: Request) -> int:
+    """A seat closes the link on which it cannot decode one, and other calls share that link."""
+    with contextlib.suppress(PeerFault):
+        if len(encoded := encode(request)) <= MAX_REQUEST_BYTES and decode_request(encoded):
+            return len(encoded)
+    raise Denied(Reason.NO_RIGHT, "it is too large, or has a key that no ledger can hold")
 
 
 def _fits_a_block(read: Request) -> bool:
@@ -88,11 +99,12 @@ class Quorum:
             self._comparing.cancel()
 
     async def call(self, request: Request, timeout_s: float) -> tuple[Reply, bool]:
+        is_read = _checked_size(request) <= wire.MOST_READ_BYTES and not needs_block(request)
         if isinstance(request, Watch):
             return await self._watch(request, timeout_s), False
         try:
             async with asyncio.timeout(PATIENCE_S * timeout_s / CALL_TIMEOUT_S):
-                read = None if needs_block(request) else await self._read(request)
+                read = await self._read(request) if is_read else None
                 reply, repeated = (read, False) if read else await self._order(request)
         except TimeoutError:
             raise Unavailable("the ledger has no majority") from None
@@ -178,9 +190,7 @@ class Quorum:
                     self._count(tally, seat.key, word.statement(name), word, request)
                     if isinstance(request, Order):
                         await tally.is_split.wait()
-                        pause_s = (
-                            CALL_TIMEOUT_S  # The rest may only be slower, and a call is large.
-                        )
+                        pause_s = CALL_TIMEOUT_S  # A call is large, and the rest may be only slow.
                     elif word.reply != _UNCHANGED:
                         return
             await asyncio.sleep(pause_s)

@@ -16,7 +16,7 @@ from blindpair.ledger.calls import Number, Request
 from blindpair.ledger.succession import Decision, Signatures, Signed
 
 LONGEST_HOLD_S = 30.0
-_MOST_READ_BYTES = 5 << 18
+MOST_READ_BYTES = 1 << 20  # A larger one goes into a block.
 
 _Hash = Annotated[bytes, Meta(max_length=32)]  # or empty
 
@@ -149,4 +149,4 @@ decode_decisions: Decoder[list[Decision]] = Decoder(
 
 def decode_from_caller(frame: memoryview) -> FromCaller:
     """Only a call may be large, since millions of keys would take seconds to decode."""
-    return (_decode_order if len(frame) > _MOST_READ_BYTES else _decode_from_caller)(frame)
+    return (_decode_order if len(frame) > MOST_READ_BYTES + 1024 else _decode_from_caller)(frame)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -16,10 +17,12 @@ from blindpair.ledger.agreement.messages import VOTE, Certificate, Saved, Step, 
 from blindpair.ledger.books import Damaged
 from blindpair.ledger.calls import Block, Head, Seats, block_name, decode_block
 from blindpair.ledger.credentials import Holder
+from blindpair.ledger.seat import node
 from blindpair.ledger.seat.disk import Disk, DiskFault, Part, Worker
 from blindpair.ledger.seat.founding import found_seat
 from blindpair.ledger.seat.journal import Journal
 from blindpair.ledger.seat.pool import CLOCK_SLACK_S, Pool
+from blindpair.ledger.seat.status import read_status
 from blindpair.ledger.succession import (
     SEATS_FILE,
     Checkpoint,
@@ -28,7 +31,9 @@ from blindpair.ledger.succession import (
     Succession,
     keys_of,
 )
+from blindpair.net.member import background
 from tests.support.seats import LocalSeats, flip
+from tests.support.waiting import eventually
 
 SIGNERS = [Signer(bytes([each]) * 32) for each in range(14)]
 LEDGER = bytes(32)
@@ -206,3 +211,14 @@ def test_a_change_of_two_seats_or_one_that_leaves_no_quorum_waits(due, away):
     pool, place = pool_at(3, 3, due, away)
     assert not pool.has_work()
     assert decode_block(pool.propose(place)).seats == seats(1)
+
+
+async def test_a_seat_that_is_alone_says_why_it_does_not_serve_and_stops_when_told(tmp_path):
+    with LocalSeats(tmp_path) as ledger, mock.patch("sys.setswitchinterval"):
+        settings = node.Settings(str(folder := ledger.folder(0)), ledger.settings.replicas[0])
+        for _ in range(2):
+            (folder / "status.json").unlink(missing_ok=True)
+            async with background(node.run(settings)):
+                await eventually(lambda: (it := read_status(folder)) and it.state == "catching_up")
+        status = read_status(folder)
+        assert [*status.seats.values()][1:] == ["away"] * 6

@@ -10,6 +10,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import wire
 from blindpair.ledger.calls import (
     Batch,
+    Denied,
     Listing,
     Outcome,
     Outcomes,
@@ -150,3 +151,11 @@ async def test_a_new_link_is_first_shown_the_last_confirmed_block(tmp_path):
         await eventually(lambda: isinstance(script.heard[0][-1], wire.Confirmed))
         assert script.heard[0][-1].statement.height == 9
         assert len(script.heard[0][-1].signatures) == 5
+
+
+@pytest.mark.parametrize("part", [Part(reads=["cl\xe9"]), Part(writes={"key": bytes(6 << 20)})])
+async def test_a_request_that_no_seat_could_take_is_refused_unsent(tmp_path, part):
+    async with scripted(tmp_path, saying(*[YES] * 7)) as (line, script):
+        with pytest.raises(Denied, match="too large, or has a key"):
+            await line.call(Batch([part]), AMPLE_S)
+        assert not any(script.heard)

@@ -301,12 +301,15 @@ class SeatRig(Rig):
                     return
                 await asyncio.sleep(0.3)
 
+    def journal(self, index: int) -> Journal:
+        """Of a seat that is stopped."""
+        return Journal(self.disk(index).path(Part.JOURNAL), self.ledger.succession.first)
+
     def forks(self, *indexes: int) -> list[int]:
         """The heights at which the journals of these stopped seats have different blocks."""
         names: dict[int, set[bytes]] = {}
         for index in indexes:
-            folder, first = self.disk(index).path(Part.JOURNAL), self.ledger.succession.first
-            with contextlib.closing(Journal(folder, first)) as journal:
+            with contextlib.closing(self.journal(index)) as journal:
                 for height in range(1, journal.height + 1):
                     for each in journal.since(height, 1):
                         names.setdefault(height, set()).add(each.certificate.name)
