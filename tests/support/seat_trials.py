@@ -35,7 +35,7 @@ from tests.support.seats import EVERYONE, HONEST, LYING, SEATS, SeatRig, patched
 LIARS = (0, 4)
 HONEST_ONES = tuple(each for each in EVERYONE if each not in LIARS)
 WITH_LIARS = patched(f"if given['index'] in {LIARS}: {LYING}")
-_CORES_A_LEDGER = 4
+_CORES_A_LEDGER = 2
 _ONE_WAY_S = 0.015  # Without distance, one half hears of the other before a liar can split them.
 
 
