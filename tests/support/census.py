@@ -15,11 +15,16 @@ from blindpair.base.errors import BlindpairError
 from blindpair.mpc import host
 from blindpair.protocol import committee_messages
 
+FOR_SEATS = "is for the seats, which no federation runs yet; tests/seats/test_fuzz.py fuzzes it"
+
 # By the reason, names under `blindpair`: a type, or a module with all that is in it.
 NOT_FUZZED = {
     "never leaves the processes or the disk of one machine": (
         "client",
         "gateway.messages",
+        "ledger.agreement.messages.Certified",
+        "ledger.agreement.messages.Saved",
+        "ledger.books",
         "mpc.replay.Evidence",
         "mpc.sizes._LongJob",
         "protocol.enrolment.Credential",
@@ -32,8 +37,11 @@ NOT_FUZZED = {
     ),
     "is a file that people carry": ("ledger.credentials.Admission", "ops"),
     "is read only under the signatures of a majority": (
+        *(f"ledger.calls.{each}" for each in ("Noted", "Outcome", "Outcomes", "Page", "Refusal")),
+        *(f"ledger.calls.{each}" for each in ("Row", "Watched")),
         "model.tokenizer.Alphabet",
         "protocol.config",
+        "protocol.receipts.Stamp",
         "protocol.roster.Listing",
     ),
     "is read only by a client or a browser": (
@@ -56,7 +64,19 @@ NOT_FUZZED = {
         "volunteer.openings",
     ),
     "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
-    "is asked for only after an amendment": ("ledger.membership.Versions",),
+    "is asked for only after an amendment": ("ledger.calls.Versions", "ledger.membership.Versions"),
+    "is sent to no member yet": ("protocol.receipts.LedgerReceipt",),
+    FOR_SEATS: (
+        *(f"ledger.agreement.messages.{each}" for each in ("Certificate", "Packet", "Progress")),
+        *(f"ledger.agreement.messages.{each}" for each in ("Proposal", "Status", "Vote")),
+        *(f"ledger.calls.{each}" for each in ("Amend", "Batch", "Block", "Call", "Head")),
+        *(
+            f"ledger.calls.{each}"
+            for each in ("Listing", "Part", "Seats", "WantCheckpoint", "Watch")
+        ),
+        "ledger.succession",
+        "ledger.wire",
+    ),
 }
 
 
