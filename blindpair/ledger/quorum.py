@@ -10,15 +10,17 @@ from collections import OrderedDict, defaultdict
 from pathlib import Path
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger import wire
 from blindpair.ledger.calls import (
     CALL_TIMEOUT_S,
     MAX_REPLY_BYTES,
+    MAX_REQUEST_BYTES,
     PATIENCE_S,
     Batch,
     Call,
+    Denied,
     Listing,
     Outcomes,
     Reason,
@@ -29,6 +31,7 @@ from blindpair.ledger.calls import (
     Watch,
     Watched,
     decode_reply,
+    decode_request,
     needs_block,
 )
 from blindpair.ledger.credentials import Credentials
@@ -45,6 +48,19 @@ _HEIGHT_LASTS_S = 10.0  # far too short for `CALL_LIFE_BLOCKS` blocks
 _COMPARE_EVERY_S = 60.0
 _MOST_RECEIPTS = 16384
 _UNCHANGED = encode(Watched(False))
+
+
+def _checked_size(request: Request) -> int:
+    """A seat closes the link on which it cannot decode one, and other calls share that link."""
+    with contextlib.suppress(PeerFault):
+        if len(encoded := encode(request)) <= MAX_REQUEST_BYTES and decode_request(encoded):
+            return len(encoded)
+    raise Denied(Reason.NO_RIGHT, "it is too large, or has a key that no ledger can hold")
+
+
+def _fits_a_block(read: Request) -> bool:
+    """The past does not, but neither does it change while we wait for the slower seats."""
+    return not (isinstance(read, Watch) or (isinstance(read, Listing) and read.revision))
 
 
 class _Tally:
@@ -83,11 +99,12 @@ class Quorum:
             self._comparing.cancel()
 
     async def call(self, request: Request, timeout_s: float) -> tuple[Reply, bool]:
+        is_read = _checked_size(request) <= wire.MOST_READ_BYTES and not needs_block(request)
         if isinstance(request, Watch):
             return await self._watch(request, timeout_s), False
         try:
             async with asyncio.timeout(PATIENCE_S * timeout_s / CALL_TIMEOUT_S):
-                read = None if needs_block(request) else await self._read(request)
+                read = await self._read(request) if is_read else None
                 reply, repeated = (read, False) if read else await self._order(request)
         except TimeoutError:
             raise Unavailable("the ledger has no majority") from None
@@ -122,9 +139,8 @@ class Quorum:
         """None if the seats differ, as they may while a block is being applied."""
         while True:
             reply = await self._gather(name := os.urandom(32), Read(name, request))
-            if reply or not (isinstance(request, Listing) and request.revision):
+            if reply or _fits_a_block(request):
                 return reply
-            await asyncio.sleep(_AGAIN_S)  # No block can hold a listing of the past.
 
     async def _order(self, request: Request) -> tuple[Reply, bool]:
         repeated = False
@@ -153,7 +169,7 @@ class Quorum:
 
     async def _end_if_split(self, tally: _Tally, request: Order | Read) -> None:
         """Those that have yet to speak may settle it, or may never speak."""
-        if isinstance(request, Read) and not isinstance(request.request, Watch):
+        if isinstance(request, Read) and _fits_a_block(request.request):
             began_s = time.monotonic()
             await tally.is_split.wait()
             if len(tally.heard) < len(self.seats.by_key):
@@ -163,6 +179,7 @@ class Quorum:
     async def _ask(self, seat: Dialler, name: bytes, request: Order | Read, tally: _Tally) -> None:
         """A seat that has started again may tell of a later block that held the same call. So
         while they differ, all are asked again."""
+        pause_s = _AGAIN_S
         while True:
             if word := await seat.ask(request, wire.decode_word):
                 if word.version > self.succession.seats.version:
@@ -173,9 +190,11 @@ class Quorum:
                     self._count(tally, seat.key, word.statement(name), word, request)
                     if isinstance(request, Order):
                         await tally.is_split.wait()
+                        pause_s = CALL_TIMEOUT_S  # A call is large, and the rest may be only slow.
                     elif word.reply != _UNCHANGED:
                         return
-            await asyncio.sleep(_AGAIN_S)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, CALL_TIMEOUT_S)
 
     def _count(
         self, tally: _Tally, seat: bytes, statement: Statement, word: Word, request: Order | Read
