@@ -24,8 +24,6 @@ from pathlib import Path
 from random import Random
 from typing import Any, get_args
 
-import grpc
-from blindpair.ledger.membership import Proof
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -39,7 +37,9 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.dated import dated
-from blindpair.ledger.replica import recovery, witness
+from blindpair.ledger.calls import Proof
+from tests.support.changed_calls import in_a_block
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.reports import HourlyReport
 from blindpair.ledger.store import Store, StoreSettings, Transaction
 from blindpair.ledger.stubs import sheet_key
@@ -118,7 +118,6 @@ _IN_ACCOUNTS = (
         records.Unlisted,
         records.Mandate,
         Proof,
-        witness.Question,
     ),
 )
 _IN_REGISTRIES = (
@@ -145,7 +144,7 @@ class Node:
         return Turncoat(self.signer, credential, roster[self.signer.public])
 
     def store(self) -> Store:
-        return Store(StoreSettings(tuple(self.settings["store"]["replicas"]), str(self.dir)))
+        return Store(StoreSettings(str(self.dir)))
 
     def raw_ports(self) -> list[str]:
         listen = self.settings["listen"]
@@ -697,28 +696,20 @@ class Fuzzer:
             self._of("issuer")[-1].store() as issuer,
             Office(self._network.layout.office).store() as office,
         ):
-            await self._call_gates(gateway)
+            await self._show_amendments()
             await self._write_beside_tokens(gateway, issuer, office)
             for _ in range(self._rounds // 2):
                 with contextlib.suppress(Refused, Unavailable):
                     await self._retry_on_forgery(caller, gateway)
 
-    async def _call_gates(self, store: Store) -> None:
-        """Only a replica may call a witness."""
-        async with self._as_a_replica() as own:
-            calls: list[tuple[Any, type]] = [(each.amend, Proof) for each in store.replicas]
-            calls += [(each.testify, witness.Question) for each in own.replicas]
-            for call, kind in calls:
-                for frame in self._plenty(kind):
-                    code = grpc.StatusCode.OK
-                    try:
-                        await call(frame, timeout=5)
-                    except grpc.aio.AioRpcError as error:
-                        code = error.code()
-                    assert code is not grpc.StatusCode.UNKNOWN, "the gate let an exception out"
-                    self.reached[f"ledger, {kind.__name__}: {code.name}"] += 1
-                    if code in (grpc.StatusCode.OK, grpc.StatusCode.PERMISSION_DENIED):
-                        self._noted(frame)
+    async def _show_amendments(self) -> None:
+        line = Quorum(self._of("gateway")[-1].dir)
+        for frame in self._plenty(Proof):
+            reply = await in_a_block(line, b"\x92" + encode("amend") + frame)
+            assert getattr(reply, "detail", "") != "a bug", "the books let an exception out"
+            self.reached[f"ledger, Proof: {type(reply).__name__}"] += 1
+            self._noted(frame)
+        await line.close()
 
     async def _write_beside_tokens(self, gateway: Store, issuer: Store, office: Store) -> None:
         rng, forger, name = self._rng, self._forger, self._rng.randbytes(32).hex()
