@@ -4,9 +4,6 @@ Each takes the founded folder and a folder to work in, and goes on for --seconds
 tried, and outside_check.py judges what came of that.
 """
 
-from blindpair.ledger.calls import Batch, Part, Refusal
-from blindpair.ledger.quorum import Quorum
-import msgspec
 import asyncio
 import contextlib
 import os
@@ -19,6 +16,7 @@ from random import Random
 from typing import Any
 from unittest import mock
 
+import msgspec
 import typer
 from msgspec.structs import replace
 
@@ -27,8 +25,10 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.wallet import Wallet
 from blindpair.ledger import layout, records
+from blindpair.ledger.calls import Batch, Part, Refusal
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.dated import dated
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.store import ABSENT, Entry, Store, StoreSettings
 from blindpair.mpc import seeds
 from blindpair.net.calls import Caller

@@ -50,9 +50,6 @@ FIRST_ASK_S = 22
 # In a restore, when the replicas accept the new ledger, the office fills it, and the rest accept.
 RESTORING_STEPS_S = (6, 25, 35)
 LAST_ANSWER_S = 180  # after the last act, by when its asks have ended
-# When the ledger retires the token keys below each number, counted from the end of the last act.
-# It takes up to 30 s to add up one key's records.
-RETIREMENTS = ((70, 1), (115, 2), (145, 3))
 
 
 def volunteer(machine: int, number: int) -> str:

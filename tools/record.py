@@ -10,8 +10,6 @@ record.py cover SETTINGS                                runs cover, and notes it
 record.py attack NAME FOUNDED FOLDER --seconds 60       see attacks.py
 """
 
-from blindpair.ledger.succession import Succession
-from blindpair.ledger.survey import next_proposer, survey
 import asyncio
 import contextlib
 import gzip
@@ -49,9 +47,9 @@ from blindpair.client.question import Question
 from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
-from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.credentials import Credentials, replica_name
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.succession import Succession
+from blindpair.ledger.survey import next_proposer, survey
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.ops import volunteering
@@ -340,10 +338,6 @@ def leads(office: Path, replica: str, at: float = 0.0) -> None:
     seats = Succession.read(office).seats.members
     place = next_proposer(asyncio.run(survey(office, seats, 1.0)))
     raise typer.Exit(place is None or seats[place][0] != replica)
-
-
-
-
 
 
 async def _read_accounts(office: Path) -> dict[str, Any] | None:

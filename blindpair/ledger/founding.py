@@ -70,7 +70,7 @@ def equip_seat(
     holder = holder_in(config, "ledger", seat.operator, seat.client.encode())
     key = Credentials(folder).public_key()
     signature = consent(group, "ledger", key)
-    Credentials(folder).install(authority.certify_replica(key, holder, signature, []))
+    Credentials(folder).install(authority.certify_replica(key, holder, signature))
     write_atomically(folder / CONFIG_FILE, encode(config))
 
 

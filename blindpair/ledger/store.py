@@ -164,13 +164,6 @@ class Store:
         pages = self._pages(listing, page_timeout_s)
         return {key: entry_of(row) async for page in pages for key, row in page.rows.items()}
 
-    async def first_key(self, first: bytes, end: bytes, timeout_s: float) -> bytes | None:
-        """From `first` up to `end`, without it."""
-        async for page in self._pages(Listing(first, end, await self.revision(), 1), timeout_s):
-            if page.rows:
-                return min(page.rows).encode()
-        return None
-
     async def count(self, first: bytes, end: bytes, timeout_s: float) -> int:
         """Likewise. It may be stale, so it serves only to plan a reading."""
         pages = self._pages(Listing(first, end, is_count=True), timeout_s)

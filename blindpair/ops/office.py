@@ -186,7 +186,7 @@ class Office(Anchored):
                     continue
                 signed = key, holder, group.ledger_consents[role]
                 if role == "ledger":
-                    certificates[name] = authority.certify_replica(*signed, [group.host])
+                    certificates[name] = authority.certify_replica(*signed)
                 elif not draft.is_ledger_closed:
                     certificates[name] = authority.certify_client(*signed)
         certificates |= draft.certificates

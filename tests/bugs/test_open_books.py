@@ -1,18 +1,12 @@
 """Open bugs by which the ledger's books are wrong. docs/KNOWN-ISSUES.md has each."""
 
-
-from blindpair.base.codec import encode
-from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.backup import add_up
-from tests.support.folds import fold_settled_records
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import ABSENT, Change, Store
-from tests.ledger.test_gate import is_allowed
+from blindpair.ledger.store import Store
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
-from blindpair.ledger.store import part_of
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
 
@@ -41,5 +35,3 @@ async def test_an_issuer_cannot_mint(ledger):
         await enter(gateway, issued())
         audit = await take_audit(store)
     assert audit.charged <= audit.drawn, "a token that nobody drew has bought an answer"
-
-

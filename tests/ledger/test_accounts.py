@@ -1,12 +1,8 @@
 """The store and the accounts, on a real ledger that stays healthy."""
 
-from blindpair.ledger.store import StoreSettings
 import asyncio
-import contextlib
 import dataclasses
 import os
-import shutil
-import ssl
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
@@ -16,19 +12,20 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.ledger import connection, records
+from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
+from blindpair.ledger.calls import needs_block
 from blindpair.ledger.charging import Void, write_batch
-from blindpair.ledger.credentials import OFFICE, Authority, Credentials, replica_name
-from tests.support.folds import fold_retired_epoch
+from blindpair.ledger.credentials import OFFICE, Authority
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import NoCredit, TokenExpired, TokenId
-from blindpair.ledger.store import ABSENT, Change, Store, Transaction
-from blindpair.net.links import split_address
+from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings, Transaction
 from blindpair.net.member import background
 from blindpair.protocol.tickets import Members
 from blindpair_lab.bench.books import MEMBERS, Book
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import PATIENCE_S, LocalLedger
 
 OTHERS: Members = (b"a" * 32, b"x" * 32, b"y" * 32, b"z" * 32)
@@ -56,16 +53,17 @@ async def audit_when(store: Store, condition: Callable[[Audit], bool]) -> Audit:
 def lose_next_reply(
     monkeypatch: pytest.MonkeyPatch, meanwhile: Callable[[], Awaitable[object]] | None = None
 ) -> None:
-    real = connection.call_once
+    """The caller signs again, as when the books no longer know what became of it."""
+    real = Quorum._order
 
-    async def lossy(method: Any, request: Any, timeout_s: float) -> Any:
-        monkeypatch.setattr(connection, "call_once", real)
-        await real(method, request, timeout_s)
+    async def lossy(line: Quorum, request: Any) -> Any:
+        monkeypatch.setattr(Quorum, "_order", real)
+        await real(line, request)
         if meanwhile:
             await meanwhile()
-        raise Unavailable("lost")
+        return (await real(line, request))[0], True
 
-    monkeypatch.setattr(connection, "call_once", lossy)
+    monkeypatch.setattr(Quorum, "_order", lossy)
 
 
 async def test_one_of_many_compare_and_sets_wins(store: Store) -> None:
@@ -117,10 +115,6 @@ async def test_a_stranger_is_not_served(ledger: LocalLedger, tmp_path: Path) -> 
     async with Store(StoreSettings(str(tmp_path))) as stranger:
         with pytest.raises(Unavailable):
             await stranger.revision()
-
-
-
-
 
 
 async def test_grants_and_draws_count_once_and_never_overdraw(store: Store) -> None:
@@ -194,18 +188,16 @@ async def test_a_charge_that_was_on_its_way_as_its_key_was_folded_is_not_saved(
 async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
     store: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    real = connection.Rotation.call
+    real = Quorum.call
 
-    async def saved_in_silence(
-        rotation: connection.Rotation, method: Any, request: Any, timeout_s: float
-    ) -> Any:
-        reply = await real(rotation, method, request, timeout_s)
-        if "request_put" in str(request):
+    async def saved_in_silence(line: Quorum, request: Any, timeout_s: float) -> Any:
+        reply = await real(line, request, timeout_s)
+        if needs_block(request):
             raise Unavailable("lost")
         return reply
 
     uses = {BOOK.id: BOOK.use()}
-    monkeypatch.setattr(connection.Rotation, "call", saved_in_silence)
+    monkeypatch.setattr(Quorum, "call", saved_in_silence)
     with pytest.raises(Unavailable):
         await write_batch(store, uses, 7)
     monkeypatch.undo()
@@ -217,13 +209,13 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
 async def test_the_ledger_is_not_told_the_order_of_arrival(
     store: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    real, sent = connection.call_once, bytearray()
+    real, sent = Quorum.call, bytearray()
 
-    async def overheard(method: Any, request: Any, timeout_s: float) -> Any:
-        sent.extend(request.SerializeToString())
-        return await real(method, request, timeout_s)
+    async def overheard(line: Quorum, request: Any, timeout_s: float) -> Any:
+        sent.extend(encode(request))
+        return await real(line, request, timeout_s)
 
-    monkeypatch.setattr(connection, "call_once", overheard)
+    monkeypatch.setattr(Quorum, "call", overheard)
     books = [Book.made_up() for _ in range(50)]
     await enter(store, *books)
     tokens = [book.id for book in books]

@@ -18,7 +18,6 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.records import Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Entry, Store
@@ -27,6 +26,7 @@ from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from tests.support.backup_at_size import fill
 from tests.support.backups import copy_of
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 

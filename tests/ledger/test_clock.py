@@ -1,14 +1,9 @@
 """One replica's wrong clock dates no charge, and opens no ticket."""
 
-import asyncio
 import time
-from types import SimpleNamespace
-from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
-from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import write_batch
@@ -42,5 +37,3 @@ async def test_a_gateway_and_a_seat_that_share_a_fast_clock_are_outvoted(tmp_pat
                 [record] = await enter(gateway, book, number=number)
     assert record.charged_at_s == now_s
     assert 4 <= len(record.entries) <= 10
-
-

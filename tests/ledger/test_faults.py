@@ -1,9 +1,6 @@
 """Real replicas are killed, frozen, cut off, wiped and rewound while tokens are being spent."""
 
-from tests.support.ledger import SEATS
-from tests.support.ledger_faults import seated
 import dataclasses
-import shutil
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -14,9 +11,8 @@ from blindpair.ledger.audit import Audit
 from blindpair.ledger.records import Group, Totals, Transfer
 from blindpair_lab.bench.books import MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, check, loaded
-from tests.support.known_bugs import known_bug
-from tests.support.ledger import LocalLedger
-from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress
+from tests.support.ledger import SEATS
+from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress, seated
 from tests.support.ledger_storm import DAMAGES
 from tests.support.ledger_trials import storm, two_bad_disks, under_load
 

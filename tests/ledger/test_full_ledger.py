@@ -14,12 +14,12 @@ from blindpair.ledger.calls import Full
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import REVOKED, Codes
 from blindpair.ledger.folding import SETTLED_AFTER_S
-from tests.support.folds import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.store import Change, Store
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import Record, Stub
 from tests.support.backup_at_size import fill
 from tests.support.charges import enter, issued, publish_keys
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.ledger import PATIENCE_S, LocalLedger, patched
 
 QUOTA_BYTES = 4 << 20

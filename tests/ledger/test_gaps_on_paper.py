@@ -1,24 +1,16 @@
 """What the fix of L4 left open. No replica runs."""
 
-import contextlib
 import hashlib
-import shutil
 from collections.abc import Callable, Mapping
-from pathlib import Path
 from typing import cast
 
 import pytest
-from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.signing import Signer
 from blindpair.ledger import backup, records, spans
-from blindpair.ledger.credentials import Authority, Credentials, consent, holder_of
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Entry, Store
 from blindpair_lab.bench.books import Book
-from tests.support.known_bugs import known_bug
-from tests.support.ledger import LocalLedger
 
 CROWD = 12_000
 
@@ -90,5 +82,3 @@ async def test_a_few_records_cannot_make_a_backup_read_countless_ranges() -> Non
     names = (f"{epoch}/{at:064}" for epoch in range(0, 200, 2) for at in range(16))
     await store.overwrite({records.TOKENS + name: b"spoilt" for name in names})
     assert len(await backup._token_spans(cast(Store, store), {0})) <= 20 * len(records.BUCKETS)
-
-

@@ -1,15 +1,7 @@
 """What one role can do to the ledger with changed code, and what honest writers can count on."""
 
-from tests.support.folds import fold_settled_records
-from blindpair.ledger.seat.disk import Part as Kept
-from tests.support.ledger_faults import Rig
-from tests.support.ledger import held_bytes
-from blindpair.ledger import rights
-from blindpair.ledger.calls import Batch, Part, Reason, Refusal
-from tests.support import changed_calls
 import asyncio
 import contextlib
-import itertools
 import os
 import time
 from collections.abc import AsyncIterator
@@ -20,27 +12,30 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger import layout, records, stubs
+from blindpair.ledger import layout, records, rights, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
+from blindpair.ledger.calls import Batch, Part, Reason, Refusal
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import Holder
-from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.rights import Caller
-from blindpair.ledger.store import Change, Store
+from blindpair.ledger.seat.disk import Disk
+from blindpair.ledger.seat.disk import Part as Kept
+from blindpair.ledger.seat.journal import Journal
+from blindpair.ledger.store import Change, Store, part_of
 from blindpair.protocol.config import MAX_REGISTRIES
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import CLOCK_SLACK_S, OPENS_AFTER_S, TICKETS, Record
 from blindpair_lab.bench.books import Book
+from tests.support import changed_calls
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys, seat
-from blindpair.ledger.store import part_of
-from tests.support.known_bugs import known_bug
-from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.ledger import LocalLedger, held_bytes
 from tests.support.ledger_fuzz import CLIENTS, fuzz
 
 BOOK = issued()
@@ -323,8 +318,6 @@ async def test_one_gateway_cannot_fill_the_ledger_for_the_others(tmp_path: Path)
             assert await held_bytes(keeper) < 2 << 20
 
 
-
-
 @pytest.mark.parametrize("where", ["written", "compared", "read"])
 async def test_writes_that_fail_cannot_fill_the_log(tmp_path: Path, where: str) -> None:
     """The seats keep every call in their journals, whether or not it wrote."""
@@ -343,7 +336,10 @@ async def test_writes_that_fail_cannot_fill_the_log(tmp_path: Path, where: str) 
             for _ in range(130):
                 await changed_calls.in_a_block(rogue, Batch([part]))
         ledger.kill(*ledger.everyone)
-        logged_bytes = Rig(ledger, None).settle(0, Kept.JOURNAL).read_bytes().count(b"x")
+        first = ledger.succession.first
+        with contextlib.closing(Journal(Disk(ledger.folder(0)).path(Kept.JOURNAL), first)) as kept:
+            blocks = (each for at in range(kept.height) for each in kept.since(at + 1, 1))
+            logged_bytes = sum(each.block.count(b"x") for each in blocks)
     assert len(large) <= logged_bytes < 1 << 20
 
 

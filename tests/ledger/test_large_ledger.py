@@ -1,6 +1,5 @@
 """Folding and backups, with records that honest gateways wrote."""
 
-from blindpair.ledger.books import books
 import asyncio
 import contextlib
 import os
@@ -10,13 +9,13 @@ from pathlib import Path
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.ledger import backup, layout, records, rights
+from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.books import books
 from blindpair.ledger.charging import write_batch
-from blindpair.ledger.credentials import OFFICE
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import Store, StoreSettings, span_of
+from blindpair.ledger.store import Store
 from blindpair.net.links import split_address
 from blindpair.protocol.tickets import OPENS_AFTER_S, Members
 from blindpair_lab.bench.books import Book

@@ -1,46 +1,36 @@
-"""A certificate counts only while the signed configuration has its holder, and a seat only by its key."""
+"""A certificate counts only while the signed configuration has its holder."""
 
-from tests.support.books import Member
-import shutil
-from blindpair.ledger.credentials import holder_of
-from blindpair.ledger.quorum import Quorum
-from blindpair.ledger.store import StoreSettings
-from blindpair.net.links import Links
-from blindpair.ledger import wire
-from blindpair.ledger.dialling import NUMBER_BYTES
-from blindpair.net.folder import Folder
-from tests.support.books import BareLedger
-from tests.support.ledger_faults import seated
-from tests.seats.test_calls import is_let_in
 import asyncio
 import contextlib
-import ssl
 from collections.abc import AsyncIterator
 from pathlib import Path
-from unittest import mock
 
 import pytest
-from blindpair.ledger.calls import Amend, Batch, Denied, Proof, Refusal
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.ledger import layout
+from blindpair.ledger import wire
+from blindpair.ledger.calls import Amend, Batch, Denied, Proof, Refusal
 from blindpair.ledger.credentials import (
     Authority,
     Credentials,
     Holder,
     consent,
     holder_in,
-    replica_name,
 )
-from blindpair.ledger.store import Store
-from blindpair.net.links import split_address
+from blindpair.ledger.dialling import NUMBER_BYTES
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.net.folder import Folder
+from blindpair.net.links import Links
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Config, Registry
-from blindpair.protocol.roster import Certificate, RosterVersion, SignedRoster, sign_version
+from blindpair.protocol.roster import Certificate, RosterVersion, sign_version
+from tests.seats.test_calls import is_let_in
+from tests.support.books import BareLedger, Member
 from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.ledger_faults import seated
 from tests.support.waiting import patiently
 
 NEW_REGISTRY = Signer(bytes(32))
@@ -54,7 +44,7 @@ async def running(tmp_path: Path) -> AsyncIterator[LocalLedger]:
         yield ledger
 
 
-def amended(ledger) -> Config:
+def amended(ledger):
     """The registry has a new key, and no gateway or issuer is left."""
     config = ledger.config
     return replace(
@@ -130,11 +120,11 @@ async def test_a_replica_that_only_the_office_approved_is_not_served(
         (own._replace(place=b"127.0.0.1:2"), signers["keeper-2"]),
         (Holder("ledger", seated.operator, stranger.public, place), stranger),
     ):
-        papers.install(office.certify_replica(key, holder, consent(signer, "ledger", key), []))
+        papers.install(office.certify_replica(key, holder, consent(signer, "ledger", key)))
         assert not await is_served(folder)
     on_its_own = consent(signers["keeper-2"], "ledger", Credentials(running.folder(2)).public_key())
     for signature in (consent(stranger, "ledger", key), on_its_own):
-        papers.install(office.certify_replica(key, own, signature, []))
+        papers.install(office.certify_replica(key, own, signature))
         assert not await is_let_in(running, folder)
     assert await is_served(running.folder(2))
 

@@ -16,13 +16,13 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
 from blindpair.ops.backups import Backup
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, MEMBERS
 from tests.support.charges import enter, issued, publish_keys
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 STORED = json.loads(Path(__file__).with_name("stored_by_0.4.0.json").read_bytes())

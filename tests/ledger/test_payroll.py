@@ -7,13 +7,13 @@ from blindpair.base.codec import encode
 from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
 from tests.support.charges import seat, signed_roster
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 GONE, PRESENT, EARLY, MADE_UP = (

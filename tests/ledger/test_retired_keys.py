@@ -6,11 +6,11 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.folding import SETTLED_AFTER_S
-from tests.support.folds import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.store import Store
 from blindpair.protocol import rotation
 from blindpair.protocol.tickets import Record
 from tests.support.charges import enter, issued, publication, publish_keys, token_key
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.ledger import LocalLedger
 
 

@@ -16,13 +16,13 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import backup, folding, records, returning
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import read_audit, take_audit
-from tests.support.folds import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 

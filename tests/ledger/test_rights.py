@@ -1,32 +1,24 @@
 """Each role tries every way into the ledger that its certificate might open, on real replicas."""
 
-from tests.support.ledger import PATIENCE_S
-from blindpair.base.errors import Unavailable
-from blindpair.ledger.calls import Batch, Denied, Listing, Part, Reason, Refusal, Watch, needs_block
-from blindpair.ledger.quorum import Quorum
-from tests.support.changed_calls import in_a_block
-from tests.support.waiting import patiently
-from blindpair.ledger import wire
-import asyncio
-import contextlib
 import os
 import time
-from collections.abc import AsyncIterator, Iterator
-from pathlib import Path
+from collections.abc import Iterator
 from typing import Any
 
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.ledger import records, stubs
+from blindpair.ledger import records, stubs, wire
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.calls import Batch, Denied, Listing, Part, Reason, Refusal, Watch, needs_block
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.credentials import Credentials, replica_name
-from blindpair.ledger.store import ABSENT, Change, Store
+from blindpair.ledger.quorum import Quorum
+from blindpair.ledger.store import ABSENT, Change, Store, part_of
 from blindpair.ops.sites import LEDGER_CLIENTS
 from blindpair_lab.bench.books import Book
-from blindpair.ledger.store import part_of
-from tests.support.ledger import LocalLedger
+from tests.support.changed_calls import in_a_block
+from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.waiting import patiently
 
 RECORD = records.token_key(records.TokenId(0, bytes(32)))
 SHEET = stubs.sheet_key(records.TokenId.from_key(RECORD))

@@ -9,7 +9,6 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit
-from tests.support.folds import fold_retired_epoch
 from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.disk import Disk
 from blindpair.ledger.salvage import salvage
@@ -17,6 +16,7 @@ from blindpair.ledger.store import Store
 from blindpair_lab.bench.books import Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 

@@ -1,7 +1,5 @@
 """A stub takes just the tickets that its record would have taken."""
 
-from blindpair.ledger.vetting import keys_in
-from tests.support.charges import is_vetted
 import os
 
 import pytest
@@ -12,11 +10,11 @@ from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, rights, stubs
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.credentials import Holder
-from blindpair.ledger.store import Change
+from blindpair.ledger.store import Change, part_of
+from blindpair.ledger.vetting import keys_in
 from blindpair.protocol.tickets import TICKETS, NotNow, Stub, Ticket, enter, follows
 from blindpair_lab.bench.books import MEMBERS
-from tests.support.charges import issued, publication
-from blindpair.ledger.store import part_of
+from tests.support.charges import is_vetted, issued, publication
 
 BOOK = issued()
 STUB = BOOK.record(charged_at_s=100).stub

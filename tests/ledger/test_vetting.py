@@ -1,10 +1,5 @@
 """What the books let a gateway with changed code write in a token's record. No replica runs."""
 
-from blindpair.ledger.books import members
-from tests.support.charges import is_vetted
-from blindpair.ledger.calls import Batch, Outcomes, Part
-from tests.support.books import BareLedger
-from collections.abc import Iterator, Sequence
 from typing import Any
 
 import pytest
@@ -14,15 +9,16 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout, records, rights
+from blindpair.ledger.books import members
+from blindpair.ledger.calls import Batch, Part
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import Change
+from blindpair.ledger.store import Change, part_of
 from blindpair.ledger.stubs import sheet_key
 from blindpair.protocol.tickets import CLOCK_SLACK_S, Record
 from blindpair_lab.bench.books import MEMBERS, Book
-from tests.support.charges import issued, signed_roster
-from blindpair.ledger.store import part_of
-from tests.support.ledger import LocalLedger
+from tests.support.books import BareLedger
+from tests.support.charges import is_vetted, issued, signed_roster
 
 NOW_S = 10
 ID = bytes(8)  # what a stored value begins with
@@ -129,9 +125,7 @@ async def test_a_good_record_cannot_carry_a_bad_one(gate: Gate) -> None:
 
 
 @pytest.mark.parametrize("sign", [1, -1])
-async def test_a_misdated_charge_refuses_its_whole_batch(
-    gate: Gate, sign: int
-) -> None:
+async def test_a_misdated_charge_refuses_its_whole_batch(gate: Gate, sign: int) -> None:
     misdated = BOOK.record(charged_at_s=1000 + sign * (CLOCK_SLACK_S + 1))
     with pytest.raises(PeerFault, match="clock"):
         await gate.passes(write(BOOK.id, None, misdated), now_s=1000)
@@ -143,5 +137,3 @@ async def test_keys_are_learnt_only_from_rosters_that_the_registries_signed(gate
     assert await gate.passes(charge(issued(2)), charge(BOOK)) == [False, True]
     gate.leave(signed_roster(gate.ledger, 1, 2))
     assert await gate.passes(charge(issued(2))) == [True]
-
-

@@ -1,7 +1,5 @@
 """What founding refuses, and what never leaves a group's machine. No node runs here."""
 
-from blindpair.ledger.calls import Seats
-from blindpair.ledger.succession import Succession
 import base64
 import contextlib
 import json
@@ -19,6 +17,8 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.signing import Signer
+from blindpair.ledger.calls import Seats
+from blindpair.ledger.succession import Succession
 from blindpair.net.folder import Folder
 from blindpair.ops import founding, sign_in, volunteering
 from blindpair.ops.group import GroupFolder

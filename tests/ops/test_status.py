@@ -1,8 +1,5 @@
 """The status must not flatter."""
 
-from blindpair.ledger.calls import Head, Seats
-from blindpair.ledger.succession import Checkpoint, Signed
-from blindpair.ledger.wire import Standing, State
 import dataclasses
 from collections import Counter
 from pathlib import Path
@@ -14,6 +11,9 @@ from msgspec.structs import replace
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Totals
 from blindpair.gateway.metrics import LastHour
+from blindpair.ledger.calls import Head, Seats
+from blindpair.ledger.succession import Checkpoint, Signed
+from blindpair.ledger.wire import Standing, State
 from blindpair.ops.odds import Coalition, draw_roster
 from blindpair.ops.status import Status, assess_answers, assess_cover, assess_ledger, assess_roster
 from blindpair_lab.bench.odds import FULL, PILOT

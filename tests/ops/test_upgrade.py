@@ -17,19 +17,20 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from blindpair.base.errors import BadInput, NotUpgraded, Refused, Unavailable
+from blindpair.base.errors import BadInput, NotUpgraded, Refused
 from blindpair.client.client import Client
 from blindpair.client.mirror import follow
 from blindpair.client.purse import Purse
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.survey import serves
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.member import State, background, read_status
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from blindpair.ops.sign_in import read_card
+from blindpair.ops.status import own_standing
 from blindpair.protocol.roster import Publication
 from tests.support.apart import LENDERS, Apart, command
 from tests.support.drivers import chromium
@@ -322,11 +323,7 @@ def host_of(apart: Apart, group: str) -> str:
 
 
 async def commits(apart: Apart, group: str) -> bool:
-    address = GroupFolder(apart.root / group).application.addresses("ledger")["client"]
-    with contextlib.suppress(Unavailable):
-        async with Store(StoreSettings(str(apart.root / "office"))) as store:
-            return bool(await store.revision())
-    return False
+    return serves(await own_standing(GroupFolder(apart.root / group)))
 
 
 def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(

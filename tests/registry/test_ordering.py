@@ -1,6 +1,5 @@
 """The order that the ledger gives the log, and what its gate lets a registry do to that."""
 
-import time
 import itertools
 import time
 from typing import cast
@@ -12,7 +11,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout, rights
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.dated import SLACK_S, dated
-from blindpair.ledger.store import ABSENT, Change, Entry, Store
+from blindpair.ledger.store import ABSENT, Change, Entry, Store, part_of
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.notices import Ground
 from blindpair.protocol.roster import Publication
@@ -21,7 +20,6 @@ from blindpair.registry.attendance import Attendance
 from blindpair.registry.ordering import WRITE_S, _name, order, places
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import derive_listing
-from blindpair.ledger.store import part_of
 from tests.support.known_bugs import known_bug
 from tests.support.quarrels import Town
 

@@ -4,23 +4,18 @@ import contextlib
 import time
 from functools import partial
 
-from tests.support.ledger import MAY_BE_FULL, patched
-from tests.support.ledger_faults import FAULTS, endure, seated
 from blindpair.ledger.calls import decode_block
 from blindpair.ledger.charging import Void
 from blindpair.ledger.seat.pool import CLOCK_SLACK_S
 from blindpair.ledger.store import Change, Store
 from blindpair.protocol.tickets import Record
 from tests.support.charges import enter, issued, publish_keys
-from tests.support.ledger_faults import FAULTS, endure
+from tests.support.ledger import EVERYONE, MAY_BE_FULL, patched
+from tests.support.ledger_faults import FAULTS, endure, seated
 from tests.support.ledger_storm import DAMAGES
 from tests.support.ledger_trials import storm, two_bad_disks, under_load
-from tests.support.waiting import patiently
 from tests.support.seat_trials import replace_seats
-from tests.support.ledger import EVERYONE
-from tests.support.ledger import MAY_BE_FULL
-from tests.support.ledger import patched
-from tests.support.ledger_faults import seated
+from tests.support.waiting import patiently
 
 
 async def test_no_fault_loses_or_doubles_a_charge(tmp_path):

@@ -22,12 +22,11 @@ from blindpair.net.folder import Folder
 from blindpair.net.links import Links
 from tests.support import census
 from tests.support.forgery import Forger, type_of
-from tests.support.ledger import PATIENCE_S
-from tests.support.one_write import VALUE
-from tests.support.waiting import patiently
-from tests.support.seat_trials import assert_unharmed
-from tests.support.ledger import EVERYONE
+from tests.support.ledger import EVERYONE, PATIENCE_S
 from tests.support.ledger_faults import seated
+from tests.support.one_write import VALUE
+from tests.support.seat_trials import assert_unharmed
+from tests.support.waiting import patiently
 
 ROUNDS = 150
 

@@ -31,8 +31,6 @@ from blindpair.ledger.succession import (
     Succession,
     keys_of,
 )
-from tests.support.ledger import LocalLedger
-from tests.support.ledger_faults import flip
 from blindpair.net.member import background
 from tests.support.ledger import LocalLedger
 from tests.support.ledger_faults import flip

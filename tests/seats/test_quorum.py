@@ -25,8 +25,7 @@ from blindpair.ledger.wire import Order, Read, Word
 from blindpair.net.folder import Folder
 from blindpair.net.links import Links
 from blindpair.protocol.receipts import sign_reply
-from tests.support.ledger import EVERYONE
-from tests.support.ledger import LocalLedger
+from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.waiting import eventually
 
 READ, WRITE = Batch([Part(reads=["key"])]), Batch([Part(writes={"key": bytes(8)})])

@@ -5,7 +5,6 @@
 Three million tokens take about 8 GB of disk in FOLDER.
 """
 
-from tests.support.ledger import held_bytes
 import asyncio
 import contextlib
 import os
@@ -25,7 +24,7 @@ from blindpair.net.member import background
 from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, loaded
 from tests.support.backups import copy_of
-from tests.support.ledger import LocalLedger
+from tests.support.ledger import LocalLedger, held_bytes
 
 _SLICE = 500
 _TOKENS_A_SECOND = 100

@@ -1,15 +1,14 @@
 """Tokens that a ledger will take from a gateway, without issuers or registries."""
 
 import contextlib
-from blindpair.base.errors import ClientFault
-from blindpair.ledger import vetting
-from blindpair.ledger.calls import Part
 import functools
 import time
 from collections.abc import Sequence
 
 from blindpair.base.codec import encode
-from blindpair.ledger import layout
+from blindpair.base.errors import ClientFault
+from blindpair.ledger import layout, vetting
+from blindpair.ledger.calls import Part
 from blindpair.ledger.charging import Found, write_batch
 from blindpair.ledger.store import Store
 from blindpair.protocol.config import Role

@@ -5,16 +5,12 @@ Run this module for a longer trial than the tests have time for:
     python -m tests.support.ledger_fuzz SEED CALLS_FOR_EACH_ROLE
 """
 
-from blindpair.ledger.calls import Amend, Batch, Listing, Outcomes, Part, Refusal, WantCheckpoint, Watch, decode_request
-from tests.support.changed_calls import in_a_block
-from blindpair.ledger.quorum import Quorum
 import asyncio
 import contextlib
 import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -26,13 +22,24 @@ from blindpair.base.errors import BlindpairError
 from blindpair.ledger import layout, records, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.calls import (
+    Amend,
+    Batch,
+    Listing,
+    Outcomes,
+    Part,
+    Refusal,
+    WantCheckpoint,
+    Watch,
+    decode_request,
+)
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import Credentials
-from tests.support.folds import fold_retired_epoch
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.reports import HourlyReport, post_report, read_reports
-from blindpair.ledger.store import Change, Entry, Store
+from blindpair.ledger.store import Change, Entry, Store, part_of
 from blindpair.ops.accounts import verdicts
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import TICKETS, Members, Record, decode_record
@@ -40,8 +47,9 @@ from blindpair.registry.pages import Pages
 from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
 from tests.support.backups import copy_of
+from tests.support.changed_calls import in_a_block
 from tests.support.charges import issued, publish_keys, token_key
-from blindpair.ledger.store import part_of
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 CLIENTS = ("gateway", "issuer", "registry")
@@ -185,10 +193,6 @@ class Fuzzer:
         at = self._random.randint(0, len(data))
         added = self._random.choice((b"", b"/", b"\n", b"\xfe", self._random.randbytes(1)))
         return data[:at] + added + data[at + self._random.choice((0, 1, 1000)) :]
-
-
-
-
 
 
 def _committee(random: Random) -> Members:

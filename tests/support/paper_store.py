@@ -36,9 +36,6 @@ class PaperStore(Store):
         await asyncio.sleep(0)
         return len(self._keys(first, end))
 
-    async def first_key(self, first, end, _timeout_s):
-        return next(map(str.encode, self._keys(first, end)), None)
-
     async def commit(self, change):
         await asyncio.sleep(0)
         if self.writes_left <= 0:

@@ -1,4 +1,4 @@
-"""An attack proves nothing if the ledger refuses it for its shape, before reading what it writes."""
+"""An attack proves nothing if the books refuse it for its shape, before reading what it writes."""
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records, rights

@@ -1,6 +1,5 @@
 """One caller at one address against real registries, on loopback."""
 
-from tests.support.changed_calls import in_a_block, put, send
 import asyncio
 import contextlib
 import hashlib
@@ -12,9 +11,8 @@ from pathlib import Path
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
+from blindpair.base.errors import BlindpairError, PeerFault
 from blindpair.base.signing import Signer
-from blindpair.ledger.store import Store
 from blindpair.net import links
 from blindpair.net.files import Files
 from blindpair.net.links import Link, Links, split_address
@@ -27,6 +25,7 @@ from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.roster import Machine
 from blindpair.registry import archive, server
 from blindpair.registry.attendance import Attendance
+from tests.support.changed_calls import put, send
 from tests.support.federation import Federation
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries

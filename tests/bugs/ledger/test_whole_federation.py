@@ -1,6 +1,5 @@
 """A federation of real processes under `blindpair run`, founded by the guide's commands."""
 
-from tests.support.changed_calls import in_a_block, put, send
 import asyncio
 import contextlib
 import time
@@ -10,11 +9,11 @@ from pathlib import Path
 import pytest
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from tests.support.apart import GROUPS, Apart
+from tests.support.changed_calls import put, send
 from tests.support.waiting import wait_until
 
 
@@ -29,8 +28,6 @@ def apart(tmp_path: Path) -> Iterator[Apart]:
         apart.supervise(*GROUPS)
         wait_until(lambda: apart.status().problems.keys() == {"volunteers"})
         yield apart
-
-
 
 
 async def longest_outage_s(apart: Apart, seconds: float) -> float:

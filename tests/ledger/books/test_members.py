@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
-from blindpair.ledger import folding, layout, membership, records
+from blindpair.ledger import folding, informing, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import Books, first_checkpoint
@@ -72,10 +72,10 @@ async def test_a_registry_tells_the_books_of_an_amendment_and_then_that_it_is_in
     config, chain = amended(ledger.config, ledger.signers.values())
     directory, store = mock.Mock(latest=config, chain=chain), ledger.registry.store
     for roster, in_force in ((None, 1), (Roster(config, roster_of(ledger, config, chain)), 2)):
-        await membership._inform(store, directory, roster)
+        await informing._inform(store, directory, roster)
         assert await store.amend(None) == Versions(in_force, 2)
     head = ledger.head
-    await membership._inform(store, directory, roster)
+    await informing._inform(store, directory, roster)
     assert ledger.head == head
 
 
