@@ -32,8 +32,9 @@ GROUPS = {
     "dunes": "issuer,relay,cover",
     "gorse": "ledger,registry,judge",
     "hazel": "ledger,judge",
-    "larch": "ledger,judge",
-    "nettle": "ledger",
+    "larch": "judge",
+    "lilac": "ledger",
+    "sloes": "ledger",
     "holly": "mirror",
 }
 LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no server, and only invite.

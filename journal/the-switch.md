@@ -1,0 +1,3 @@
+# The switch: the product on seven seats
+
+## The known bugs
