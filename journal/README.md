@@ -164,9 +164,9 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 107 | 4 | 4 | 17 |
-| Of 0.5.0 | 237 | 175 | 3 | 2 | 57 |
+| Old | 96 | 87 | 2 | 1 | 6 |
+| New | 132 | 109 | 4 | 4 | 15 |
+| Of 0.5.0 | 237 | 178 | 4 | 2 | 53 |
 
 ### Wrong answers, and who can read
 

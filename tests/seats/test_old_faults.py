@@ -95,7 +95,9 @@ async def test_a_seat_that_is_behind_does_not_vote_until_it_has_caught_up(tmp_pa
         rig.ledger.start(0, 1, 5, 6)
         await assert_stopped(rig, '"away", "away", "away", "catching_up", "catching_up"]', 5, 6)
         async with rig.ledger.line() as line:
-            assert {it.state for it in await rig.ledger.standings(line, 5, 6)} == {State.CATCHING_UP}
+            assert {it.state for it in await rig.ledger.standings(line, 5, 6)} == {
+                State.CATCHING_UP
+            }
         rig.ledger.start(2)
         assert await get(rig) == VALUE
 
