@@ -69,6 +69,10 @@ Of 167 questions, 98 were answered. 30 agents were killed, 24 could write nothin
 
 The 13 charges without an answer are questions that were given up after their charge, such as by `stop` (N-credit-3). A full disk was a limit of 0 on the size of the agent's files, and no real file system. The drill runs no cover.
 
+**Earlier releases.** The real folds of 0.4.0, 0.5.0 and 0.6.0 were each run on a store in memory, through one key, and then stopped after each write of the next. From all 18 states this release returned the 310 credits that were due.
+
 ## What remains
 
 The credit comes back 60 to 90 days after the draw, since a key's records wait for their last tickets. Until then a small group lacks it.
+
+An issuer that mints now takes from the groups' returns before anything shows. It took nothing from them before, since they had none.
