@@ -6,7 +6,9 @@ import dataclasses
 import itertools
 from collections import Counter
 from fractions import Fraction
+from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import astuple, replace
@@ -20,6 +22,7 @@ from blindpair.ledger.folding import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
+from blindpair.ops.commands import office
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter
@@ -69,10 +72,10 @@ async def test_on_a_real_ledger_the_credit_comes_back_and_can_be_drawn_again(led
         assert await backup.tally(store) == backup.Tally(3 * GRANT, 2010, 504, 1500)
         async with (
             Store(ledger.settings_of("issuer")) as issuer,
-            Store(ledger.settings_of("office")) as office,
+            Store(ledger.settings_of("office")) as treasurer,
         ):
             await Accounts(issuer).draw("alder", 750, b"again", 1)
-            await Accounts(office).grant("alder", 1, b"again")
+            await Accounts(treasurer).grant("alder", 1, b"again")
         audit = await take_audit(store)
         assert (audit.groups["alder"], audit.violations()) == (Group(1001, 1750, 750), [])
 
@@ -282,3 +285,16 @@ async def test_an_answer_that_the_upgrade_from_0_4_0_cut_short_costs_nothing(
 async def test_the_audit_catches(planted, complaint):
     audit = await retire(await used(PaperStore(), 0, (10,), 4), 1)
     assert complaint in " ".join(dataclasses.replace(audit, **planted).violations())
+
+
+def test_the_office_is_told_that_a_groups_return_is_an_average(monkeypatch, capsys):
+    monkeypatch.setattr(office, "_office", lambda _: SimpleNamespace(is_ledger_closed=False))
+    monkeypatch.setattr(office, "_in_ledger", lambda *_, **__: {"alder": Group(100, 30, 15)})
+    office.balances(Path())
+    table, note = capsys.readouterr()
+    rows = [line.split() for line in table.splitlines()]
+    assert rows == [
+        ["group", "granted", "drawn", "left", "returned"],
+        ["alder", "100", "30", "85", "15"],
+    ]
+    assert "an average" in note
