@@ -22,6 +22,7 @@ UNACKNOWLEDGED_S = 3.0
 
 _REDIAL_S = 0.2
 _TICK_S = 0.002  # The loop would end a shorter sleep at once.
+_MOST_SLOWED = 8
 _TIME_SHARE = 1 / 6
 _FRAME_S, _BYTE_S = 60e-6, 2e-9  # what a frame costs in the loop and in TLS, uncounted
 
@@ -34,12 +35,17 @@ class Allowance:
 
     @contextlib.contextmanager
     def counting(self) -> Iterator[None]:
-        """For work in any thread that does not await. Time spent off the processor is free."""
-        began_s = time.thread_time()
+        """For work in any thread that does not await.
+
+        On a busy machine others wait for longer than it computes, so the clock counts. But a pause
+        of our own must not, so that is capped.
+        """
+        began_s, used_s = time.monotonic(), time.thread_time()
         try:
             yield
         finally:
-            self.owe(time.thread_time() - began_s)
+            used_s = time.thread_time() - used_s
+            self.owe(min(time.monotonic() - began_s, _MOST_SLOWED * used_s))
 
     def owe(self, seconds: float) -> None:
         self._owed_s += seconds

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import threading
 from types import SimpleNamespace
 from unittest import mock
 
@@ -20,6 +21,7 @@ from blindpair.ledger.credentials import Holder
 from blindpair.ledger.seat import node
 from blindpair.ledger.seat.disk import Disk, DiskFault, Part, Worker
 from blindpair.ledger.seat.founding import found_seat
+from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.seat.journal import Journal
 from blindpair.ledger.seat.pool import CLOCK_SLACK_S, Pool
 from blindpair.ledger.seat.status import read_status
@@ -164,6 +166,23 @@ async def test_after_a_fault_a_worker_does_nothing_more(error, damaged):
     assert (await ended).damaged == damaged
     await worker.close()
     assert (done, failed.done(), later.done()) == ([], False, False)
+
+
+async def test_a_guest_that_gives_up_on_its_jobs_still_has_one_at_a_time():
+    guest, worker, may_end, begun = Guest(1, 8), Worker(None, Part.BOOKS), threading.Event(), []
+
+    def job():
+        begun.append(1)
+        may_end.wait()
+
+    for _ in range(5):
+        waiting = asyncio.create_task(guest.work(worker, job))
+        await eventually(lambda: begun)
+        await asyncio.sleep(0.01)
+        waiting.cancel()
+    may_end.set()
+    await worker.begin(begun.append, "another's")
+    assert begun == [1, "another's"]
 
 
 def pool_at(height, applied, due=1, away=0):

@@ -43,9 +43,15 @@ class Guest:
             with self.allowance.counting():
                 return work(*arguments)
 
-        async with self._turn:
+        await self._turn.acquire()
+        try:
             await self.allowance.pay()
-            return await asyncio.shield(worker.begin(counted))
+        except asyncio.CancelledError:
+            self._turn.release()
+            raise
+        # The turn lasts as long as the job, or a guest could queue one with each link that it drops.
+        (job := worker.begin(counted)).add_done_callback(lambda _: self._turn.release())
+        return await asyncio.shield(job)
 
     async def serve(
         self,
