@@ -49,7 +49,7 @@ class Guest:
         except asyncio.CancelledError:
             self._turn.release()
             raise
-        # The turn lasts as long as the job, or a guest could queue one with each link that it drops.
+        # The turn lasts as long as the job, or a guest could queue one with each link it drops.
         (job := worker.begin(counted)).add_done_callback(lambda _: self._turn.release())
         return await asyncio.shield(job)
 
