@@ -5,6 +5,8 @@ INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
 INSTALL_PINS := UV_DEFAULT_INDEX="$${PIP_INDEX_URL:-$$($(BIN)/pip config get global.index-url 2>/dev/null)}" \
 	$(BIN)/uv pip install --quiet --system-certs --python $(BIN)/python --compile-bytecode --no-deps --require-hashes
 KERNEL := $(wildcard blindpair/mpc/kernel/c/*.[ch])
+BUILT_KERNEL := blindpair/mpc/kernel/_kernel.abi3.so
+NO_KERNEL := echo "The C kernel did not compile. To see why: $(BIN)/pip wheel -v --no-deps ."; exit 1
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
 # TESTS names some files, or gives pytest options: make test TESTS="tests/net -x".
@@ -21,12 +23,15 @@ install: .venv/.package .tools/etcd
 
 # What volunteers and groups install. It holds the compiled kernel, for this kind of processor.
 # It is built from a source archive, which leaves out whatever an earlier build left in the tree.
+# An asker can install that archive on any processor, with no compiler.
 DIST ?= dist
 wheel: .venv/.run-requirements
 	mkdir -p $(DIST) && rm -f $(DIST)/blindpair-*
 	$(BIN)/python -c 'from setuptools.build_meta import build_sdist; build_sdist("$(DIST)")' >/dev/null
 	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --no-cache-dir --wheel-dir $(DIST) $(DIST)/blindpair-*.tar.gz
-	@rm $(DIST)/blindpair-*.tar.gz && ls $(DIST)/blindpair-*.whl
+	@$(BIN)/python -m zipfile --list $(DIST)/blindpair-*.whl | grep -q $(BUILT_KERNEL) \
+		|| { rm $(DIST)/blindpair-*.whl; $(NO_KERNEL); }
+	@ls $(DIST)/blindpair-*
 
 demo: install
 	$(BIN)/blindpair demo
@@ -34,7 +39,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/routers .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -118,6 +123,7 @@ $(BIN)/uv: requirements/uv.txt | $(BIN)/pip
 
 .venv/.package: .venv/.run-requirements pyproject.toml blindpair_lab/pyproject.toml $(KERNEL)
 	$(INSTALL) --no-build-isolation --editable . --editable blindpair_lab
+	@for source in $(KERNEL); do test $(BUILT_KERNEL) -nt $$source || { $(NO_KERNEL); }; done
 	@touch $@
 
 # Prints the path of an etcd whose release is sound, or fails.
@@ -159,6 +165,11 @@ ROUTERS := iproute2 nftables
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(ROUTERS) >/dev/null ) \
 		|| { echo "Install ip, tc and nft (Debian: apt install $(ROUTERS))."; exit 1; }
 	touch $@
+
+.tools/miniupnpd: | .tools/routers
+	( $(call unpack,miniupnpd-nftables,.tools/miniupnpd-package) && cp usr/sbin/miniupnpd .. ) \
+		|| { echo "Copy miniupnpd, built for nftables, to $@."; exit 1; }
+	rm -rf .tools/miniupnpd-package
 
 # A module loads only into the very build that it was made for.
 NGINX_FILES := usr/sbin/nginx usr/lib/nginx/modules/ngx_stream_module.so

@@ -25,6 +25,7 @@ from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.roster import Removal, Roster
+from blindpair.protocol.veils import veil
 from blindpair.volunteer.openings import GIVE_UP_S
 from tests.judge import test_canary
 from tests.registry.test_timetable import Town, four
@@ -188,7 +189,13 @@ def test_new_keys_end_no_epoch_and_come_with_the_next():
     changed = {town.change_key(each, each.sealing_key) for each in federation.machines}
     assert not town.outlook.changes(town.roster.listing).removals
     assert town.run(301) == [300]
-    assert set(town.roster.listing.machines) == changed
+    invitations = {each.key: town.enrolment(each).invitation for each in changed}
+    assert set(town.roster.listing.machines) == {
+        replace(it, address=veil(invitations[it.key], it.address))
+        if it.role is Role.VOLUNTEER
+        else it
+        for it in changed
+    }
     with pytest.raises(PeerFault, match="enrol again"):
         town.change_key(federation.machines[0], address="y:1")
 
