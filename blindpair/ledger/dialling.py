@@ -10,6 +10,7 @@ from typing import TypeVar
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.net.links import FRAMES_PER_S, Link, Links, RateLimit
+from blindpair.net.logs import log_bug
 
 T = TypeVar("T")
 
@@ -21,6 +22,7 @@ UNACKNOWLEDGED_S = 3.0
 
 _REDIAL_S = 0.2
 _TICK_S = 0.002  # The loop would end a shorter sleep at once.
+_MOST_SLOWED = 8
 _TIME_SHARE = 1 / 6
 _FRAME_S, _BYTE_S = 60e-6, 2e-9  # what a frame costs in the loop and in TLS, uncounted
 
@@ -33,12 +35,17 @@ class Allowance:
 
     @contextlib.contextmanager
     def counting(self) -> Iterator[None]:
-        """For work in any thread that does not await. Time spent off the processor is free."""
-        began_s = time.thread_time()
+        """For work in any thread that does not await.
+
+        On a busy machine others wait for longer than it computes, so the clock counts. But a pause
+        of our own must not, so that is capped.
+        """
+        began_s, used_s = time.monotonic(), time.thread_time()
         try:
             yield
         finally:
-            self.owe(time.thread_time() - began_s)
+            used_s = time.thread_time() - used_s
+            self.owe(min(time.monotonic() - began_s, _MOST_SLOWED * used_s))
 
     def owe(self, seconds: float) -> None:
         self._owed_s += seconds
@@ -82,8 +89,12 @@ class Dialler:
 
     async def _run(self, most_reply_bytes: int) -> None:
         while True:
-            with contextlib.suppress(BlindpairError):
+            try:
                 await self._use(await self._links.dial(self.address, self.key), most_reply_bytes)
+            except BlindpairError:
+                pass
+            except Exception as error:
+                log_bug(error)
             await asyncio.sleep(_REDIAL_S)
 
     def tell(self, message: object, number: int = 0) -> None:

@@ -187,13 +187,15 @@ def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
 
 
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
-    assert "so this machine will host and deal" in apart.said("ana")
-    assert "so this machine will only deal" in apart.said(BEHIND_NAT)
+    assert "can call it, so this machine will host and deal" in apart.said("ana")
+    assert "through your router, so this machine will host and deal" in apart.said(BEHIND_NAT)
     assert re.search(r"with \d volunteers, expect about \d+ GB a month", apart.said("ana"))
     assert not apart.status(BEHIND_NAT).problems
     apart.stop(BEHIND_NAT)
     assert "not running" in apart.status(BEHIND_NAT).problems["volunteer"]
-    assert apart.said(BEHIND_NAT).endswith(" Hosted 0, dealt for 1.\n")
+    assert apart.said(BEHIND_NAT).endswith(
+        (" Hosted 0, dealt for 1.\n", " Hosted 1, dealt for 0.\n")
+    )
     apart.join(BEHIND_NAT)
 
 
@@ -382,8 +384,7 @@ def _replace_ledger(apart: Apart) -> None:
 
 
 def _store(apart: Apart, folder: str) -> Store:
-    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
-    return Store(StoreSettings(replicas, str(Path(apart.root, folder))))
+    return Store(StoreSettings(str(Path(apart.root, folder))))
 
 
 def _is_reachable(apart: Apart, folder: str) -> bool:
@@ -414,8 +415,7 @@ def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: 
 
 
 async def _may_use_ledger(apart: Apart, node: str) -> bool:
-    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
-    async with Store(StoreSettings(replicas, str(apart.root / node))) as store:
+    async with Store(StoreSettings(str(apart.root / node))) as store:
         with contextlib.suppress(Unavailable):
             return bool(await store.revision())
     return False

@@ -33,6 +33,8 @@ GROUPS = {
     "gorse": "ledger,registry,judge",
     "hazel": "ledger,judge",
     "larch": "judge",
+    "lilac": "ledger",
+    "sloes": "ledger",
     "holly": "mirror",
 }
 LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no server, and only invite.

@@ -44,10 +44,15 @@ def join(
     # reason is recorded for the default of all day. Set them if you need the machine. No journal
     # entry treats it; see docs/guides/volunteering.md.
     hours: Annotated[str | None, typer.Option(help="When to work, as in 22-7 or 0-24.")] = None,
-    # With it, a machine behind a router can host as well as deal; the gain was not measured. It is
-    # off because the router must forward the port. Give it once yours does. No journal entry treats
-    # it; see docs/guides/volunteering.md.
-    address: Annotated[str, typer.Option(help="The public name or address, if behind NAT.")] = "",
+    # With it, a machine can host beside any other, and forward. It is off because it opens a port
+    # in someone's home. Turn it on if the router's owner agrees. See journal/private-addresses.md.
+    open_router: Annotated[
+        bool | None,
+        typer.Option(help="Ask your router (by UPnP) to let calls in while this runs."),
+    ] = None,
+    address: Annotated[
+        str, typer.Option(help="Where others can call it, if not where its own calls come from.")
+    ] = "",
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 is the usual: 7440.")] = 0,
 ) -> None:
     """Lend this machine to a federation, and watch it work. Your choices are remembered."""
@@ -57,6 +62,7 @@ def join(
     supported_paths()  # A copy that has no kernel must not use up an invitation.
     limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
     limits |= {"download_mbit_s": download_mbit_s, "upload_mbit_s": upload_mbit_s}
+    limits |= {"open_router": open_router}
     given = {name: limit for name, limit in limits.items() if limit is not None}
     roles.require_free(folder)
     volunteering.set_up(folder, invitation, address, port, given)
@@ -94,31 +100,6 @@ def status(
 
 def write_page(path: Path, found: "Status") -> None:
     path.write_text(found.as_html(), encoding="utf-8")
-
-
-def write_off(
-    settings: Annotated[Path, typer.Argument(help="The settings of the replica that you run.")],
-    gone: Annotated[list[int], typer.Argument(help="The index of each replica that is gone.")],
-) -> None:
-    """Let the ledger recover once without a replica. Run it on all of the others."""
-    from blindpair.ledger import founding, node
-    from blindpair.ops.roles import enter_settings
-
-    seats = founding.write_off(enter_settings(settings, node.Settings), *gone)
-    typer.echo(f"Written off here: {' and '.join(map(str, sorted(seats)))}.", err=True)
-    typer.echo("Noted. The ledger recovers once the other survivors' operators agree.", err=True)
-    typer.echo("This lapses as soon as the ledger works, so at once if it does now.", err=True)
-
-
-def vouch(
-    settings: Annotated[Path, typer.Argument(help="The settings of the replica that you run.")],
-) -> None:
-    """Have a stopped replica's unchecked database count. If it is damaged, so are the accounts."""
-    from blindpair.ledger import founding, node
-    from blindpair.ops.roles import enter_settings
-
-    founding.vouch(enter_settings(settings, node.Settings))
-    typer.echo("Noted, for this database alone. Start the service again.", err=True)
 
 
 def role_command(role: str) -> Callable[[Path], None]:
