@@ -169,7 +169,7 @@ class Noted(Message, tag="noted"):
 
 
 class Reason(enum.Enum):
-    """Only after `EXPIRED` may the call have taken effect."""
+    """Only after `EXPIRED` or `SHARE_USED` may the call have taken effect, or yet take it."""
 
     FULL = "the ledger is full"
     SHARE_USED = "this writer has used up its share of the ledger"

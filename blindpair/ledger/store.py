@@ -148,6 +148,10 @@ class Store:
         self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S
     ) -> dict[str, Entry]:
         """Every key under `prefix`, as of one recent revision (by default, now)."""
+        if not revision:  # Seats agree on a short listing far more often than on their revision.
+            listing = Listing(*span_of(prefix), limit=_PAGE_KEYS)
+            if (page := (await _ask(self._line, listing, Page, page_timeout_s))[0]).rest is None:
+                return {key: entry_of(row) for key, row in page.rows.items()}
         revision = revision or await self.revision()
         return await self.between(*span_of(prefix), revision, page_timeout_s)
 
@@ -307,13 +311,15 @@ class _Batcher:
                 pass
 
     async def _send(self, batch: Sequence[_Call], *, is_repeat: bool) -> None:
-        request = Batch([call.part for call in batch])
+        request, rivals = Batch([call.part for call in batch]), [*self._waiting]
         reply, repeated = await _ask(self._line, request, Outcomes, self._timeout_s)
         for call, outcome in zip(batch, reply.parts, strict=True):
             if call.part.reads and not (call.part.writes or outcome.rows):  # See `Outcome`.
                 self._waiting.append(call)
             elif not call.reply.done():
                 call.reply.set_result((outcome, repeated or is_repeat))
+        pairs = zip(request.parts, reply.parts, strict=True)
+        _fail_losers(rivals, [part for part, outcome in pairs if outcome.holds])
 
     def _take_batch(self) -> list[_Call]:
         """Take calls from the front, up to the first that depends on an earlier one.
@@ -344,6 +350,16 @@ async def _ask(line: Line, request: Request, kind: type[T], timeout_s: float) ->
     if not isinstance(reply, kind):
         raise Unavailable("the ledger's reply does not fit the request")
     return reply, repeated
+
+
+def _fail_losers(rivals: Sequence[_Call], winners: Sequence[Part]) -> None:
+    """A write fails if it expects a version that was replaced while it waited. To send each would
+    take a block apiece."""
+    written = ((key, part) for part in winners for key, it in part.writes.items() if it is not None)
+    replaced = {(key, part.versions[key]) for key, part in written if key in part.versions}
+    for call in rivals:
+        if not (call.reply.done() or replaced.isdisjoint(call.part.versions.items())):
+            call.reply.set_result((Outcome(holds=False), False))
 
 
 def _refuse_new_records(batch: Sequence[_Call]) -> list[_Call]:

@@ -110,7 +110,7 @@ class Handover:
         return None
 
     def _saved_before_upgrade(self) -> list[TokenKeys]:
-        """Any one replica can erase the ledger's copies."""
+        """The ledger may have lost its copies."""
         paths = (self._folder.path / ROSTERS_FOLDER).glob("*.roster")
         return list(filter(None, (self._of_earlier_protocol(path.read_bytes()) for path in paths)))
 

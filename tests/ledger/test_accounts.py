@@ -225,10 +225,12 @@ async def test_the_ledger_is_not_told_the_order_of_arrival(
 
 
 async def test_the_revision_does_not_tell_whether_a_batch_was_empty(store: Store) -> None:
+    steps = set()
     for count in (0, 1, 1000):
         before = await store.revision()
         await enter(store, *(Book.made_up() for _ in range(count)))
-        assert await store.revision() == before + 1
+        steps.add(await store.revision() - before)
+    assert steps == {2}  # the batch, and its block
 
 
 @pytest.mark.parametrize("crowd", [250, 256])

@@ -46,6 +46,7 @@ async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> N
             await write_batch(store, uses, now_s)
         await Accounts(store).raise_floor(1)
         for _ in range(40):
+            await store.put("a block", b"")  # as each gateway's batch is, in a federation
             await asyncio.sleep(1)
             if not (left := await store.list(records.TOKENS)):
                 break

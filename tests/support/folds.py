@@ -4,10 +4,11 @@ These give the product's own `fold_slice` and `leave_stubs` their keys, through 
 write anything. The books' way of finding the keys is tested in tests/ledger/books.
 """
 
+import contextlib
 from functools import partial
 
 from blindpair.ledger import folding, layout, records, returning
-from blindpair.ledger.store import Transaction, slices
+from blindpair.ledger.store import Contested, Transaction, slices
 
 _AT_ONCE = 8  # records, each of which may pay 64 machines
 
@@ -20,13 +21,13 @@ async def fold_retired_epoch(store) -> None:
     for prefix in records.BY_EPOCH:
         keys = list(await store.list(f"{prefix}{epoch}/"))
         for some in _slices(keys, 1 if prefix == records.SHARES else _AT_ONCE):
-            if not await store.transact(partial(folding.fold_slice, epoch, some)):
+            if not await _transact(store, partial(folding.fold_slice, epoch, some)):
                 return
     keys = [key for prefix in records.BY_EPOCH for key in await store.list(prefix)]
     epochs = {int(name) for key in keys if (name := key.split("/")[2]).isdigit()}
     following = min(each for each in (floor, *epochs) if each > epoch)
     following = following if floor - epoch > 4 else epoch + 1
-    await store.transact(partial(folding.fold_slice, epoch, [], following=following))
+    await _transact(store, partial(folding.fold_slice, epoch, [], following=following))
 
 
 async def fold_settled_records(store, now_s: float) -> None:
@@ -38,7 +39,14 @@ async def fold_settled_records(store, now_s: float) -> None:
             by_epoch.setdefault(records.TokenId.from_key(key).epoch, []).append(key)
     for epoch, keys in by_epoch.items():
         for some in _slices(keys, _AT_ONCE):
-            await store.transact(partial(folding.leave_stubs, epoch, some))
+            await _transact(store, partial(folding.leave_stubs, epoch, some))
+
+
+async def _transact(store, body):
+    """The books may be folding the same records, a slice with each block."""
+    while True:
+        with contextlib.suppress(Contested):
+            return await store.transact(body, tries=2)
 
 
 def _slices(keys, most):

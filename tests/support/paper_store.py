@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.store import ABSENT, Entry, Store
+from blindpair.ledger.store import ABSENT, Entry, Store, span_of
 
 
 class PaperStore(Store):
@@ -28,6 +28,9 @@ class PaperStore(Store):
     async def get_together(self, keys):
         await asyncio.sleep(0)
         return list(map(self.entries.get, keys))
+
+    async def list(self, prefix, *_, **__):
+        return await self.between(*span_of(prefix))
 
     async def between(self, first, end, *_):
         return {key: self.entries[key] for key in self._keys(first, end)}

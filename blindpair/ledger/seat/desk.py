@@ -23,6 +23,7 @@ from blindpair.protocol.receipts import is_reply_signed
 _HELLO_BYTES = 8192
 _MOST_LINKS = 64  # of one holder: a gateway's workers have one each
 _CALL_BYTE_S = 40e-9  # So a holder may put 4 MB a second into blocks.
+_SMALL_CALL_BYTES = 16 << 10  # A larger one gets no block while its writer's share is used up.
 _UNCHANGED = encode(Watched(False))
 
 
@@ -91,6 +92,9 @@ class Desk:
         name, words = call.name(self._succession.ledger), self._keeper.words
         async with asyncio.timeout(PATIENCE_S):
             await self._progress.until(lambda: self._voting.agreement.is_caught_up)
+            keeper, is_large = self._keeper, len(entry) > _SMALL_CALL_BYTES
+            if is_large and (refusal := await keeper.worker.begin(keeper.refusal, caller, name)):
+                return words.get(name, refusal)
             if name not in words:
                 with self._voting.pool.holding(caller.holder, entry):
                     self._voting.wake()
