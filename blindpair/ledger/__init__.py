@@ -1,6 +1,6 @@
 """Balances, charges and payouts, on seats of which any two may do anything.
 
-a caller's side   store.py, on quorum.py and dialling.py; survey.py
+a caller's side   store.py, on quorum.py and dialling.py; lookout.py, survey.py
 what is said      calls.py, wire.py
 who the seats are succession.py, founding.py, informing.py
 the ledger role   seat/ runs agreement/, and carries its blocks out on books/

@@ -27,6 +27,7 @@ from blindpair.protocol.config import Config
 from blindpair_lab.simulation.loops import Process
 from blindpair_lab.simulation.wires import Wires
 
+_WATCH_EVERY_S = 0.25
 NAME = "ledger"  # Its process acts as the office.
 
 
@@ -62,9 +63,13 @@ class Ledger:
         has_tickets = any(key.startswith(records.TOKENS) for it in parts for key in it.writes)
         return partial(self._apply, process, call, has_tickets)
 
+    @property
+    def is_down(self) -> bool:
+        return self.wires.scheduler.nature.time() < self.down_until_s
+
     def serve(self, work: Callable[[], Reply], reply: Callable[[Reply], None]) -> None:
         nature = self.wires.scheduler.nature
-        if nature.time() < self.down_until_s:
+        if self.is_down:
             if self._is_heads():
                 nature.call_at(self.down_until_s + self._random.random(), work)
             return
@@ -118,6 +123,8 @@ class Line:
         pass
 
     async def call(self, request: Request, timeout_s: float) -> tuple[Reply, bool]:
+        if isinstance(request, calls.Watch):
+            return await self._watch(request, timeout_s), False
         serve = partial(self._ledger.serve, self._ledger.work_for(self._process.name, request))
         first, tries = self._process.create_future(), list[asyncio.Task[None]]()
         count = round(calls.PATIENCE_S / calls.CALL_TIMEOUT_S)
@@ -140,6 +147,15 @@ class Line:
         if isinstance(reply := first.result(), Refusal):
             raise reply.error()
         return reply, False
+
+    async def _watch(self, watch: calls.Watch, timeout_s: float) -> Reply:
+        look = self._ledger.work_for(self._process.name, watch)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while self._ledger.is_down or look() == calls.Watched(False):  # noqa: ASYNC110
+                    await asyncio.sleep(_WATCH_EVERY_S)
+                return calls.Watched(True)
+        return calls.Watched(False)
 
 
 def _certificate_name(process: str) -> str:

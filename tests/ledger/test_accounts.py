@@ -1,12 +1,14 @@
 """The store and the accounts, on a real ledger that stays healthy."""
 
 import asyncio
+import contextlib
 import dataclasses
 import os
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 
@@ -18,6 +20,7 @@ from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.calls import needs_block
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.credentials import OFFICE, Authority
+from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import NoCredit, TokenExpired, TokenId
 from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings, Transaction
@@ -38,6 +41,18 @@ async def store(ledger: LocalLedger) -> AsyncIterator[Store]:
         await Accounts(empty).grant("opening", 10_000, b"")
         await Accounts(empty).draw("opening", 5000, b"", 0)
         yield empty
+
+
+@pytest.fixture
+async def unshared(tmp_path: Path) -> AsyncIterator[Store]:
+    """The books of an emptied ledger still know when each key was last charged, and wait."""
+    with LocalLedger(tmp_path) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with Store(ledger.settings) as store:
+            await Accounts(store).grant("opening", 10_000, b"")
+            await Accounts(store).draw("opening", 5000, b"", 0)
+            yield store
 
 
 async def audit_when(store: Store, condition: Callable[[Audit], bool]) -> Audit:
@@ -323,8 +338,9 @@ async def test_a_fold_stops_with_the_floor_that_it_began_on(
     assert (await take_audit(store)).folded == records.Totals()
 
 
-async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Store) -> None:
+async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(unshared: Store) -> None:
     """In the order of their keys, 10 comes before 9, and the key in use before both."""
+    store = unshared
     floor, current = 10**9, Book.made_up(10**9)
     books = (*map(Book.made_up, (0, 9, 10, floor - 1)), current)
     for book in books[1:]:
@@ -332,6 +348,17 @@ async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Stor
     await write_batch(store, {book.id: book.use() for book in books}, 0)
     await Accounts(store).draw("opening", 7, b"never spent", 500)
     await Accounts(store).raise_floor(floor)
+    await enter(store)  # The books fold with each block, and a gateway makes one for each batch.
     audit = await audit_when(store, lambda each: each.folded.folded_below == floor)
     assert (list(audit.tokens), audit.draws) == ([current.id], [records.Transfer("opening", 1)])
     assert (audit.folded.charged, audit.folded.drawn, audit.returned) == (4, 5010, 5006)
+
+
+async def test_a_lookout_reads_again_only_when_told_of_a_change(store: Store) -> None:
+    with contextlib.closing(Lookout(store, ["key"])) as lookout:
+        assert await lookout.read(is_quiet=True) == [None]
+        with mock.patch.object(store, "get_together", side_effect=AssertionError):
+            assert await lookout.read(is_quiet=True) == [None]
+        await store.put("key", b"news")
+        await lookout.pause(PATIENCE_S)
+        assert await lookout.read(is_quiet=True) == [await store.get("key")]
