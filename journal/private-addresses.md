@@ -16,6 +16,8 @@ The options were weighed on paper, and only the last was built.
 The salt must be one that all registries share, that the public lacks, and that the machine cannot choose. The group's signature on the invitation is all three. It is hashed with the address, so whoever once learned a salt cannot search for that operator's next address.
 We first meant to mix in the draw's randomness, so that the public could not see a move. But a verdict spares none of the culprit's siblings at its own address, and compares rosters of several draws to find them. A lasting hash also makes the requests small: after the first, a volunteer asks only for newcomers.
 
+We had not reckoned with a cold start. All of 2,500 addresses are 126 kB, and took a registry 26 ms, which for 2,500 askers is a minute. It now keeps each reply for a second, and a repeat takes 0.2 ms. No federation of that size was run.
+
 Open volunteers are veiled too. One who forwards a port by hand is as much at home as any other.
 
 **What still shows.** The class, when an address changes, and which punchable machines share a router. Every listed volunteer learns all addresses, and so do the registries and the ledger, which holds their votes.

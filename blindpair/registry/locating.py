@@ -1,26 +1,47 @@
 """What a registry tells volunteers of each other: addresses, and summonses. There is no I/O."""
 
 import math
+from collections.abc import Iterable
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
+from blindpair.protocol.roster import Roster
 from blindpair.protocol.veils import unveiled
 from blindpair.registry.attendance import Attendance
 
 MAX_SUMMONERS = 16
 _BETWEEN_SUMMONSES_S = 2.0
+_KEPT_S, _MOST_KEPT = 1.0, 64  # of the replies
 
 
-def locate(attendance: Attendance, asker: bytes, request: heartbeat.Locate) -> heartbeat.Located:
-    """Only to a volunteer that the same roster lists, and only the addresses that it has veiled."""
-    directory = attendance.directory
-    roster = directory.rosters.get(request.epoch)
-    listed = roster.machine(asker) if roster else None
-    if not (roster and listed and listed.role is Role.VOLUNTEER) or directory.is_evicted(asker):
-        return heartbeat.Located(())
+class Locator:
+    """After an outage thousands ask for the same addresses, so a reply is kept for a second."""
+
+    def __init__(self, attendance: Attendance) -> None:
+        self._attendance = attendance
+        self._replies: dict[heartbeat.Locate, bytes] = {}
+        self._since_s = 0.0
+
+    def reply(self, asker: bytes, request: heartbeat.Locate) -> bytes:
+        """An encoded `Located`. It is empty, except for a volunteer that the same roster lists."""
+        directory, now_s = self._attendance.directory, self._attendance.clock_s
+        roster = directory.rosters.get(request.epoch)
+        listed = roster.machine(asker) if roster else None
+        if not (roster and listed and listed.role is Role.VOLUNTEER) or directory.is_evicted(asker):
+            return encode(heartbeat.Located(()))
+        if now_s - self._since_s >= _KEPT_S or len(self._replies) >= _MOST_KEPT:
+            self._replies, self._since_s = {}, now_s
+        if request not in self._replies:
+            self._replies[request] = encode(locate(self._attendance, roster, request.positions))
+        return self._replies[request]
+
+
+def locate(attendance: Attendance, roster: Roster, positions: Iterable[int]) -> heartbeat.Located:
+    """Only the addresses that the roster has veiled."""
     machines = roster.listing.machines
-    keys = (machines[at].key for at in request.positions if at < len(machines))
+    keys = (machines[at].key for at in positions if at < len(machines))
     return heartbeat.Located(
         tuple(
             unveiled(presence.enrolment.invitation, address)

@@ -39,7 +39,7 @@ from blindpair.protocol.progress import Extent
 from blindpair.protocol.roster import Machine, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
-from blindpair.registry.locating import locate, note_summons
+from blindpair.registry.locating import Locator, note_summons
 from blindpair.registry.news import News
 from blindpair.registry.probing import Prober, Turnstile
 from blindpair.registry.upholding import Seconds, saved_words
@@ -207,7 +207,7 @@ class Server:
         self._probes = Turnstile()
         self._probers: dict[Link, Prober] = {}  # by session
         self._sessions: dict[bytes, Link] = {}
-        self._seconds = Seconds()
+        self._seconds, self._locator = Seconds(), Locator(attendance)
 
     async def handle(self, link: Link) -> None:
         try:
@@ -428,7 +428,7 @@ class Server:
             case heartbeat.Listening():
                 self._probers[link].hear(request)
             case heartbeat.Locate():
-                link.post(encode(locate(self._attendance, link.peer, request)))
+                link.post(self._locator.reply(link.peer, request))
                 await rate.pay(len(request.positions) // _LOCATED_PER_FRAME)
             case heartbeat.Summon(dealer):
                 link.post(encode(self._summon(link.peer, dealer)))

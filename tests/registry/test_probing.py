@@ -200,7 +200,7 @@ async def test_a_registry_that_lies_about_addresses_aims_nobody_at_a_stranger(
             return heartbeat.Located(tuple(Unveiled(it.salt, "192.0.2.1:1") for it in places))
         return heartbeat.Located(places)
 
-    monkeypatch.setattr("blindpair.registry.server.locate", lie_at_first)
+    monkeypatch.setattr(locating, "locate", lie_at_first)
     home = street.world.add_home(Router.OPEN, Line())
     assert await street.until_listed(street.join(home), Reach.OPEN) == f"{home.address}:{PORT}"
     assert lies
