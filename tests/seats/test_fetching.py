@@ -30,11 +30,16 @@ def offer(height, content):
     return signed, [hashes, *pieces]
 
 
-@pytest.mark.parametrize("trick", ["silent", "forges", "trickles blocks", "trickles an old one"])
+TRICKS = "silent", "forges", "trickles blocks", "trickles an old one", "withholds a later one"
+
+
+@pytest.mark.parametrize("trick", TRICKS)
 async def test_no_source_holds_a_refill_up(tmp_path, trick):
     latest, pieces = offer(FAR, content := os.urandom(5 * PIECE_BYTES + 9))
     old, old_pieces = offer(FAR - 1, bytes(64 * PIECE_BYTES))
     offers, copied = [old if trick == "trickles an old one" else latest], asyncio.Future()
+    if trick == "withholds a later one":  # Only the liars have seen a quorum sign it.
+        offers.append(offer(FAR + 1, b"later")[0])
 
     async def honest(request, _):
         await asyncio.sleep(0.15)

@@ -1,0 +1,46 @@
+"""What one caller that runs changed code can take of a seat."""
+
+import asyncio
+import re
+from pathlib import Path
+
+from blindpair.base.codec import encode
+from blindpair.ledger import layout, wire
+from blindpair.ledger.calls import Batch, Call, Part
+from blindpair.ledger.store import Store
+from tests.support.ledger import PATIENCE_S
+from tests.support.one_write import patiently
+from tests.support.seats import EVERYONE, LocalSeats
+
+
+def peak_bytes(pid):
+    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+async def test_a_large_reply_is_not_copied_for_all_who_wait_for_it_at_once(tmp_path):
+    key = layout.AGENDAS + "registry:1"
+    with LocalSeats(tmp_path) as ledger:
+        ledger.start(*EVERYONE)
+        await ledger.serving(*EVERYONE)
+        settings = ledger.settings_of("registry")
+        async with ledger.line(settings) as line, Store(settings, line=line) as store:
+            await patiently(lambda: store.put(key, bytes(2_000_000)))
+            height, read = line._confirmed.statement.height, Batch([Part(reads=[key])] * 4)
+            call = Call.signed(line._ledger, read, height, line._certificate, line._sign)
+            # Alone, a seat that is not the next proposer begins no round.
+            index = height % len(EVERYONE)
+            victim, order = (
+                line.seats.by_key[ledger.config.replicas[index].key],
+                wire.Order(encode(call)),
+            )
+            before = peak_bytes(ledger.pid(index))
+            waiting = [asyncio.create_task(victim.ask(order, wire.decode_word)) for _ in range(100)]
+            await asyncio.sleep(0)
+            await victim.ask(wire.AskStanding(), wire.decode_standing)
+            for seat in line.seats.by_key.values():
+                if seat is not victim:
+                    waiting.append(asyncio.create_task(seat.ask(order, wire.decode_word)))
+            await asyncio.wait(waiting[:100], timeout=PATIENCE_S, return_when="FIRST_COMPLETED")
+            for each in waiting:
+                each.cancel()
+            assert peak_bytes(ledger.pid(index)) - before < 200 << 20
