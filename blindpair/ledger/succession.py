@@ -97,6 +97,9 @@ class Succession:
         pairs = zip(self._changes, self._terms[1:], strict=True)
         return [change for change, (_, seats) in pairs if seats.version > version]
 
+    def change_at(self, height: int) -> Decision | None:
+        return next((each for each in self._changes if each.certificate.height == height), None)
+
     def learn(self, changes: Iterable[Decision]) -> bool:
         """Takes them up to the first that is unsound, and says whether any was new."""
         before = self.seats

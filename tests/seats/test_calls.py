@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ from blindpair.base.signing import Signer
 from blindpair.ledger import wire
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.calls import Batch, Denied, Part, Reason
-from blindpair.ledger.credentials import Authority, Credentials, holder_in
+from blindpair.ledger.credentials import Authority, Credentials, Holder, holder_in
 from blindpair.ledger.dialling import NUMBER_BYTES
 from blindpair.ledger.layout import HANDOVERS, REPORTS
 from blindpair.ledger.seat import node
@@ -196,3 +197,28 @@ async def test_the_status_file_names_every_seat(seats):
 async def test_a_second_process_cannot_take_a_running_seat(seats):
     with pytest.raises(BadInput, match="another seat is running"):
         await node.run(node.Settings(str(seats.folder(1)), "127.0.0.1:0"))
+
+
+async def test_certificates_that_the_office_makes_up_have_one_share_between_them(seats, tmp_path):
+    """A seat keeps 64 links for each share, and drops the oldest for a further one."""
+    office, seat = Authority(Path(seats.settings.credentials)), seats.config.replicas[1]
+
+    async def link_as(number):
+        group, links = Signer.generate(), Links(Signer.generate())
+        holder = Holder("gateway", f"made-up-{number}", group.public)
+        office.admit_client(tmp_path / str(number), holder, group)
+        papers = Credentials(tmp_path / str(number))
+        greeting = wire.greeting(seats.succession.ledger, seat.key, links.signer.public)
+        hello = wire.Hello(papers.certificate.read_bytes(), papers.signer()(greeting))
+        link = held.enter_context(await links.dial(seat.client, seat.key, PATIENCE_S))
+        link.post(bytes(NUMBER_BYTES) + encode(hello))
+        link.post((1).to_bytes(NUMBER_BYTES) + encode(wire.AskChanges(0)))
+        await link.receive()
+        return link
+
+    with contextlib.ExitStack() as held:
+        first, *_ = [await patiently(partial(link_as, number)) for number in range(65)]
+        with contextlib.suppress(Unavailable):
+            first.post((2).to_bytes(NUMBER_BYTES) + encode(wire.AskChanges(0)))
+        with pytest.raises(Unavailable):
+            await first.receive()

@@ -34,7 +34,7 @@ TRICKS = "silent", "forges", "trickles blocks", "trickles an old one", "withhold
 
 
 @pytest.mark.parametrize("trick", TRICKS)
-async def test_no_source_holds_a_refill_up(tmp_path, trick):
+async def test_no_source_holds_a_refill_up(tmp_path, trick):  # noqa: C901
     latest, pieces = offer(FAR, content := os.urandom(5 * PIECE_BYTES + 9))
     old, old_pieces = offer(FAR - 1, bytes(64 * PIECE_BYTES))
     offers, copied = [old if trick == "trickles an old one" else latest], asyncio.Future()

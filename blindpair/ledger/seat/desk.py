@@ -8,8 +8,8 @@ from functools import partial
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import wire
-from blindpair.ledger.calls import PATIENCE_S, Listing, Watch, Watched, decode_call
-from blindpair.ledger.credentials import Holder
+from blindpair.ledger.calls import PATIENCE_S, Batch, Listing, Refusal, Watch, Watched, decode_call
+from blindpair.ledger.credentials import NOBODY, Holder
 from blindpair.ledger.dialling import MOST_OPEN, NUMBER_BYTES
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.seat.bookkeeper import Bookkeeper
@@ -53,11 +53,20 @@ class Desk:
             await self._progress.until(lambda: keeper.head)
             greeting = wire.greeting(self._succession.ledger, ours, link.peer)
             proof = hello.certificate, hello.signature, greeting
-            caller = await self._strangers.work(keeper.worker, keeper.books.caller, *proof)
+            caller, holder = await self._strangers.work(keeper.worker, self._identify, *proof)
         if not self._is_closed:
-            guest = self._guests.setdefault(caller.holder, Guest(_MOST_LINKS, 2 * MOST_OPEN))
-            answer = partial(self._answer, guest, caller, hello.certificate)
+            guest = self._guests.setdefault(holder, Guest(_MOST_LINKS, 2 * MOST_OPEN))
+            answer = partial(self._answer, guest, caller, holder, hello.certificate)
             await guest.serve(link, wire.decode_from_caller, self._hear, answer)
+
+    def _identify(
+        self, certificate: bytes, signature: bytes, signed: bytes
+    ) -> tuple[Caller, Holder]:
+        """With whose share it gets. One that is no member may bring the amendment that makes it
+        one. The office could make up any number of those, so they have one share between them."""
+        caller = (books := self._keeper.books).caller(certificate, signature, signed)
+        is_member = not isinstance(books.answer(caller, Batch([])), Refusal)
+        return caller, caller.holder if is_member else NOBODY
 
     def _hear(self, proof: wire.FromCaller) -> None:
         """A caller has seen a block confirmed, which seats on old disks may have forgotten."""
@@ -71,12 +80,17 @@ class Desk:
                 self._voting.confirm(proof.statement.height, proof.statement.block)
 
     async def _answer(
-        self, guest: Guest, caller: Caller, certificate: bytes, request: wire.FromCaller
+        self,
+        guest: Guest,
+        caller: Caller,
+        holder: Holder,
+        certificate: bytes,
+        request: wire.FromCaller,
     ) -> object:
         match request:
             case Order(call):
                 guest.allowance.owe(len(call) * _CALL_BYTE_S)
-                return await self._order(caller, certificate, call)
+                return await self._order(holder, certificate, call)
             case Read(request=Watch() as watch):
                 return await self._watch(guest, caller, request, watch)
             case Read():
@@ -85,14 +99,14 @@ class Desk:
                 return self._succession.changes_after(version)[: wire.MOST_DECISIONS]
         return self._standing()
 
-    async def _order(self, caller: Caller, certificate: bytes, entry: bytes) -> Word:
+    async def _order(self, holder: Holder, certificate: bytes, entry: bytes) -> Word:
         if (call := decode_call(entry)).certificate != certificate:
             raise PeerFault("a caller may bring only its own calls")
         name, words = call.name(self._succession.ledger), self._keeper.words
         async with asyncio.timeout(PATIENCE_S):
             await self._progress.until(lambda: self._voting.agreement.is_caught_up)
             if name not in words:
-                with self._voting.pool.holding(caller.holder, entry):
+                with self._voting.pool.holding(holder, entry):
                     self._voting.wake()
                     await self._progress.until(lambda: name in words)
         return words[name]

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 import random
+import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Mapping
 
@@ -17,7 +18,7 @@ from blindpair.ledger.seat.checkpoints import PIECE_BYTES, Checkpoints, piece_ha
 from blindpair.ledger.seat.holdings import Holdings
 from blindpair.ledger.seat.peers import Peers
 from blindpair.ledger.seat.voting import Voting
-from blindpair.ledger.succession import Signed
+from blindpair.ledger.succession import Checkpoint, Signed
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 
@@ -37,6 +38,7 @@ class Fetcher:
     ) -> None:
         self._holdings, self._peers = holdings, peers
         self._voting, self._checkpoints = voting, checkpoints
+        self._patience_s = _USELESS_S
         self._busy: set[bytes] = set()
         self._gap_below = 0  # A seat has dropped blocks that we lack, before this checkpoint.
 
@@ -49,9 +51,17 @@ class Fetcher:
                 await asyncio.wait([fetch], timeout=_NEXT_SOURCE_S)
 
     async def keep_copying_checkpoints(self) -> None:
+        """Liars alone may have the latest, so each has its turn, and each lap is more patient."""
         while True:
             await self._peers.news.until(self._needs_checkpoint)
-            await self._copy(self._latest())
+            tried, self._patience_s = set[Checkpoint](), _USELESS_S
+            while self._needs_checkpoint():
+                useful = self._useful()
+                if untried := [each for each in useful if each.checkpoint not in tried]:
+                    tried.add(untried[0].checkpoint)
+                    await self._copy(untried[0])
+                else:
+                    tried, self._patience_s = set(), 2 * self._patience_s
 
     def _sources(self) -> list[bytes]:
         peers, version = self._peers, self._holdings.succession.seats.version
@@ -73,9 +83,10 @@ class Fetcher:
                     changes = await seat.ask(wire.AskChanges(version), wire.decode_decisions)
                     if holdings.learn_seats(changes or ()):
                         self._peers.follow()
+                        self._voting.wake()
                 found = await seat.ask(wire.AskBlocks(height + 1), wire.decode_decisions)
             if found == []:
-                self._gap_below = self._latest().height
+                self._gap_below = max((each.height for each in self._useful()), default=0)
                 self._peers.news.beat()
             for at, decision in enumerate(found or (), start=height + 1):
                 if decision.certificate.height != at:
@@ -88,16 +99,18 @@ class Fetcher:
         self._busy.discard(seat.key)
         self._peers.news.beat()
 
-    def _latest(self) -> Signed:
+    def _useful(self) -> list[Signed]:
+        """The certified checkpoints that would fill our books or take us forward, latest first."""
+        ours = self._checkpoints
+        least = self._holdings.height + 1 if ours.has_file else ours.certified.height
         offered = filter(self._holdings.succession.is_certified, self._peers.checkpoints())
-        return max([self._checkpoints.certified, *offered], key=lambda it: it.height)
+        found = {it.checkpoint: it for it in (ours.certified, *offered) if it.height >= least}
+        return sorted(found.values(), key=lambda it: -it.height)
 
     def _needs_checkpoint(self) -> bool:
         """Blocks are fetched meanwhile, so a false word of a gap costs only the start of a copy."""
-        height = self._holdings.height
-        return not self._checkpoints.has_file or height < min(
-            self._gap_below, self._latest().height
-        )
+        is_wanted = not self._checkpoints.has_file or self._holdings.height < self._gap_below
+        return is_wanted and bool(self._useful())
 
     async def _copy(self, signed: Signed) -> None:
         checkpoint, worker = signed.checkpoint, self._checkpoints.worker
@@ -139,7 +152,7 @@ class Fetcher:
     ) -> bool:
         """From all seats at once. A piece that one holds back comes round again to the others.
 
-        It gives up if an honest seat lacks the checkpoint and we would now choose another.
+        In time it gives up, if an honest seat lacks the checkpoint and there is another.
         """
         missing, lacking, news = OrderedDict(hashes), set[bytes](), self._peers.news
 
@@ -162,9 +175,10 @@ class Fetcher:
             if not missing or not self._needs_checkpoint() or sources != self._peers.diallers:
                 return True
             is_lacked = len(lacking) > self._holdings.succession.most_faulty
-            return is_lacked and self._latest().checkpoint != signed.checkpoint
+            others = [each for each in self._useful() if each.checkpoint != signed.checkpoint]
+            return is_lacked and bool(others) and time.monotonic() > began_s + self._patience_s
 
-        sources = dict(self._peers.diallers)
+        sources, began_s = dict(self._peers.diallers), time.monotonic()
         async with background(*map(drain, sources.values())):
             await news.until(is_over)
         return not missing

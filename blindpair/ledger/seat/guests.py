@@ -14,13 +14,15 @@ from blindpair.base.errors import BlindpairError
 from blindpair.ledger.agreement.messages import MAX_PACKET_BYTES
 from blindpair.ledger.dialling import NUMBER_BYTES, QUIET_S, UNACKNOWLEDGED_S, Allowance
 from blindpair.ledger.seat.disk import Worker
+from blindpair.ledger.wire import Word
 from blindpair.net.links import Link
 from blindpair.net.logs import log_bug
 
 T = TypeVar("T")
 
 MOST_FRAME_BYTES = MAX_PACKET_BYTES + 1024
-_MOST_OPEN_BYTES = 16 << 20
+_MOST_OPEN_BYTES = 16 << 20  # of requests, and again of replies, before more are turned away
+_SMALL_BYTES = 32 << 10
 _SEND_S = 20.0
 
 
@@ -30,6 +32,7 @@ class Guest:
         self._most_links, self._most_open = most_links, most_open
         self._links: deque[Link] = deque()
         self._open = self._open_bytes = 0  # requests
+        self._sending_bytes = 0
         self._turn = asyncio.Lock()
 
     def dismiss(self) -> None:
@@ -107,7 +110,16 @@ class Guest:
         reply = None
         with contextlib.suppress(BlindpairError, TimeoutError):
             reply = await answer(request)
-        frame = number if reply is None else number + encode(reply)
-        with contextlib.suppress(BlindpairError):
-            await self.allowance.pay(len(frame))
-            await link.send(frame, _SEND_S)
+        is_small = not isinstance(reply, Word) or len(reply.reply) <= _SMALL_BYTES
+        if reply is None or (self._sending_bytes > _MOST_OPEN_BYTES and not is_small):
+            frame = number  # It will ask again.
+        else:
+            frame = number + encode(reply)
+        del reply
+        self._sending_bytes += len(frame)
+        try:
+            with contextlib.suppress(BlindpairError):
+                await self.allowance.pay(len(frame))
+                await link.send(frame, _SEND_S)
+        finally:
+            self._sending_bytes -= len(frame)

@@ -68,13 +68,13 @@ class Pool:
 
     def has_work(self) -> bool:
         unapplied = self.height - self._keeper.height
-        if self._next_seats():  # Only books that are up to date can vouch for them.
+        if self._seats_to_propose():  # Only books that are up to date can vouch for them.
             return unapplied <= 0
         is_asked = any(self._waiting.values()) or (self._keeper.is_folding and unapplied <= 0)
         return is_asked and unapplied <= _MOST_UNAPPLIED
 
     def propose(self, head: Place) -> bytes:
-        seats = self._next_seats() if self._keeper.height == self.height else None
+        seats = self._seats_to_propose() if self._keeper.height == self.height else None
         calls = [] if seats else self._fair_calls()
         block = Block(
             head.height + 1, self._name, int(self._peers.clock_s()), seats or self._seats, calls
@@ -111,15 +111,21 @@ class Pool:
                 waiting.pop(key, None)
 
     def _next_seats(self) -> Seats | None:
-        """Those that the books say are due, if the agreement would take them, and they could go on
-        without the new one."""
+        """Those that the books say are due, if the agreement would take them."""
         if not (due := self._keeper.due_seats) or due.version <= self._seats.version:
             return None
         old, new = set(keys_of(self._seats)), set(keys_of(due))
         is_one_step = max(len(new - old), len(old - new)) <= 1
         are_keys = 0 < len(new) == len(due.members) <= MAX_SEATS and {*map(len, new)} == {32}
-        can_go_on = len(new & self._peers.voters()) >= min(quorum(len(new)), len(new & old))
-        return due if is_one_step and are_keys and can_go_on else None
+        return due if is_one_step and are_keys else None
+
+    def _seats_to_propose(self) -> Seats | None:
+        """Once they could go on without the new one. Liars have a say in that, so no vote may."""
+        if not (due := self._next_seats()):
+            return None
+        staying = set(keys_of(due)) & set(keys_of(self._seats))
+        enough = min(quorum(len(due.members)), len(staying))
+        return due if len(staying & self._peers.voters()) >= enough else None
 
     def _fair_calls(self) -> list[bytes]:
         """Holders take turns, and those whose next call is small go first."""

@@ -83,6 +83,10 @@ class Voting:
             return
         for effect in event(*arguments):
             self._carry_out(effect)
+        # We have dropped the leaver on this block's word, so it could never be decided again.
+        if change := self._holdings.succession.change_at(self.pool.height + 1):
+            for effect in self.agreement.learn(change.block, change.certificate):
+                self._carry_out(effect)
         if self._was_caught_up != self.agreement.is_caught_up:
             self._was_caught_up = self.agreement.is_caught_up
             self._holdings.progress.beat()
