@@ -97,7 +97,9 @@ def extend(earlier: Chain | None, config: Config, signatures: Mapping[str, str])
     """The chain of the configuration that follows `earlier`, or else of the genesis."""
     roots = roots_of(earlier) if earlier else ()
     root = SignedRoot(root_of(config), dict(signatures))
-    root = SignedRoot(root.text, _genuine_signatures(roots[-1], root) if roots else {})
+    signers = (roots[-1], root) if roots else ()
+    keys = {key for each in signers for key in read_root(each).groups.keys}
+    root = SignedRoot(root.text, _genuine_signatures(root, keys))
     return Chain(config.stored, msgspec.json.encode((*roots, root)))
 
 
@@ -168,16 +170,19 @@ def _config_in(chain: Chain, last: Root) -> Config:
 def _check_link(earlier: SignedRoot, later: SignedRoot) -> None:
     if read_root(later).previous != root_hash(earlier.text).hex():
         raise PeerFault("an amendment does not follow the configuration before it")
-    if later.signatures != _genuine_signatures(earlier, later):
-        raise PeerFault("an amendment has a signature that does not count")
+    genuine: dict[str, str] = {}
+    # The earlier groups come first, since a forger can name any number of later ones.
     for quorum in (read_root(earlier).groups, read_root(later).groups):
-        if (count := len(later.signatures.keys() & quorum.keys)) < quorum.threshold:
+        genuine |= _genuine_signatures(later, {*quorum.keys} - genuine.keys())
+        if (count := len(genuine.keys() & quorum.keys)) < quorum.threshold:
             raise PeerFault(f"{quorum.threshold} groups must sign an amendment, and {count} have")
+    if later.signatures != genuine:
+        raise PeerFault("an amendment has a signature that does not count")
 
 
-def _genuine_signatures(earlier: SignedRoot, later: SignedRoot) -> dict[str, str]:
+def _genuine_signatures(later: SignedRoot, keys: set[str]) -> dict[str, str]:
     statement, genuine = root_hash(later.text).hex().encode(), {}
-    for key in sorted({*read_root(earlier).groups.keys, *read_root(later).groups.keys}):
+    for key in sorted(keys):
         with contextlib.suppress(KeyError, ValueError):
             signature = bytes.fromhex(later.signatures[key])
             if is_signed(bytes.fromhex(key), signature, _PURPOSE, statement):

@@ -4,6 +4,7 @@ import contextlib
 import json
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -12,10 +13,12 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Outdated, PeerFault, Unavailable
+from blindpair.base.signing import Signer
 from blindpair.ops import amendments as ops
 from blindpair.ops import review
-from blindpair.protocol import bhttp, config, polls
+from blindpair.protocol import amendments, bhttp, config, polls
 from blindpair.protocol.amendments import Chain, extend, open_chain, roots_of
+from blindpair.protocol.config import Group
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import open_roster
 from tests.support.amending import amended, chains, roster_under
@@ -79,6 +82,16 @@ def test_a_chain_cannot_be_padded_or_stripped() -> None:
     directory.add_chain(CHAIN)
     directory.add_roster(replace(signed, chain=None))
     assert directory.newest.signed == signed
+
+
+def test_a_forged_amendment_costs_no_check_for_each_group_that_it_names(monkeypatch) -> None:
+    thieves = [Signer.generate() for _ in range(5)]
+    groups = (*GENESIS.groups, *(Group(f"t{at}", it.public) for at, it in enumerate(thieves)))
+    _, chain = amended(GENESIS, thieves, groups=groups)
+    monkeypatch.setattr(amendments, "is_signed", checks := mock.Mock(wraps=amendments.is_signed))
+    with pytest.raises(PeerFault, match="must sign"):
+        open_chain(GENESIS, chain)
+    assert not checks.called
 
 
 def test_two_protocols_serve_side_by_side_and_an_old_release_says_what_to_install(
