@@ -249,7 +249,7 @@ class Call(Message):
 
 
 class Seats(Message):
-    """Those of one configuration, in its order."""
+    """In the configuration's order. Their version follows its own, a step at a time."""
 
     version: Count
     members: Annotated[tuple[tuple[str, bytes], ...], Meta(max_length=64)]  # address, key

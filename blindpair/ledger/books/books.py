@@ -57,7 +57,7 @@ CHECKPOINT_EVERY_S = 3600
 _WANTED_AFTER_S = 2  # and a second more for each of these, so that no member can keep seats busy
 _WANTED_BYTES_A_SECOND = 4 << 20
 
-# A call's cost is its bytes, those that it loads, and so many for each key that it names.
+# A call's cost is its bytes, those that it loads or is shown, and so many for each key that it names.
 _KEY_BYTES = 128
 _HOLDER_BYTES = 8 << 20  # Once a member's calls in a block have cost so much, its others must wait.
 _MOST_KEYS = 1 << 16  # in one batch
@@ -123,8 +123,8 @@ class Books:
 
     @property
     def due_seats(self) -> Seats:
-        """They take over after a block that names them. If two amendments have come into force
-        since the last change, the first has its turn, since only one seat may change at a time."""
+        """They take over after a block that names them. Each change is of one seat at most, and
+        has the next version, so that whoever is shown the changes can tell that none is missing."""
         with self._reading() as draft:
             return _next_seats(self._table.state.head.seats, members.members(draft).in_force)
 
@@ -140,6 +140,11 @@ class Books:
         """Who signed `message`, or else `PeerFault`. Each request is checked for membership."""
         with self._reading() as draft:
             return members.signer(draft, certificate, signature, message)
+
+    def is_member(self, holder: Holder) -> bool:
+        """The office can certify any number of holders that are not."""
+        with self._reading() as draft:
+            return members.is_member(draft, holder)
 
     def answer(self, caller: Caller, request: Request) -> Reply:
         """To a request that needs no block, as of the last one."""
@@ -236,8 +241,9 @@ class Books:
             reply = _refusal(error)
             complaints.append(str(reply.error()))
         if _has_share(draft, caller):
-            costs[caller.holder] += cost + draft.loaded_bytes
-            written[shares.minute(draft.now_s)] += cost + draft.loaded_bytes
+            cost += max(draft.loaded_bytes, _shown_bytes(reply))
+            costs[caller.holder] += cost
+            written[shares.minute(draft.now_s)] += cost
             draft.put({_SHARE + caller.name: encode(dict(sorted(written.items())))})
         draft.put({_seen_key(call.after, name): encode(_verdict(reply, draft.now_s))})
         applied.replies[name] = reply
@@ -281,10 +287,10 @@ class Books:
 
 def _next_seats(seated: Seats, config: Config) -> Seats:
     due = Seats.of(config)
+    if seated.members == due.members and seated.version >= due.version:
+        return seated
     places = enumerate(zip_longest(seated.members, due.members))
-    if len(differing := [at for at, (old, new) in places if old != new]) <= 1:
-        return due
-    at = differing[0]
+    at = next((at for at, (old, new) in places if old != new), 0)
     return Seats(seated.version + 1, (*due.members[: at + 1], *seated.members[at + 1 :]))
 
 
@@ -354,6 +360,12 @@ def _stamps(caller: Caller, rows: Iterable[Kept | None]) -> list[receipts.Stamp]
 def _keys_in(request: Request) -> int:
     parts = request.parts if isinstance(request, Batch) else ()
     return sum(len(it.versions) + len(it.values) + len(it.reads) + len(it.writes) for it in parts)
+
+
+def _shown_bytes(reply: Reply) -> int:
+    """A value is loaded once, however many parts read it."""
+    parts = reply.parts if isinstance(reply, Outcomes) else ()
+    return sum(len(row.stored) for part in parts for row in part.rows if row)
 
 
 def _with_rights(draft: Draft, caller: Caller) -> Caller:

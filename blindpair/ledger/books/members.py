@@ -93,8 +93,12 @@ def signer(draft: Draft, certificate: bytes, signature: bytes, message: bytes) -
     return Caller(holder, name_of(certificate))
 
 
+def is_member(draft: Draft, holder: Holder) -> bool:
+    return holder in _holders(members(draft))
+
+
 def check_member(draft: Draft, holder: Holder) -> None:
-    if holder not in _holders(members(draft)):
+    if not is_member(draft, holder):
         raise PeerFault("the configuration does not give its group that role")
 
 
@@ -121,6 +125,9 @@ def take_roster(draft: Draft, value: bytes) -> None:
         roster = Roster(members(draft).latest, signed := decode_signed_roster(value))
     except BlindpairError:
         return
+    in_force = members(draft).in_force
+    if roster.config.version < in_force.version and roster.config.registries != in_force.registries:
+        return  # They can still sign whatever they like under their old configuration.
     if signed.chain:
         take_proof(draft, Proof(signed.chain, signed.certificate))
     with contextlib.suppress(PeerFault):  # A key may be malformed.

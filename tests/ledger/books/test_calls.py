@@ -262,6 +262,13 @@ async def test_one_member_gets_only_so_much_of_a_block(ledger):
     assert reasons(ledger.apply(*reads, other)) == [None] * 5 + [Reason.AGAIN] * 95 + [None]
 
 
+async def test_a_value_that_a_call_reads_many_times_costs_it_as_many_times(ledger):
+    """Every seat holds all of a block's replies at once."""
+    await ledger.registry.store.put(VOTE, bytes(layout.PAGE_BYTES))
+    reads = [ledger.registry.signed(Batch([Part(reads=[VOTE])] * 200)) for _ in range(32)]
+    assert reasons(ledger.apply(*reads)) == [None] + [Reason.AGAIN] * 31
+
+
 async def test_a_listing_sees_one_revision_for_some_minutes(ledger):
     store = ledger.registry.store
     await store.put(VOTE, b"old")

@@ -14,7 +14,9 @@ from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import Books, first_checkpoint
 from blindpair.ledger.calls import Amend, Denied, Proof, Refusal, Seats, Versions
 from blindpair.ledger.charging import Void
-from blindpair.protocol.config import Group, Role
+from blindpair.ledger.credentials import holder_in
+from blindpair.protocol import amendments
+from blindpair.protocol.config import Group, Registry, Role
 from blindpair.protocol.roster import Listing, Roster
 from blindpair.protocol.tickets import Record, Stub
 from blindpair_lab.bench.books import LENGTH, MEMBERS
@@ -68,6 +70,23 @@ async def test_two_amendments_at_once_change_one_seat_after_the_other(ledger):
         assert ledger.apply(seats=ledger.books.due_seats).head.seats == Seats.of(config)
 
 
+async def test_the_seats_pass_through_every_version_so_that_no_change_can_be_hidden(ledger):
+    signers, first = ledger.signers.values(), ledger.head.seats
+    second, chain = amended(ledger.config, signers)
+    third, chain = amended(second, signers, chain)
+    await enforce(ledger, third, chain)
+    seated = [ledger.apply(seats=ledger.books.due_seats).head.seats for _ in range(3)]
+    assert seated == [Seats(version, first.members) for version in (2, 3, 3)]
+
+
+async def test_an_amendment_that_changes_two_seats_is_carried_out_in_two_steps(ledger):
+    one = replace(ledger.config, replicas=with_new_seat(ledger.config, 1))
+    config, chain = amended(ledger.config, ledger.signers.values(), replicas=with_new_seat(one, 4))
+    await enforce(ledger, config, chain)
+    seated = [ledger.apply(seats=ledger.books.due_seats).head.seats for _ in range(3)]
+    assert seated == [Seats(2, Seats.of(one).members), *[Seats(3, Seats.of(config).members)] * 2]
+
+
 async def test_a_registry_tells_the_books_of_an_amendment_and_then_that_it_is_in_force(ledger):
     config, chain = amended(ledger.config, ledger.signers.values())
     directory, store = mock.Mock(latest=config, chain=chain), ledger.registry.store
@@ -110,7 +129,9 @@ async def test_a_newcomer_may_bring_its_own_amendment_and_a_leaver_finishes_its_
         return found
 
     assert await admitted() == [False, True, True]
+    assert not ledger.books.is_member(holder := holder_in(ledger.config, "gateway", "gateway"))
     newcomer.ask(Amend(Proof(chain, None)))
+    assert ledger.books.is_member(holder)
     assert await admitted() == [True, True, True]
     await enforce(ledger, ledger.config, chain)
     ledger.wait(2 * ledger.config.rules.deadline_s - 1)
@@ -125,6 +146,26 @@ async def test_token_keys_come_only_from_signed_rosters_and_an_old_one_takes_non
     await ledger.publish(0, 1)
     await ledger.publish(0)
     assert isinstance((await ledger.enter(issued(1)))[0], Record)
+
+
+@pytest.mark.parametrize("is_joined", [False, True])
+async def test_an_earlier_configurations_roster_counts_only_if_its_registries_still_decide(
+    ledger, is_joined
+):
+    """Or a founding registry could publish its own token key, and void all others, for ever."""
+    genesis, names = ledger.config, ("keeper-1", "keeper-2") * is_joined
+    joined = (Registry(ledger.signers[name].public, f"{name}:1", name) for name in names)
+    registries = (*genesis.registries, *joined)
+    config, chain = amended(genesis, ledger.signers.values(), registries=registries)
+    listing = Listing(1, 0, 0, bytes(32), publication(0), (), (), ())
+    signers = [ledger.signers[name] for name in ("registry", *names)]
+    key, store = layout.HANDOVERS + ledger.registry.name, ledger.registry.store
+    await store.put(key, encode(roster_under(config, chain, listing, signers)))
+    own, chain = replace(listing, publication=publication(1)), amendments.extend(None, genesis, {})
+    await store.put(key, encode(roster_under(genesis, chain, own, signers[:1])))
+    ledger.wait(genesis.rules.deadline_s)
+    is_charged = [isinstance(each, Record) for each in await ledger.enter(issued(0), issued(1))]
+    assert is_charged == [is_joined, not is_joined]
 
 
 async def test_the_floor_rises_once_charges_under_way_have_had_their_time(ledger):
