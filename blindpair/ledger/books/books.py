@@ -57,7 +57,7 @@ CHECKPOINT_EVERY_S = 3600
 _WANTED_AFTER_S = 2  # and a second more for each of these, so that no member can keep seats busy
 _WANTED_BYTES_A_SECOND = 4 << 20
 
-# A call's cost is its bytes, those that it loads or is shown, and so many for each key that it names.
+# A call's cost is its bytes, those that it loads or is shown, and so many for each of its keys.
 _KEY_BYTES = 128
 _HOLDER_BYTES = 8 << 20  # Once a member's calls in a block have cost so much, its others must wait.
 _MOST_KEYS = 1 << 16  # in one batch
@@ -140,11 +140,6 @@ class Books:
         """Who signed `message`, or else `PeerFault`. Each request is checked for membership."""
         with self._reading() as draft:
             return members.signer(draft, certificate, signature, message)
-
-    def is_member(self, holder: Holder) -> bool:
-        """The office can certify any number of holders that are not."""
-        with self._reading() as draft:
-            return members.is_member(draft, holder)
 
     def answer(self, caller: Caller, request: Request) -> Reply:
         """To a request that needs no block, as of the last one."""

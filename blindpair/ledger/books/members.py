@@ -93,12 +93,8 @@ def signer(draft: Draft, certificate: bytes, signature: bytes, message: bytes) -
     return Caller(holder, name_of(certificate))
 
 
-def is_member(draft: Draft, holder: Holder) -> bool:
-    return holder in _holders(members(draft))
-
-
 def check_member(draft: Draft, holder: Holder) -> None:
-    if not is_member(draft, holder):
+    if holder not in _holders(members(draft)):
         raise PeerFault("the configuration does not give its group that role")
 
 

@@ -14,7 +14,6 @@ from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import Books, first_checkpoint
 from blindpair.ledger.calls import Amend, Denied, Proof, Refusal, Seats, Versions
 from blindpair.ledger.charging import Void
-from blindpair.ledger.credentials import holder_in
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Group, Registry, Role
 from blindpair.protocol.roster import Listing, Roster
@@ -129,9 +128,7 @@ async def test_a_newcomer_may_bring_its_own_amendment_and_a_leaver_finishes_its_
         return found
 
     assert await admitted() == [False, True, True]
-    assert not ledger.books.is_member(holder := holder_in(ledger.config, "gateway", "gateway"))
     newcomer.ask(Amend(Proof(chain, None)))
-    assert ledger.books.is_member(holder)
     assert await admitted() == [True, True, True]
     await enforce(ledger, ledger.config, chain)
     ledger.wait(2 * ledger.config.rules.deadline_s - 1)
