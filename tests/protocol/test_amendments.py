@@ -88,7 +88,7 @@ def test_a_forged_amendment_costs_no_check_for_each_group_that_it_names(monkeypa
     thieves = [Signer.generate() for _ in range(5)]
     groups = (*GENESIS.groups, *(Group(f"t{at}", it.public) for at, it in enumerate(thieves)))
     _, chain = amended(GENESIS, thieves, groups=groups)
-    monkeypatch.setattr(amendments, "is_signed", checks := mock.Mock(wraps=amendments.is_signed))
+    monkeypatch.setattr(amendments, "is_signed", checks := mock.Mock())
     with pytest.raises(PeerFault, match="must sign"):
         open_chain(GENESIS, chain)
     assert not checks.called
