@@ -49,6 +49,7 @@ class Stint:
     writes: list[Packet] = field(default_factory=list)  # of its token's record, sized by order
     heard_s: list[float] = field(default_factory=list)  # when a dealer or a judge heard of it
     is_ruled_out: bool = False  # as cover
+    is_pasted: bool = False  # as its text would show, to whoever read it
 
     @property
     def ended_at_s(self) -> float:
