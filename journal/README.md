@@ -61,6 +61,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The web client](web-client.md): keeping a second client equal to the first.
 - [The page replays](the-page-replays.md): the reference in a browser, and polls that leave from a thread of their own.
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
+- [No second opinions](no-second-opinions.md): the replay is the stronger check.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
@@ -155,8 +156,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
-| New | 132 | 104 | 5 | 5 | 18 |
-| Of 0.5.0 | 237 | 167 | 4 | 2 | 64 |
+| New | 132 | 105 | 5 | 5 | 17 |
+| Of 0.5.0 | 237 | 169 | 3 | 2 | 63 |
 
 ### Wrong answers, and who can read
 
@@ -366,7 +367,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
 - [N-check-19](bug-n-check-19-a-lasting-cut.md): a lasting cut between a few volunteers fails answers, and used up their tokens. **Partly fixed.** *Not reached.*
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.** *Unfixable:* among five volunteers. *Tried and failed:* among more.
-- [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. **Open.** *Not reached.*
+- [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. Fixed.
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. Fixed.
 - [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. Fixed.
@@ -575,7 +576,7 @@ The decisions, reviews and runs that go with them:
 - [T-record-10, T-answers-1](bug-t-record-10-charged-after-leaving.md): a question that meets an outage of the ledger is not refused, and can be charged after its asker has left. Fixed.
 - [T-record-11](bug-t-record-11-a-corrected-clock-charged-twice.md): putting the asker's clock right charged a question again. Fixed.
 - [T-record-12](bug-t-record-12-parts-that-nobody-chose.md): the library and `serve` split a long answer unasked, and it then ends over 90 s after its acceptance. Fixed, but for a gap. *Not reached.*
-- [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. **Partly fixed.** *Unfixable.*
+- [T-record-13](bug-t-record-13-forgeries-stop-a-second-opinion.md): one or two forgeries stop a paid second opinion for ten minutes. Fixed.
 - [T-review-4](bug-t-review-4-a-slow-disk-dated-a-question.md): on a slow disk, a late poll showed a relay when a question set off. Fixed.
 - [T-review-7](bug-t-review-7-a-remembered-absence.md): a gateway remembered for good that a token had no record. Fixed.
 - [T-review-9](bug-t-review-9-one-relay-was-believed-for-ever.md): one relay that was behind in an upgrade stopped every question. Fixed.
@@ -617,7 +618,7 @@ The decisions, reviews and runs that go with them:
 - [U-eased-1](bug-u-eased-1-many-moves.md): a few slow pairs have half of all questions moved. **Open.** *Not reached.*
 - [U-eased-2](bug-u-eased-2-the-audit-path.md): the audit path is longer than its limit. **Open.** *Not reached.*
 - [U-eased-3](bug-u-eased-3-a-version-adds-pairs.md): a later version of a roster puts more pairs to work. **Open.** *Not reached.*
-- [U-eased-4](bug-u-eased-4-no-large-model.md): nothing is answered under a model of over 4 MiB. **Open.** *Not reached.*
+- [U-eased-4](bug-u-eased-4-no-large-model.md): nothing is answered under a model of over 4 MiB. Fixed.
 - [U-eased-5](bug-u-eased-5-a-rest-of-seventy-minutes.md): a rest lasts over an hour. **Open.** *Not reached.*
 - [U-eased-6](bug-u-eased-6-a-tokens-last-day.md): a wallet gives its tokens up a day early. **Open.** *Not reached.*
 - [U-ledger-1](bug-u-ledger-1-the-furthest-cannot-resume.md): after a total stop, one replica that cannot resume keeps the ledger down. Fixed.
