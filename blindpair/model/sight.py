@@ -22,10 +22,13 @@ def reach(model: Model) -> int:
 
 def unseen(alphabet: Alphabet, reach_tokens: int, prompt: str) -> Unseen:
     """A character counts as unspelt if any of its bytes is, wherever in the prompt it lies."""
-    pieces, spelt = alphabet.split(prompt.encode()), set(alphabet.spelling)
-    character_at = [at for at, character in enumerate(prompt) for _ in character.encode()]
+    read = alphabet.plain(prompt)  # It has as many characters.
+    pieces, spelt = alphabet.split(read.encode()), set(alphabet.spelling)
+    character_at = [at for at, character in enumerate(read) for _ in character.encode()]
     ends = accumulate(map(len, pieces))
     unspelt = {
         character_at[end - 1] for it, end in zip(pieces, ends, strict=True) if it not in spelt
     }
-    return Unseen(sum(map(len, pieces[:-reach_tokens])), len(unspelt))
+    start = sum(map(len, pieces[:-reach_tokens]))
+    before = character_at[start] if start else 0
+    return Unseen(start + len(prompt[:before].encode()) - len(read[:before].encode()), len(unspelt))

@@ -26,6 +26,9 @@ MOST_PROMPT_BYTES = PROMPT_LENGTHS[-1]
 PAD = b"\xff"  # never part of UTF-8, so no prompt can imitate it
 MOST_SPELLING_BYTES = 16
 PRINTABLE = b"\n" + bytes(range(0x20, 0x7F))
+_PLAIN = str.maketrans(
+    "\u2018\u2019\u201c\u201d\u2010\u2011\u2013\u2014\u00a0\u202f", "''\"\"----  "
+)
 
 
 def prompt_room(max_tokens: int, longest_prompt: int | None) -> int:
@@ -90,6 +93,15 @@ class Alphabet(Message, dict=True):
         pieces = sorted((spelt for spelt in self.spelling if len(spelt) > 1), key=len, reverse=True)
         return re.findall(b"|".join([*map(re.escape, pieces), b"."]), text, re.DOTALL)
 
+    def plain(self, prompt: str) -> str:
+        """With a plain sign for each typographic one that it cannot spell. Phones type those."""
+        return prompt.translate(self._plainer)
+
+    @cached_property
+    def _plainer(self) -> dict[int, int]:
+        spelt = set(self.spelling)
+        return {it: _PLAIN[it] for it in _PLAIN if not spelt >= {*self.split(chr(it).encode())}}
+
     def read(self, text: bytes) -> bytes:
         """A byte that no token spells becomes padding."""
         token_of = {spelt: bytes([token]) for token, spelt in enumerate(self.spelling)}
@@ -97,8 +109,8 @@ class Alphabet(Message, dict=True):
 
     def encode(self, prompt: str, max_tokens: int, longest_prompt: int | None = None) -> bytes:
         """Padded to the length of the bytes, so that nobody learns how well the words pack."""
-        padded = encode(prompt, max_tokens, longest_prompt)
-        return self.read(padded).rjust(len(padded), PAD)
+        length = len(encode(prompt, max_tokens, longest_prompt))
+        return self.read(self.plain(prompt).encode().rjust(length, PAD)).rjust(length, PAD)
 
 
 ASCII = Alphabet(PRINTABLE, tuple(bytes([token]) for token in PRINTABLE))

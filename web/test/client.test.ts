@@ -23,7 +23,7 @@ const [first] = item(vectors.conversations, 0).steps;
 const credit = decode(Credit, fromHex(first?.begins?.credits[0] ?? ""));
 const DAY_S = 86_400;
 const listener = { onEvent() {}, onText() {} };
-const WHY = { prompt: "why", seed: 1n, maxTokens: 16, isSeedDrawn: false, inParts: false };
+const WHY = { prompt: "why", seed: 1n, maxTokens: 16, isSeedDrawn: false, mostParts: 1 };
 
 function mirrorWith(t: TestContext, changes: Partial<Rules> = {}) {
   const rules = { ...config.rules, ...changes };

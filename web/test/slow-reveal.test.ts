@@ -15,7 +15,8 @@ async function reveal(deadlineS: number, failure?: Error): Promise<[string, numb
   const onText = (_: number, text: string) => {
     shown += text;
   };
-  const ending = await revealSlowly(ask, { onEvent() {}, onText }, 4, deadlineS).catch((e) => e);
+  const pace = { length: 4, deadlineS, owedS: 0, isHurried: () => false };
+  const ending = await revealSlowly(ask, { onEvent() {}, onText }, pace).catch((e) => e);
   assert.equal(ending, failure);
   return [shown, steadyNowS() - startS];
 }
@@ -46,4 +47,37 @@ test("a failure is told at once, with all that had come", async () => {
   const [shown, timeS] = await reveal(10_000, new Error("failed"));
   assert.equal(shown, "abcd");
   assert(timeS < 10);
+});
+
+test("the first words show at once, the rest wait for the time owed, and hurrying ends that", async () => {
+  const answer = "a😀".repeat(50);
+  let [shown, isHurried] = ["", false];
+  const onText = (index: number, text: string) => {
+    shown = shown.slice(0, index) + text;
+  };
+  const revealing = revealSlowly(
+    async (listener) => listener.onText(0, answer, 100, false),
+    { onEvent() {}, onText },
+    { length: 100, deadlineS: 0, owedS: 1e6, isHurried: () => isHurried },
+  );
+  await new Promise((resolve) => setTimeout(resolve, 0));
+  assert.equal(shown, "a😀".repeat(5));
+  isHurried = true;
+  await revealing;
+  assert.equal(shown, answer);
+});
+
+test("the time that it says is left is the time that it takes", async (t) => {
+  const promisedS: number[] = [];
+  const onShowingSlowly = (leftS: number) => promisedS.push(steadyNowS() + leftS);
+  const endedS = await onPaper(t, async () => {
+    await revealSlowly(
+      async (listener) => listener.onText(0, "a".repeat(100), 100, false),
+      { onEvent() {}, onText() {}, onShowingSlowly },
+      { length: 100, deadlineS: 90, owedS: 40, isHurried: () => false },
+    );
+    return steadyNowS();
+  });
+  assert(promisedS.length > 100);
+  assert(promisedS.every((atS) => Math.abs(atS - endedS) < 1.1));
 });

@@ -18,3 +18,16 @@ for (const [name, letter] of Object.entries(LETTERS)) {
     assert.equal(lastPart(letter, 0), "");
   });
 }
+
+test("the number of letters to cut is enough wherever they are cut, and no more than that", () => {
+  const text = [..."Mi casero dice que se va. ¿Qué pasará mañana? ¡Él echó a mi niño!"];
+  const fits = (count: number, roomBytes: number) =>
+    Array.from({ length: text.length - count + 1 }, (_, at) => [
+      ...text.slice(0, at),
+      ...text.slice(at + count),
+    ]).every((rest) => Buffer.byteLength(rest.join("")) <= roomBytes);
+  for (let roomBytes = 1; roomBytes < Buffer.byteLength(text.join("")); roomBytes++) {
+    const count = -lettersLeft(text.join(""), roomBytes);
+    assert(fits(count, roomBytes) && !fits(count - 1, roomBytes), `${roomBytes}`);
+  }
+});

@@ -10,7 +10,7 @@ import { SECRET_BYTES } from "../protocol/question.ts";
 import type { Roster } from "../protocol/roster.ts";
 import { countSleep, questionNowS, steadyNowS } from "./clock.ts";
 import type { Courier } from "./courier.ts";
-import type { Event } from "./events.ts";
+import { type Event, TooLong } from "./events.ts";
 import type { Mirror } from "./mirror.ts";
 import { type Onlooker, Poller } from "./poller.ts";
 import { Question } from "./question.ts";
@@ -23,8 +23,8 @@ import type { Wallet } from "./wallet.ts";
 export interface Wish extends Omit<Query, "length"> {
   /** The asker chose no seed, so any answer to these words will do, and takes an unfinished one's credit. */
   readonly isSeedDrawn: boolean;
-  /** Without it, an answer that could not finish within one deadline is refused as `TooLong`. */
-  readonly inParts: boolean;
+  /** That the asker has agreed to, each with a deadline of its own. More are refused as `TooLong`. */
+  readonly mostParts: number;
 }
 
 /** A wish, with all that it needs from the model that was in force. */
@@ -118,9 +118,9 @@ export class Client {
     const own = question.request ? [question.request.book.credit] : [];
     const mayBeCharged = !question.creditsNeeded; // so it is too late to refuse
     const taken = await this.#wallet.take(roster, question.creditsNeeded, own);
-    const request = question.begin(taken, askedAtS, wish.inParts || mayBeCharged);
+    const request = question.begin(taken, askedAtS, wish.mostParts > 1 || mayBeCharged);
     try {
-      await this.#follow(question, request, listener, mayGo);
+      await this.#follow(question, request, wish, listener, mayGo);
       this.#shortlists.delete(wish.prompt);
     } finally {
       this.#wallet.giveBack(question.stop());
@@ -161,6 +161,7 @@ export class Client {
   async #follow(
     question: Question,
     request: Request,
+    { mostParts }: Wish,
     listener: Listener,
     mayGo: Permit,
   ): Promise<void> {
@@ -177,6 +178,15 @@ export class Client {
       request.stop(error.reason, error.retryAfterS);
     }
     const speller = new Speller(question.occasion.model.alphabet);
+    let partsDone = 0;
+    const tell = (event: Event) => {
+      listener.onEvent(event);
+      if (event.tag === "partEnded") partsDone++;
+      if (event.tag !== "inParts" || event.count <= mostParts) return;
+      // No ticket has been signed for the shorter part, and the question keeps what it has.
+      request.stop("the asker has not agreed to so many parts");
+      throw new TooLong(request.output ? 0 : event.length, 1, event.count - partsDone);
+    };
     for (let given = 0, shown = 0; !question.isAnswered; ) {
       const tokens = question.nextPiece();
       const text = speller.spell(tokens, question.isAnswered);
@@ -184,10 +194,10 @@ export class Client {
       const events = request.takeEvents();
       // A reply may hold both a lost committee's last output and the next offer, which is later news.
       const earlier = events.splice(0, events.findIndex(({ tag }) => tag === "accepted") + 1);
-      for (const event of earlier) listener.onEvent(event);
+      for (const event of earlier) tell(event);
       if (tokens) listener.onText(shown, text, given, speller.hasEnded);
       shown += text.length;
-      for (const event of events) listener.onEvent(event);
+      for (const event of events) tell(event);
       if (tokens) continue;
       await new Promise<void>((resolve) => {
         wake = resolve;

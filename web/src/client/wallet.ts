@@ -1,5 +1,5 @@
 /**
- * A member's tokens. The page keeps nothing, and loses its unspent ones, so it draws one at a time.
+ * A member's tokens. The page keeps nothing, and loses its unspent ones, so it draws only two at a time.
  *
  * A draw is saved before it is sent, and deleted in the same write that saves its token. So a
  * draw whose reply was lost is sent again, to any issuer, and the ledger charges for it only once.
@@ -17,6 +17,7 @@ import { call, Rejected } from "./calls.ts";
 import type { Purse } from "./purse.ts";
 import { inTurns } from "./turns.ts";
 
+const BATCH = 2; // for a question and its follow-up
 const ISSUER_TIMEOUT_S = 8;
 const ISSUERS_TRIED_MAX = 5;
 const DRAW_WITHIN_S = 20; // for a question that waits, and must still be refused or sent in time
@@ -33,11 +34,19 @@ export class Wallet {
   readonly #purse: Purse;
   readonly #setAside = new Set<Draw>();
   #drawing: Promise<void> | null = null;
+  /** The last draw was of one token, since a group that has little left is sold no more at once. */
+  isRationed = false;
 
   constructor(purse: Purse) {
-    if (!/^[ -~]{1,200}$/.test(plainCode(purse.read().code)))
-      throw new UnknownCode("that is not a member's code");
     this.#purse = purse;
+    this.useCode(purse.read().code);
+  }
+
+  /** For draws from now on. The tokens that it holds stay good. */
+  useCode(code: string): void {
+    if (!/^[ -~]{1,200}$/.test(plainCode(code)))
+      throw new UnknownCode("that is not a member's code");
+    this.#purse.write({ ...this.#purse.read(), code });
   }
 
   /** Throws unless an issuer knows the code. It asks for no tokens, so it costs nothing. */
@@ -91,23 +100,26 @@ export class Wallet {
 
   /** Those who call at once share one draw. */
   #draw(roster: Roster): Promise<void> {
-    this.#drawing ??= this.#drawOne(roster).finally(() => {
+    this.#drawing ??= this.#drawSome(roster).finally(() => {
       this.#drawing = null;
     });
     return this.#drawing;
   }
 
-  async #drawOne(roster: Roster): Promise<void> {
+  async #drawSome(roster: Roster, count = BATCH): Promise<void> {
     const ring = new Keyring(roster.listing.publication);
     if (await this.#completeSetAside(roster, ring)) return;
-    const draw = this.#purse.read().pending ?? ring.current.newDraw(1);
+    const draw = this.#purse.read().pending ?? ring.current.newDraw(count);
     this.#purse.write({ ...this.#purse.read(), pending: draw });
     try {
       this.#settle(await this.#buy(roster, ring.current, draw));
+      this.isRationed = draw.blanks.length < BATCH;
     } catch (error) {
+      if (!(error instanceof OutOfCredit)) throw error;
       // Every issuer said so, and the ledger says it only of a draw that is not paid for.
-      if (error instanceof OutOfCredit) this.#settle([]);
-      throw error;
+      this.#settle([]);
+      if (draw.blanks.length === 1) throw error;
+      await this.#drawSome(roster, 1);
     }
   }
 
@@ -155,10 +167,14 @@ export class Wallet {
   }
 }
 
-/** Without what a messenger or a word processor adds: marks, spaces, quotes, other dashes. */
+/**
+ * Without a label such as "Code:", and without what a messenger or a word processor adds: marks,
+ * spaces, quotes, other dashes.
+ */
 export function plainCode(pasted: string): string {
   return pasted
     .normalize("NFKC")
+    .replace(/^.*:(?=.*[a-z\d])/is, "")
     .trim()
     .replace(/[\p{P}\p{S}\p{Z}\p{Cf}\t]/gu, (sign) => (/\p{Pd}/u.test(sign) ? "-" : ""));
 }

@@ -17,6 +17,8 @@ const LONG_PROMPT_LENGTHS = [2048, 4096, MOST_PROMPT_BYTES];
 const PAD = 0xff; // never part of UTF-8, so no prompt can imitate it
 export const INPUT_TOKENS = 256;
 const MOST_SPELLING_BYTES = 16;
+const TYPOGRAPHIC = "\u2018\u2019\u201c\u201d\u2010\u2011\u2013\u2014\u00a0\u202f";
+const PLAIN = `''""----  `;
 
 /** The tokens that the model can sample, and what each spells. An end token spells nothing. */
 export const Alphabet = message({
@@ -55,7 +57,7 @@ export function tokenize(
       : `prompt bytes and answer tokens together may not pass ${CONTEXT_TOKENS}`;
     throw new BadInput(`the prompt has ${text.length} bytes, and ${limit}: cut at least ${excess}`);
   }
-  return concat(new Uint8Array(paddedLength(text.length) - text.length).fill(PAD), text);
+  return padTo(paddedLength(text.length), text);
 }
 
 /** What each token spells, by token. One that the alphabet does not list stands for its own byte. */
@@ -81,13 +83,33 @@ export function inPieces(alphabet: Alphabet, text: Bytes) {
   return pieces;
 }
 
+/** With a plain sign for each typographic one that the alphabet cannot spell. Phones type those. */
+export function plain(alphabet: Alphabet, prompt: string): string {
+  const isSpelt = (sign: string) =>
+    inPieces(alphabet, utf8(sign)).every(({ token }) => token !== undefined);
+  return [...TYPOGRAPHIC].reduce(
+    (text, sign, at) =>
+      text.includes(sign) && !isSpelt(sign) ? text.replaceAll(sign, PLAIN.charAt(at)) : text,
+    prompt,
+  );
+}
+
 /**
  * A byte that no token spells becomes padding. The result is as long as `padded`, so that nobody
  * learns how well the words pack.
  */
 export function inTokens(alphabet: Alphabet, padded: Bytes): Bytes {
-  const tokens = Uint8Array.from(inPieces(alphabet, padded), ({ token }) => token ?? PAD);
-  return concat(new Uint8Array(padded.length - tokens.length).fill(PAD), tokens);
+  const typed = padded.subarray(padded.lastIndexOf(PAD) + 1);
+  const text = utf8(plain(alphabet, new TextDecoder("utf-8", { ignoreBOM: true }).decode(typed)));
+  const pieces = inPieces(alphabet, padTo(padded.length, text));
+  return padTo(
+    padded.length,
+    Uint8Array.from(pieces, ({ token }) => token ?? PAD),
+  );
+}
+
+function padTo(length: number, text: Bytes): Bytes {
+  return concat(new Uint8Array(length - text.length).fill(PAD), text);
 }
 
 /** Turns an answer's tokens into text as they come. It shows nothing after an end token. */

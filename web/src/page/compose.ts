@@ -1,27 +1,32 @@
 /** The second screen, where the question is written. */
 
-import { type Bytes, randomBytes, toHex, utf8 } from "../base/bytes.ts";
-import { sleep } from "../client/clock.ts";
+import { type Bytes, randomBytes, toHex } from "../base/bytes.ts";
+import { sleep, wallNowS } from "../client/clock.ts";
 import { promptRoom } from "../model/tokenizer.ts";
 import { converse } from "./conversation.ts";
 import { compose, erased, show } from "./elements.ts";
-import { tellOfUnseen } from "./unseen.ts";
+import { addToTranscript, clearTranscript, type Turn } from "./transcript.ts";
+import { inSight, tellOfUnseen } from "./unseen.ts";
 import { type Order, type Visit, WANTED_CROWD } from "./visit.ts";
 import { lastPart, lettersLeft, turn } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
 
 const PLAIN_TEMPERATURE = 2 / 3;
 const LOOK_EVERY_S = 0.5;
+const MOST_AT_ONE_KEY = 20; // letters: a phone's keyboard can put in a whole word
 
 let earlier = ""; // the chat that the question in the form follows up
 // By prompt, so that asking the same again continues the same answer, until the form is cleared.
 // After that the same words get a new answer, though still on any credit that they left unfinished.
 const drawnSeeds = new Map<string, Bytes>();
+const UNWRITTEN = { length: 0, pasted: 0, typedAtS: 0 };
+let writing = UNWRITTEN; // how the question in the form came there
 
 export function invite(visit: Visit): void {
   say(compose.crowdHint, "crowdHint", WANTED_CROWD);
   void reviewUnderEachModel(visit);
-  compose.form.addEventListener("input", () => {
+  compose.form.addEventListener("input", (event) => {
+    if (event.target === compose.question) noteWriting(event as InputEvent);
     visit.noticeTyping();
     review(visit);
   });
@@ -30,14 +35,29 @@ export function invite(visit: Visit): void {
     const problem = problemWithForm(visit);
     complain(visit, problem);
     if (problem) pointAt(problem);
-    else void converse(visit, orderInForm(visit), (answer) => onward(visit, answer));
+    else void converse(visit, orderInForm(visit), (last) => onward(visit, last));
   });
   compose.startAfresh.addEventListener("click", () => {
     earlier = "";
     review(visit);
     compose.question.focus();
   });
+  compose.clearAll.addEventListener("click", () => {
+    onward(visit, null);
+    show(compose, compose.question);
+  });
   show(compose, compose.question);
+}
+
+function noteWriting({ inputType = "" }: InputEvent): void {
+  const { length } = compose.question.value;
+  const added = length - writing.length;
+  const isPaste = added > MOST_AT_ONE_KEY || /Paste|Drop/.test(inputType);
+  const pasted = Math.min(
+    length,
+    isPaste ? writing.pasted + (added > 0 ? added : length) : writing.pasted,
+  );
+  writing = { length, pasted, typedAtS: 2 * pasted < length ? wallNowS() : 0 };
 }
 
 /** An amendment can change the model while a question is being written. */
@@ -48,27 +68,33 @@ async function reviewUnderEachModel(visit: Visit): Promise<never> {
   }
 }
 
-function onward(visit: Visit, answer: string | null): void {
-  earlier = answer === null ? "" : `${earlier}${turn(compose.question.value)}${answer}\n`;
+function onward(visit: Visit, last: Turn | null): void {
+  earlier = last ? `${earlier}${turn(last.question)}${last.answer}\n` : "";
+  if (last) addToTranscript(last);
+  else clearTranscript();
   compose.question = erased(compose.question);
-  if (answer === null) compose.seed = erased(compose.seed);
+  if (!last) compose.seed = erased(compose.seed);
+  writing = UNWRITTEN;
   drawnSeeds.clear();
   review(visit);
 }
 
 function review(visit: Visit): void {
-  const left = lettersLeftInForm(visit);
-  const isShortened = promptInForm(visit) !== earlier + turn(compose.question.value);
+  const [left, prompt] = [lettersLeftInForm(visit), promptInForm(visit)];
+  const isTooLong = mustBeCut(visit);
   say(compose.left, left < 0 ? null : "lettersLeft", left);
-  say(compose.followsText, isShortened ? "followsPart" : "follows");
+  say(compose.followsText, whatFollows(inSight(visit.rules, prompt)));
   compose.follows.hidden = !earlier;
-  complain(visit, left < 0 ? "longQuestion" : null);
+  complain(visit, isTooLong ? "longQuestion" : null);
   compose.plainChoice.hidden = !visit.rules.hasTemperature;
-  tellOfUnseen(
-    compose,
-    visit.rules,
-    left < 0 || !compose.question.value ? "" : promptInForm(visit),
-  );
+  tellOfUnseen(compose, visit.rules, isTooLong ? "" : compose.question.value, prompt);
+}
+
+/** By how much of the chat the model will read. */
+function whatFollows(seen: string): Phrase {
+  const ofEarlier = seen.length - turn(compose.question.value).length;
+  if (ofEarlier >= earlier.length) return "follows";
+  return ofEarlier > "\n".length ? "followsPart" : "followsNone";
 }
 
 function roomBytes(visit: Visit): number {
@@ -79,10 +105,15 @@ function lettersLeftInForm(visit: Visit): number {
   return lettersLeft(compose.question.value, roomBytes(visit) - (earlier ? turn("").length : 0));
 }
 
+/** If the model would not read even all that fits, the rest is left off and nothing is lost. */
+function mustBeCut(visit: Visit): boolean {
+  const prompt = promptInForm(visit);
+  return lettersLeftInForm(visit) < 0 && inSight(visit.rules, prompt) === prompt;
+}
+
 function promptInForm(visit: Visit): string {
-  if (!earlier) return compose.question.value;
-  const latest = turn(compose.question.value);
-  return lastPart(earlier, roomBytes(visit) - utf8(latest).length) + latest;
+  const whole = earlier ? earlier + turn(compose.question.value) : compose.question.value;
+  return lastPart(whole, roomBytes(visit));
 }
 
 function orderInForm(visit: Visit): Order {
@@ -95,7 +126,8 @@ function orderInForm(visit: Visit): Order {
     maxTokens: Number(compose.length.value),
     temperature: compose.plain.checked ? PLAIN_TEMPERATURE : 1,
     isSeedDrawn: !compose.seed.value,
-    inParts: false,
+    mostParts: 1,
+    typedAtS: writing.typedAtS,
     takesTime: compose.takeTime.checked,
     waitsForCrowd: compose.waitForCrowd.checked,
   };
@@ -104,17 +136,23 @@ function orderInForm(visit: Visit): Order {
 function problemWithForm(visit: Visit): Phrase | null {
   if (!compose.question.value.trim()) return "noQuestion";
   if (/\p{Surrogate}/u.test(compose.question.value)) return "brokenSign";
-  if (lettersLeftInForm(visit) < 0) return "longQuestion";
+  if (mustBeCut(visit)) return "longQuestion";
   return /^\d*$/.test(compose.seed.value) ? null : "badSeed";
 }
 
+/** Beside the field that it is about. */
 function complain(visit: Visit, problem: Phrase | null): void {
+  const [ofQuestion, ofSeed] = problem === "badSeed" ? [null, problem] : [problem, null];
   // In tens, so that a screen reader does not speak at every key.
-  say(compose.problem, problem, Math.ceil(-lettersLeftInForm(visit) / 10) * 10);
-  compose.question.setAttribute("aria-invalid", String(problem !== null && problem !== "badSeed"));
+  say(compose.problem, ofQuestion, Math.ceil(-lettersLeftInForm(visit) / 10) * 10);
+  say(compose.seedProblem, ofSeed);
+  compose.question.setAttribute("aria-invalid", String(ofQuestion !== null));
+  compose.seed.setAttribute("aria-invalid", String(ofSeed !== null));
 }
 
 function pointAt(problem: Phrase): void {
-  compose.options.open ||= problem === "badSeed";
-  (problem === "badSeed" ? compose.seed : compose.question).focus();
+  const isOfSeed = problem === "badSeed";
+  compose.options.open ||= isOfSeed;
+  (isOfSeed ? compose.seed : compose.question).focus();
+  (isOfSeed ? compose.seedProblem : compose.problem).scrollIntoView({ block: "center" });
 }

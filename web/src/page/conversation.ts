@@ -5,20 +5,36 @@
  * from listening, so that a gateway cannot tell. Either way the visit polls on, so a relay cannot.
  */
 
+import { utf8 } from "../base/bytes.ts";
 import { isCutOff } from "../client/calls.ts";
 import { sleep, steadyNowS } from "../client/clock.ts";
 import { Paused, TooLong } from "../client/events.ts";
+import { UnknownCode } from "../client/wallet.ts";
+import { promptRoom } from "../model/tokenizer.ts";
 import { compose, conversation, page, show } from "./elements.ts";
 import { exited } from "./exit.ts";
 import { stayInView } from "./hiding.ts";
 import { settle } from "./settling.ts";
+import type { Turn } from "./transcript.ts";
 import { troubleOf } from "./troubles.ts";
 import { Typewriter } from "./typewriter.ts";
 import { tellOfUnseen } from "./unseen.ts";
 import type { Order, Visit, Watcher } from "./visit.ts";
+import { greet } from "./welcome.ts";
+import { lastPart, lettersToCut } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
 
-const BUTTONS = ["inParts", "shorter", "retry", "followUp", "back", "clear"] as const;
+const BUTTONS = [
+  "hurry",
+  "goOn",
+  "newCode",
+  "inParts",
+  "shorter",
+  "retry",
+  "followUp",
+  "back",
+  "clear",
+] as const;
 type Button = (typeof BUTTONS)[number];
 const BUTTONS_BY_MOOD = {
   working: ["clear"],
@@ -28,90 +44,129 @@ const BUTTONS_BY_MOOD = {
   failed: ["retry", "back", "clear"],
 } satisfies Record<string, Button[]>;
 type Mood = keyof typeof BUTTONS_BY_MOOD;
+const ONE_MORE_BUTTON: Partial<Record<Phrase, Button>> = {
+  waitingAfterDraw: "hurry",
+  showingSlowly: "hurry",
+  endedSlowly: "hurry",
+  cut: "goOn",
+  revoked: "newCode",
+};
 
 const LONGEST_HINT_IN_SECONDS = 90;
 const LOOK_EVERY_S = 0.5;
 
 /** What is known of an answer. It outlasts a try, since the next one goes on from there. */
 interface Progress {
+  readonly prompt: string; // of the first order
+  /** The whole of earlier orders, which their length cut. This one goes on from their end. */
+  readonly before: string;
   parts: number;
   hasEnded: boolean;
 }
 
 const typewriter = new Typewriter(conversation.answer);
+let hasAnswerToKeep = false; // Editing the question would lose it, so following up is offered.
 
-/** `onward` is told of the answer that the next question follows up, or of none. */
+/** `onward` is told of the turn that the next question follows up, or of none. */
 export async function converse(
   visit: Visit,
   order: Order,
-  onward: (answer: string | null) => void,
-  progress: Progress = { parts: 0, hasEnded: false },
+  onward: (last: Turn | null) => void,
+  progress: Progress = { prompt: order.prompt, before: "", parts: 0, hasEnded: false },
 ): Promise<void> {
   const stop = new AbortController();
+  const question = compose.question.value;
+  const haste = { sendsNow: false, showsAll: false };
+  const isCut = () => visit.endsItsAnswers && !progress.hasEnded;
   exited.addEventListener("abort", () => stop.abort(), { signal: stop.signal });
   const leave = () => {
     stop.abort();
     goBack();
   };
-  const leaveFor = (answer: string | null) => {
-    onward(answer);
+  const leaveFor = (last: Turn | null) => {
+    onward(last);
     leave();
   };
-  conversation.asked.textContent = compose.question.value;
+  conversation.asked.textContent = question;
+  hasAnswerToKeep = progress.before !== "";
   // The model may change between the form and the question's leaving, or between two tries.
   const showModel = () => {
     conversation.answer.classList.toggle("words", visit.writesWords);
-    tellOfUnseen(conversation, visit.rules, order.prompt);
+    tellOfUnseen(conversation, visit.rules, question, progress.prompt);
   };
   showModel();
   conversation.progress.max = order.maxTokens;
   conversation.progress.removeAttribute("value");
   tellOfParts(progress);
-  const again = (changes: Partial<Order>) => {
+  const again = (changes: Partial<Order>, known: Partial<Progress> = {}) => {
     stop.abort();
-    void converse(visit, { ...order, ...changes }, onward, progress);
+    void converse(visit, { ...order, ...changes }, onward, { ...progress, ...known });
   };
+  conversation.hurry.onclick = () => {
+    haste[conversation.status.dataset.mood === "waiting" ? "sendsNow" : "showsAll"] = true;
+  };
+  conversation.goOn.onclick = () => {
+    const rest = restOf(order, typewriter.text.slice(progress.before.length), visit);
+    again(rest, { before: typewriter.text, parts: 0 });
+  };
+  conversation.newCode.onclick = () =>
+    greet(
+      (code) => visit.useCode(code).then(() => void (stop.signal.aborted || again({}))),
+      () => show(conversation, conversation.title),
+    );
   conversation.retry.onclick = () => again({});
-  conversation.inParts.onclick = () => again({ inParts: true });
-  conversation.followUp.onclick = () => leaveFor(conversation.answer.textContent);
+  conversation.followUp.onclick = () => {
+    const warnings: Phrase[] = isCut() ? ["unfinished"] : [];
+    if (!conversation.forgery.hidden) warnings.push("forgery");
+    leaveFor({ question, answer: typewriter.text, isInWords: visit.writesWords, warnings });
+  };
   conversation.back.onclick = leave;
   conversation.clear.onclick = () => leaveFor(null);
   show(conversation, conversation.title);
   settle();
   tell("working", "preparing");
   void tellOfCutOffs(stop.signal);
+  const watching = watcher(stop.signal, haste, progress, showModel);
   try {
-    await visit.ask(order, watcher(stop.signal, progress, showModel));
+    await visit.ask(order, watching).catch((error) => {
+      // After an end token only padding was still to come, so nothing is missing.
+      if (!progress.hasEnded) throw error;
+    });
     stop.signal.throwIfAborted();
+    typewriter.write(progress.before + watching.given);
     await typewriter.finish();
     stop.signal.throwIfAborted();
     conversation.partial.hidden = true;
-    tell("done", "done");
+    tell("done", isCut() ? "cut" : "done");
   } catch (error) {
     if (stop.signal.aborted) return;
     say(conversation.partial, "unfinished");
-    conversation.partial.hidden = typewriter.isEmpty || progress.hasEnded;
+    conversation.partial.hidden = !typewriter.text;
     if (error instanceof TooLong) {
-      conversation.shorter.onclick = () => again({ maxTokens: error.fits });
+      conversation.inParts.onclick = () => again({ mostParts: error.parts });
+      conversation.shorter.onclick = () => again({ maxTokens: error.fits }, { parts: 0 });
       offerChoice(error, order, visit.rules.deadlineS);
     } else if (error instanceof Paused) void tellOfPause(error, stop.signal);
-    else tell("failed", troubleOf(error));
+    else tell("failed", error instanceof UnknownCode ? "revoked" : troubleOf(error));
   }
 }
 
-/** The credit is unspent. Only the asker may settle for a long wait, or for a shorter answer. */
+/** A new question, whose prompt ends with the answer so far. */
+function restOf({ prompt, seed, maxTokens }: Order, answer: string, { rules }: Visit) {
+  const roomBytes = promptRoom(maxTokens, rules.longestPrompt);
+  return { prompt: lastPart(prompt + answer, roomBytes), seed: seed + 1n, mostParts: 1 };
+}
+
+/** Only the asker may settle for a long wait, or for a shorter answer. Neither costs more. */
 function offerChoice(
   { parts, fits, promptFits }: TooLong,
-  { prompt, maxTokens }: Order,
+  { prompt, maxTokens, mostParts }: Order,
   deadlineS: number,
 ): void {
-  if (parts) tell("choosing", "offerParts", parts, Math.ceil((parts * deadlineS) / 60));
+  const offer = mostParts > 1 || typewriter.text ? "offerMoreParts" : "offerParts";
+  if (parts) tell("choosing", offer, parts, Math.ceil((parts * deadlineS) / 60));
   else if (promptFits)
-    tell(
-      "failed",
-      "longQuestion",
-      Math.max(1, new TextEncoder().encode(prompt).length - promptFits),
-    );
+    tell("failed", "longQuestion", lettersToCut(prompt, utf8(prompt).length - promptFits));
   else tell("failed", "longAnswer");
   say(conversation.shorter, "shorter", Math.round((100 * fits) / maxTokens));
   conversation.shorter.hidden = !fits || fits >= maxTokens;
@@ -134,27 +189,44 @@ async function tellOfCutOffs(left: AbortSignal): Promise<void> {
   }
 }
 
-function tellOfParts({ parts }: Progress): void {
+function tellOfParts({ parts, hasEnded }: Progress): void {
   say(conversation.partial, "comesInParts", parts);
-  conversation.partial.hidden = !parts;
+  conversation.partial.hidden = !parts || hasEnded;
 }
 
-function watcher(cancelled: AbortSignal, progress: Progress, showModel: () => void): Watcher {
+/** Its `given` is the answer so far, in the latest try. */
+function watcher(
+  cancelled: AbortSignal,
+  haste: Watcher["haste"],
+  progress: Progress,
+  showModel: () => void,
+): Watcher & { given: string } {
+  // Once the answer has ended, no trouble with its padding is news to the asker.
   const report: typeof tell = (...news) => {
-    if (!cancelled.aborted) tell(...news);
+    if (cancelled.aborted) return;
+    if (progress.hasEnded && news[1] !== "endedSlowly") tell("working", "ended");
+    else tell(...news);
   };
+  let hasAllCome = false;
   let isAnswering = false;
   let isAccepted = false;
   let isBetweenParts = false;
   return {
     cancelled,
+    haste,
+    given: "",
     onPreparing: () => report("working", "preparing"),
     onSending() {
       if (cancelled.aborted) return;
       showModel();
       tell("working", "sending");
     },
-    onWaitingAfterDraw: () => report("waiting", "waitingAfterDraw"),
+    onWaitingAfterDraw: (leftS) => report("waiting", "waitingAfterDraw", leftS),
+    onShowingSlowly(leftS) {
+      hasAllCome = true;
+      conversation.partial.hidden ||= !cancelled.aborted;
+      report("working", progress.hasEnded ? "endedSlowly" : "showingSlowly", leftS);
+    },
     onWaitingForCrowd: () => report("waiting", "waitingForCrowd"),
     onBusy: (leftS) => report("waiting", "busy", leftS),
     onEvent(event) {
@@ -165,11 +237,11 @@ function watcher(cancelled: AbortSignal, progress: Progress, showModel: () => vo
           tellOfParts(progress);
           break;
         case "attempting":
-          if (isBetweenParts) tell("working", "nextPart");
-          else if (!isAccepted) tell("working", "sending");
-          // A new gateway takes a new attempt, through no fault of any volunteer.
+          if (isBetweenParts) report("working", "nextPart");
+          else if (!isAccepted) report("working", "sending");
+          // A new gateway takes a new attempt, and that is no further trouble.
           else if (conversation.statusText.dataset.text !== "reconnecting")
-            tell("working", "retrying");
+            report("working", "retrying");
           break;
         case "accepted":
           isAccepted = true;
@@ -183,22 +255,26 @@ function watcher(cancelled: AbortSignal, progress: Progress, showModel: () => vo
           conversation.forgery.hidden = false;
           break;
         case "reconnecting":
-          tell("working", "reconnecting");
+          report("working", "reconnecting");
       }
     },
     onText(index, text, tokens, hasEnded) {
       if (cancelled.aborted) return;
       isAnswering = true;
       progress.hasEnded = hasEnded;
-      tell("working", "answering");
-      typewriter.write(index, text);
+      if (!hasAllCome) report("working", "answering");
+      conversation.partial.hidden ||= hasEnded;
+      this.given = this.given.slice(0, index) + text;
+      // Each try starts from the beginning, and what an earlier one showed need not vanish.
+      const whole = progress.before + this.given;
+      if (hasEnded || !typewriter.text.startsWith(whole)) typewriter.write(whole);
       conversation.progress.value = tokens;
     },
   };
 }
 
 function goBack(): void {
-  typewriter.clear();
+  typewriter.write("");
   conversation.asked.textContent = "";
   for (const name of ["forgery", "outOfSight", "unspelt"] as const)
     conversation[name].hidden = true;
@@ -213,12 +289,19 @@ function tell(mood: Mood, status: Phrase, ...numbers: number[]): void {
   if (page.announcement.dataset.text !== status) say(page.announcement, status, ...numbers);
   say(conversation.statusText, status, ...numbers);
   say(conversation.clear, mood === "done" ? "another" : "stop");
+  const mayHurry = ONE_MORE_BUTTON[status] === "hurry";
+  say(conversation.hurry, mood === "waiting" ? "sendNow" : "skipWait");
+  say(conversation.risk, mood === "waiting" ? "sendNowRisk" : "skipWaitRisk");
+  conversation.risk.hidden = !mayHurry;
   conversation.status.dataset.mood = mood;
   // Not in the longer waits, for a crowd or for room, from which the asker may walk away.
   if (mood === "working" || mood === "done" || status === "waitingAfterDraw") stayInView();
   conversation.progress.hidden = mood !== "working" && mood !== "waiting";
+  const wanted = [...BUTTONS_BY_MOOD[mood], ONE_MORE_BUTTON[status]].map((name) =>
+    name === "back" && hasAnswerToKeep ? "followUp" : name,
+  );
   for (const name of BUTTONS) {
-    const isWanted = BUTTONS_BY_MOOD[mood].some((each) => each === name);
+    const isWanted = wanted.includes(name);
     // A button that vanishes would take the keyboard's place in the page with it.
     if (!isWanted && document.activeElement === conversation[name]) conversation.title.focus();
     if (conversation[name].hidden === isWanted) settle();

@@ -25,6 +25,8 @@ export const page = {
 
 export const blank = { screen: part("blank"), show: part("show"), exit: part("leave") };
 
+export const transcript = part("transcript");
+
 export const welcome = {
   screen: part("welcome"),
   title: part("welcome-title"),
@@ -33,10 +35,12 @@ export const welcome = {
   code: input("code"),
   problem: part("code-problem"),
   enter: part("enter"),
+  back: part("code-back"),
 };
 
 export const compose = {
   screen: part("compose"),
+  clearAll: part("clear-all"),
   pilot: part("pilot"),
   form: part("question-form"),
   question: find("question", HTMLTextAreaElement),
@@ -64,6 +68,7 @@ export const compose = {
   // because a dealer can rehearse a guessed prompt with a guessable seed. Give one for tests, and
   // not for a real question. No journal entry treats it; see docs/SECURITY.md.
   seed: input("seed"),
+  seedProblem: part("seed-problem"),
 };
 
 export const conversation = {
@@ -77,6 +82,10 @@ export const conversation = {
   forgery: part("forgery"),
   outOfSight: part("asked-out-of-sight"),
   unspelt: part("asked-unspelt"),
+  risk: part("risk"),
+  hurry: part("hurry"),
+  goOn: part("go-on"),
+  newCode: part("new-code"),
   inParts: part("in-parts"),
   shorter: part("shorter"),
   retry: part("retry"),
@@ -97,5 +106,8 @@ export function erased<T extends HTMLInputElement | HTMLTextAreaElement>(field: 
 export function show(shown: { screen: HTMLElement }, focus?: HTMLElement): void {
   for (const each of [welcome, compose, conversation]) each.screen.hidden = each !== shown;
   scrollTo(0, 0);
+  // Beside a form, as much of the last answer as fits. An answer needs the room to grow.
+  if (!transcript.hidden)
+    shown.screen.scrollIntoView({ block: shown === compose ? "nearest" : "start" });
   focus?.focus({ preventScroll: true });
 }

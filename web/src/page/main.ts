@@ -2,7 +2,7 @@ import { isCutOff } from "../client/calls.ts";
 import { sleepBy } from "../client/clock.ts";
 import { Courier } from "../client/courier.ts";
 import { Mirror } from "../client/mirror.ts";
-import type { Purse } from "../client/purse.ts";
+import { Purse } from "../client/purse.ts";
 import { Replayer } from "../client/replayer.ts";
 import { Wallet } from "../client/wallet.ts";
 import { openConfig } from "../protocol/config.ts";
@@ -30,8 +30,8 @@ const mirror = new Mirror(config);
 const replayer = new Replayer(mirror, startWorker("replay"));
 const courier = new Courier(startWorker("courier"));
 
-async function open(purse: Purse): Promise<void> {
-  const visit = new Visit(mirror, new Wallet(purse), replayer, courier, showCrowd);
+async function open(code: string): Promise<void> {
+  const visit = new Visit(mirror, new Wallet(new Purse(code)), replayer, courier, showCrowd);
   await visit.open();
   invite(visit);
 }

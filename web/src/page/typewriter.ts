@@ -14,20 +14,17 @@ export class Typewriter {
     this.#element = element;
   }
 
-  get isEmpty(): boolean {
-    return !this.#text;
+  get text(): string {
+    return this.#text;
   }
 
-  /** Put `text` at `index`. What is already on show is not typed out again. */
-  write(index: number, text: string): void {
-    this.#text = this.#text.slice(0, index) + text;
+  /** What is already on show is not typed out again. */
+  write(text: string): void {
+    if (text === this.#text) return;
+    this.#text = text;
     const length = Math.min(this.#element.textContent.length, this.#text.length);
     this.#from = { length, atMs: performance.now() };
     this.#draw();
-  }
-
-  clear(): void {
-    this.write(0, "");
   }
 
   /** Resolves once all that was written is on show. */

@@ -14,24 +14,28 @@ import { BUSY_DAY_BATCH } from "../client/session.ts";
 import { MEMORY_S } from "../client/shortlist.ts";
 import type { Wallet } from "../client/wallet.ts";
 import type { Rules } from "../protocol/config.ts";
-import { revealSlowly } from "./slow-reveal.ts";
+import { type Reader, revealSlowly } from "./slow-reveal.ts";
 
 export const WANTED_CROWD = 8;
 const CROWD_PATIENCE_S = 300;
 const RETRIES_MAX = 5;
 const BUSY_PATIENCE_S = MEMORY_S / 2; // so that waiting never wins a gateway more committees
-// A draw names the member to an issuer, so no question leaves until a random time after one. Most
-// people take longer to write a question than the wait after a draw that was made ahead.
-const WAIT_AFTER_EARLY_DRAW_MAX_S = 20;
-const WAIT_AFTER_LATE_DRAW_MAX_S = 60;
-// On a quiet day, for one who takes time: after any draw, and after the polls begin or come back.
-const MINGLE_MAX_S = 120;
-const TOP_UP_GAP_S = 10; // or a draw that fails would be tried at every key
+// An issuer sees a member sign in, and a relay sees the polls begin or come back. A question that
+// follows closely is easily linked, and so is a short visit. So on a quiet day a time in this span
+// is spent before the question leaves, if it came early, and otherwise on showing its answer.
+// See journal/the-first-word.md.
+const MINGLES_S = { least: 30, most: 150 };
+const WRITING_S = 3; // Whoever goes on typing for so long has chosen the question's time herself.
+// On a busy day an early question waits only so long, or longer if it had to wait for a server.
+const BUSY_WAIT_MAX_S = { early: 20, heldUp: 60 };
+const DRAW_GAPS_S = { least: 20, most: 120 }; // between two looks at whether the wallet is empty
 const LOOK_EVERY_S = 0.2;
 
 export class NoCrowd extends Refused {}
 
 export interface Order extends Wish {
+  /** By `wallNowS`, the last key of a question that was typed. For one that was pasted, 0. */
+  readonly typedAtS: number;
   readonly takesTime: boolean;
   readonly waitsForCrowd: boolean;
 }
@@ -40,11 +44,13 @@ export interface Order extends Wish {
  * A cancelled question is not sent, but its wait runs on, so that the polls end when they would
  * have. One that has been accepted is answered, and paid for.
  */
-export interface Watcher extends Listener {
+export interface Watcher extends Reader {
   readonly cancelled: AbortSignal;
+  /** The waits that the asker has chosen to skip, so far. */
+  readonly haste: { readonly sendsNow: boolean; readonly showsAll: boolean };
   onPreparing(): void;
   onSending(): void;
-  onWaitingAfterDraw(): void;
+  onWaitingAfterDraw(leftS: number): void;
   onWaitingForCrowd(): void;
   onBusy(leftS: number): void;
 }
@@ -55,11 +61,10 @@ export class Visit {
   readonly #wallet: Wallet;
   readonly #replayer: Replayer;
   readonly #underWay = new Map<string, Promise<unknown>>(); // by prompt
-  #unanswered: Order | null = null; // the last that was sent, unless it was answered
   #crowd = 0;
-  #toppedUpAtS = -Infinity;
-  #quietUntilS = 0;
-  #mingledAtS = 0;
+  #preparing = 0; // questions, which may be waiting for the model
+  #seenAtS = 0; // by an issuer or a relay, to do what few others did just then
+  #waitsUntilS = { quietDay: 0, busyDay: 0 };
 
   constructor(
     mirror: Mirror,
@@ -76,7 +81,7 @@ export class Visit {
         this.#crowd = crowd;
         onCrowd(crowd);
       },
-      onBegun: () => this.#mingle(),
+      onBegun: () => this.#noteSeen(),
     });
   }
 
@@ -85,27 +90,46 @@ export class Visit {
     return this.rules.alphabet.spellings.some(({ length }) => length !== 1);
   }
 
+  /** Without an end token, a model writes on for as long as it is let. */
+  get endsItsAnswers(): boolean {
+    return this.rules.alphabet.spellings.some(({ length }) => !length);
+  }
+
   get rules(): Rules {
     return this.#mirror.config.rules;
   }
 
-  /** Throws unless the member's code is known. It costs nothing. */
+  /** Throws unless the member's code is known. */
   async open(): Promise<void> {
     const roster = await this.#mirror.requireFresh();
     this.#replayer.requireReplayable();
     await this.#wallet.tryCode(roster);
     this.#stayOnline();
+    void this.#keepStocked();
     // A relay chooses when the model arrives, as an issuer does with a token.
-    void this.#replayer.keepCurrent(() => this.#holdBack(WAIT_AFTER_EARLY_DRAW_MAX_S));
+    void this.#replayer.keepCurrent(() => this.#preparing && this.#noteSeen("heldUp"));
   }
 
-  /** While the user types, the polls go on and a token is drawn, so that asking changes nothing. */
+  /** Likewise, in place of one that was revoked. */
+  async useCode(code: string): Promise<void> {
+    this.#wallet.useCode(code);
+    await this.#wallet.tryCode(await this.#mirror.requireFresh());
+    this.#noteSeen();
+  }
+
+  /** While the user types, the polls go on, so that asking changes nothing. */
   noticeTyping(): void {
-    this.#prepare().catch(expected); // the ask will meet the same trouble, and report it
+    try {
+      this.#stayOnline();
+    } catch (error) {
+      expected(error); // the ask will meet the same trouble, and report it
+    }
   }
 
   /** Resolves once all that was ordered is given. */
   async ask(order: Order, watcher: Watcher): Promise<void> {
+    const askedAtS = wallNowS();
+    const waitS = () => (watcher.haste.sendsNow ? 0 : this.#waitS(order, askedAtS));
     let giveUpAtS = Infinity;
     for (let retries = 0; ; retries++) {
       watcher.onPreparing();
@@ -113,21 +137,23 @@ export class Visit {
       await this.#underWay.get(order.prompt);
       watcher.cancelled.throwIfAborted();
       const prepared = await this.#prepareFor(order);
-      await this.#drawFor(order, watcher);
+      await this.#drawFor(order);
+      while (waitS() > 0) {
+        watcher.onWaitingAfterDraw(Math.ceil(waitS()));
+        await this.#idle();
+      }
       if (order.waitsForCrowd) await this.#waitForCrowd(watcher, giveUpAtS);
       giveUpAtS = Math.min(giveUpAtS, steadyNowS() + BUSY_PATIENCE_S);
       watcher.cancelled.throwIfAborted();
       if (prepared.model.modelDigest !== this.rules.modelDigest) continue;
       let isHeldBack = false;
       const mayGo = (hasLeft: boolean) => {
-        isHeldBack = watcher.cancelled.aborted || (!hasLeft && this.#mustWait(order));
+        isHeldBack = watcher.cancelled.aborted || (!hasLeft && waitS() > 0);
         return !isHeldBack;
       };
       try {
         watcher.onSending();
-        this.#unanswered = order;
         await this.#track(order.prompt, this.#send(order, prepared, watcher, mayGo));
-        if (this.#unanswered === order) this.#unanswered = null;
         return;
       } catch (error) {
         if (isHeldBack) continue;
@@ -151,7 +177,13 @@ export class Visit {
   #send(order: Order, prepared: Prepared, watcher: Watcher, mayGo: Permit): Promise<void> {
     const ask = (listener: Listener) => this.#client.ask(prepared, listener, mayGo);
     if (!this.#takesTime(order)) return ask(watcher);
-    return revealSlowly(ask, watcher, order.maxTokens, this.rules.deadlineS);
+    return revealSlowly(ask, watcher, {
+      length: order.maxTokens,
+      deadlineS: this.rules.deadlineS,
+      // An answer in parts makes no short visit, and its asker was told how long it takes.
+      owedS: order.mostParts > 1 ? 0 : Math.max(0, this.#waitsUntilS.quietDay - wallNowS()),
+      isHurried: () => watcher.haste.showsAll || watcher.cancelled.aborted,
+    });
   }
 
   /** The model may have changed since the form offered a temperature. */
@@ -164,53 +196,58 @@ export class Visit {
   }
 
   #stayOnline(): void {
-    if (!this.#client.isOnline) this.#mingle();
+    if (!this.#client.isOnline) this.#noteSeen();
     this.#client.idle();
   }
 
-  #mingle(): void {
-    this.#mingledAtS = wallNowS() + uniform() * MINGLE_MAX_S;
+  #noteSeen(kind: keyof typeof BUSY_WAIT_MAX_S = "early"): void {
+    this.#seenAtS = wallNowS();
+    const busyDay = this.#seenAtS + uniform() * BUSY_WAIT_MAX_S[kind];
+    this.#waitsUntilS = {
+      quietDay: this.#seenAtS + within(MINGLES_S),
+      busyDay: Math.max(this.#waitsUntilS.busyDay, busyDay),
+    };
   }
 
-  async #prepare(): Promise<void> {
-    this.#stayOnline();
-    if (steadyNowS() - this.#toppedUpAtS < TOP_UP_GAP_S) return;
-    this.#toppedUpAtS = steadyNowS();
-    // A question that failed is the likeliest to be asked next, and it may have its own token.
-    const count = this.#unanswered
-      ? this.#client.creditsNeeded(this.#asAllowed(this.#unanswered))
-      : 1;
-    await this.#topUp(count, WAIT_AFTER_EARLY_DRAW_MAX_S);
+  /** Until the question may leave. */
+  #waitS(order: Order, askedAtS: number): number {
+    const isEarly =
+      askedAtS < this.#seenAtS + MINGLES_S.least && order.typedAtS < this.#seenAtS + WRITING_S;
+    if (!isEarly || !order.takesTime) return 0;
+    return this.#waitsUntilS[this.#crowd < BUSY_DAY_BATCH ? "quietDay" : "busyDay"] - wallNowS();
+  }
+
+  /**
+   * A draw names the member to an issuer, and her group to the ledger. So it goes by a clock that
+   * starts as she signs in, and no key or button moves it.
+   *
+   * A wallet that was sold only one token is not filled ahead. Issuers could otherwise do that, and
+   * learn from the next draw when that was spent.
+   */
+  async #keepStocked(): Promise<never> {
+    for (let dueS = 0; ; await sleep(1)) {
+      if (steadyNowS() < dueS) continue;
+      dueS = steadyNowS() + within(DRAW_GAPS_S);
+      if (this.#client.isOnline && !this.#wallet.isRationed) await this.#topUp(1).catch(expected);
+    }
+  }
+
+  async #topUp(count: number): Promise<boolean> {
+    return this.#wallet.topUp(await this.#mirror.requireFresh(), count);
   }
 
   async #prepareFor(order: Order): Promise<Prepared> {
     await this.#mirror.requireFresh();
     this.#stayOnline();
-    return this.#client.prepare(this.#asAllowed(order));
+    this.#preparing++;
+    return this.#client.prepare(this.#asAllowed(order)).finally(() => this.#preparing--);
   }
 
-  async #topUp(count: number, waitMaxS: number): Promise<void> {
-    if (await this.#wallet.topUp(await this.#mirror.requireFresh(), count))
-      this.#holdBack(waitMaxS);
-  }
-
-  #holdBack(waitMaxS: number): void {
-    this.#quietUntilS = Math.max(this.#quietUntilS, wallNowS() + uniform() * waitMaxS);
-    this.#mingle();
-  }
-
-  #mustWait(order: Order): boolean {
-    return wallNowS() < Math.max(this.#quietUntilS, this.#takesTime(order) ? this.#mingledAtS : 0);
-  }
-
-  async #drawFor(wish: Order, watcher: Watcher): Promise<void> {
-    const needed = this.#client.creditsNeeded(this.#asAllowed(wish));
-    await this.#topUp(needed, WAIT_AFTER_LATE_DRAW_MAX_S);
+  /** As a rule its token is there already. */
+  async #drawFor(order: Order): Promise<void> {
+    const needed = this.#client.creditsNeeded(this.#asAllowed(order));
+    if (await this.#topUp(needed)) this.#noteSeen("heldUp");
     this.#stayOnline();
-    while (this.#mustWait(wish)) {
-      watcher.onWaitingAfterDraw();
-      await this.#idle();
-    }
   }
 
   async #waitForCrowd(watcher: Watcher, latestS: number): Promise<void> {
@@ -235,6 +272,10 @@ export class Visit {
     const sinceS = wallNowS();
     await sleep(LOOK_EVERY_S);
     // The device slept. The poller would hold the question back, but only once we had said "sending".
-    if (wallNowS() - sinceS > BREAK_S) this.#mingle();
+    if (wallNowS() - sinceS > BREAK_S) this.#noteSeen();
   }
+}
+
+function within({ least, most }: { least: number; most: number }): number {
+  return least + uniform() * (most - least);
 }

@@ -1,28 +1,31 @@
 /** The first screen, which takes the group's code. */
 
-import { Purse } from "../client/purse.ts";
 import { plainCode } from "../client/wallet.ts";
 import { erased, page, show, welcome } from "./elements.ts";
 import { troubleOf } from "./troubles.ts";
 import { type Phrase, say } from "./words.ts";
 
-/** `open` throws unless the purse's code is known. */
-export function greet(open: (purse: Purse) => Promise<void>): void {
-  welcome.form.addEventListener("submit", (event) => {
+type Door = (code: string) => Promise<void>;
+
+/** `open` throws unless the code is known. `goBack` is for one who has been in already. */
+export function greet(open: Door, goBack: (() => void) | null = null): void {
+  welcome.form.onsubmit = (event) => {
     event.preventDefault();
     void enter(open);
-  });
-  show(welcome);
+  };
+  welcome.back.onclick = goBack;
+  welcome.back.hidden = !goBack;
+  show(welcome, goBack ? welcome.code : undefined);
 }
 
-async function enter(open: (purse: Purse) => Promise<void>): Promise<void> {
+async function enter(open: Door): Promise<void> {
   const code = plainCode(welcome.code.value);
   if (welcome.enter.dataset.text === "checking") return;
   if (!code) return complain("noCode");
   if (!AbortSignal.timeout) return complain("unsupported");
   complain(null);
   showChecking(true);
-  await open(new Purse(code)).then(admit, (error) => complain(troubleOf(error)));
+  await open(code).then(admit, (error) => complain(troubleOf(error)));
   showChecking(false);
 }
 

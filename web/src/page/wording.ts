@@ -1,6 +1,6 @@
 /** Fitting what was typed into the model's context, which counts bytes where a person sees letters. */
 
-import { utf8 } from "../base/bytes.ts";
+import { item, utf8 } from "../base/bytes.ts";
 
 /** Firefox before 125 cannot find letters, so there an accent may count as one. */
 export function letters(text: string): string[] {
@@ -18,17 +18,31 @@ function fitting(parts: readonly string[], roomBytes: number): number {
   return parts.length;
 }
 
-/** How many more letters like these would fit. If negative, how many must go from the end. */
+/** How many letters in a row must go, wherever in the text they are cut, to save so many bytes. */
+export function lettersToCut(text: string, excessBytes: number): number {
+  const sizes = letters(text).map((letter) => utf8(letter).length);
+  let [longestTooSmall, start, runBytes] = [0, 0, 0];
+  for (const [at, size] of sizes.entries()) {
+    for (runBytes += size; runBytes >= excessBytes && start <= at; )
+      runBytes -= item(sizes, start++);
+    longestTooSmall = Math.max(longestTooSmall, at + 1 - start);
+  }
+  return longestTooSmall + 1;
+}
+
+/** How many more letters like these would fit. If negative, how many must go. */
 export function lettersLeft(text: string, roomBytes: number): number {
   const [typed, usedBytes] = [letters(text), utf8(text).length];
-  if (usedBytes > roomBytes) return fitting(typed, roomBytes) - typed.length;
+  if (usedBytes > roomBytes) return -lettersToCut(text, usedBytes - roomBytes);
   const bytesPerLetter = typed.length ? usedBytes / typed.length : 1;
   return Math.floor((roomBytes - usedBytes) / bytesPerLetter);
 }
 
+export const TURN_END = "\nassistant: ";
+
 /** One turn of a chat, in the form that `blindpair serve` gives it. */
 export function turn(question: string): string {
-  return `user: ${question}\nassistant: `;
+  return `user: ${question}${TURN_END}`;
 }
 
 /** The end of `text`, in whole letters. */

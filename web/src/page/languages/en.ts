@@ -29,6 +29,7 @@ export const en = {
   codeLabel: "Your group’s code",
   codeHint: "Your support group gives you this. It has 20 or 40 letters and numbers.",
   enter: "Continue",
+  goBack: "Back",
   checking: "Checking your code…",
 
   composeTitle: "What’s your question?",
@@ -36,12 +37,14 @@ export const en = {
   outOfSight: "Only the last {n} letters or so will count. The rest will be ignored.",
   unspelt: "Letters or signs that can’t be read, and will count as blanks: {n}.",
   follows: "Your earlier questions and answers go with this one.",
-  followsPart: "Only the end of your earlier questions and answers fits with this one.",
+  followsPart: "Only the end of your earlier questions and answers will be read with this one.",
+  followsNone: "This question is too long for your earlier ones to be read with it.",
   startAfresh: "Leave them out",
+  clearAll: "Clear the conversation",
   options: "More options",
   timeLabel: "Take longer, to hide me better",
   timeHint:
-    "When few people are asking, this adds about 40 seconds. Untick it if you must be quick.",
+    "A question that you paste as soon as you arrive may wait up to 150 seconds. When few people are asking, the answer is also shown slowly. Untick it, and neither happens.",
   crowdLabel: "Wait for a crowd",
   crowdHint: "Hold my question until it can go in a crowd of {n} or more.",
   plainLabel: "Prefer common words",
@@ -56,6 +59,10 @@ export const en = {
   youAsked: "You asked:",
   inParts: "Get it in parts",
   shorter: "Shorter ({n}% as long)",
+  sendNow: "Send now",
+  skipWait: "Don’t wait",
+  goOn: "Go on (one more credit)",
+  newCode: "Enter a new code",
   retry: "Try again",
   stop: "Stop and clear",
   followUp: "Follow up",
@@ -66,22 +73,34 @@ export const en = {
   sending: "Scrambling and sending your question…",
   accepted: "Accepted. Your question is setting off with the next crowd…",
   answering: "Answering…",
-  retrying: "Something went wrong at a volunteer’s machine. Carrying on with others…",
+  retrying: "The answer was interrupted. Carrying on from where it stopped…",
   reconnecting: "The connection was lost. Trying another way…",
   busy: "The network is busy. Trying again in {n}\u00a0s.",
-  waitingAfterDraw: "Waiting two minutes at most, so that it is hard to tell when you asked.",
+  waitingAfterDraw:
+    "Your question leaves in {n}\u00a0s. The wait makes it hard to tell that it is yours.",
+  sendNowRisk:
+    "If you send it now, someone who spies on the network and also manages to read your question could more easily tell that it is yours.",
+  showingSlowly: "The whole answer has come. Showing it slowly hides you better: {n}\u00a0s more.",
+  ended: "That is the whole answer. Keep this page open for a moment, to hide how long it is.",
+  endedSlowly: "That is the whole answer. Staying for {n}\u00a0s more hides you better.",
+  skipWaitRisk:
+    "If you skip this and close the page at once, it is easier to tell which question was yours.",
   waitingForCrowd: "Waiting for more people to ask. Your question has not been sent.",
   offerParts:
     "The network is slow just now. The whole answer would come in {n} parts, and could take {m} minutes. It costs the same.",
+  offerMoreParts:
+    "The network has slowed down. What is left of the answer would come in {n} parts, and could take {m} minutes. It costs the same.",
   comesInParts: "This answer comes in {n} parts. It is not finished yet.",
   nextPart: "Asking for the next part…",
   unfinished: "This is only the start of the answer.",
   forgery:
     "This device caught volunteers changing the answer, and showed none of their changes. They may have read your question. Please tell your group.",
   done: "Finished. This device checked every letter.",
+  cut: "The answer reached its length limit before its end. This device checked every letter.",
 
   noCode: "Enter your group’s code.",
   unknownCode: "We don’t know that code. Check it, or ask your group for a new one.",
+  revoked: "Your code no longer works. Ask your group for a new one. Your question is still here.",
   noQuestion: "Type your question first.",
   longQuestion: "Your question is too long. Shorten it by about {n} letters.",
   brokenSign: "A sign in your question is broken, perhaps half of an emoji. Please delete it.",
@@ -110,7 +129,7 @@ export const en = {
   crowd: "Questions now set off in crowds of about {n}, decoys included. That helps to hide yours.",
   crowdUnknown: "Checking how many people are asking…",
   alone:
-    "Few people are asking just now. If it is safe to, leave this page open for a few minutes after your answer. That helps to hide which question was yours.",
+    "Few people are asking. If it is safe to, leave this page open for a few minutes after your answer. That hides you better.",
   noticeTitle: "Answers are not advice.",
   notice:
     "This is a demonstration. It only writes nonsense, even when the words look real. For real help, talk to your group.",
@@ -149,7 +168,7 @@ export const en = {
   copyHint:
     "The bookmark or file from your group checks this page every time, before you type anything. Always start from there. A website that looks like this page is a fake, and could read what you type.",
   keepsNothing:
-    "This page keeps nothing on your device. Starting to write a question takes one of your group’s credits, even if you never send it.",
+    "This page keeps nothing on your device. It takes your group’s credits two at a time, starting when you enter the code. Those that you don’t use go back to the groups later.",
 };
 
 export type Phrase = keyof typeof en;

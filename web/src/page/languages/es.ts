@@ -12,8 +12,7 @@ export const es: Phrases = {
   noHelpline: "¿Corres peligro? Llama a emergencias.",
   offline: "Este dispositivo no tiene conexión. Revisa tu wifi o tus datos móviles.",
   cutOff: "La red no responde. Puede que tu conexión esté caída o bloqueada.",
-  historyWarning:
-    "El historial del navegador puede mostrar esta visita. Una ventana privada no lo guarda.",
+  historyWarning: "El historial puede mostrar esta visita. Una ventana privada no lo guarda.",
 
   welcomeTitle: "Pregunta en privado.",
   welcomeLead:
@@ -30,6 +29,7 @@ export const es: Phrases = {
   codeLabel: "El código de tu grupo",
   codeHint: "Te lo da tu grupo de apoyo. Tiene 20 o 40 letras y números.",
   enter: "Continuar",
+  goBack: "Volver",
   checking: "Comprobando tu código…",
 
   composeTitle: "¿Qué quieres preguntar?",
@@ -37,11 +37,14 @@ export const es: Phrases = {
   outOfSight: "Solo contarán las últimas {n} letras, más o menos. El resto se ignorará.",
   unspelt: "Letras o signos que no se pueden leer y contarán como huecos: {n}.",
   follows: "Tus preguntas y respuestas anteriores van con esta.",
-  followsPart: "Con esta solo cabe el final de tus preguntas y respuestas anteriores.",
+  followsPart: "Con esta solo se leerá el final de tus preguntas y respuestas anteriores.",
+  followsNone: "Esta pregunta es demasiado larga para que se lean con ella las anteriores.",
   startAfresh: "No incluirlas",
+  clearAll: "Borrar la conversación",
   options: "Más opciones",
   timeLabel: "Tardar más para ocultarme mejor",
-  timeHint: "Cuando pregunta poca gente, añade unos 40 segundos. Desmárcalo si tienes prisa.",
+  timeHint:
+    "Una pregunta que pegues nada más llegar puede esperar hasta 150 segundos. Si pregunta poca gente, la respuesta se muestra además despacio. Si lo desmarcas, no pasa ninguna de las dos cosas.",
   crowdLabel: "Esperar a que haya más gente",
   crowdHint: "Retener mi pregunta hasta que pueda ir en una tanda de {n} o más.",
   plainLabel: "Preferir palabras comunes",
@@ -56,6 +59,10 @@ export const es: Phrases = {
   youAsked: "Preguntaste:",
   inParts: "Recibirla por partes",
   shorter: "Más corta ({n}\u00a0% del largo)",
+  sendNow: "Enviar ya",
+  skipWait: "No esperar",
+  goOn: "Seguir (un crédito más)",
+  newCode: "Escribir otro código",
   retry: "Reintentar",
   stop: "Parar y borrar",
   followUp: "Preguntar más",
@@ -66,23 +73,33 @@ export const es: Phrases = {
   sending: "Cifrando y enviando tu pregunta…",
   accepted: "Aceptada. Tu pregunta sale con la próxima tanda…",
   answering: "Respondiendo…",
-  retrying: "Algo falló en una máquina voluntaria. Seguimos con otras…",
+  retrying: "La respuesta se interrumpió. Seguimos donde se quedó…",
   reconnecting: "Se perdió la conexión. Probando otro camino…",
   busy: "La red está ocupada. Nuevo intento en {n}\u00a0s.",
-  waitingAfterDraw:
-    "Esperando dos minutos como mucho, para que sea difícil saber cuándo preguntaste.",
+  waitingAfterDraw: "Tu pregunta sale en {n}\u00a0s. La espera hace difícil saber que es tuya.",
+  sendNowRisk:
+    "Si la envías ya, a quien espíe la red y además logre leer tu pregunta le será más fácil saber que es tuya.",
+  showingSlowly: "Ya llegó toda la respuesta. Mostrarla despacio te oculta mejor: {n}\u00a0s más.",
+  ended: "Esa es toda la respuesta. Deja la página abierta un momento, para ocultar su largo.",
+  endedSlowly: "Esa es toda la respuesta. Quedarte {n}\u00a0s más te oculta mejor.",
+  skipWaitRisk:
+    "Si no esperas y cierras la página enseguida, es más fácil saber cuál fue tu pregunta.",
   waitingForCrowd: "Esperando a que pregunte más gente. Tu pregunta no se ha enviado.",
   offerParts:
     "La red va lenta ahora. La respuesta completa llegaría en {n} partes y podría tardar {m} minutos. Cuesta lo mismo.",
+  offerMoreParts:
+    "La red va ahora más lenta. Lo que falta de la respuesta llegaría en {n} partes y podría tardar {m} minutos. Cuesta lo mismo.",
   comesInParts: "Esta respuesta llega en {n} partes. Todavía no ha terminado.",
   nextPart: "Pidiendo la siguiente parte…",
   unfinished: "Esto es solo el principio de la respuesta.",
   forgery:
     "Este dispositivo detectó que unos voluntarios cambiaban la respuesta, y no mostró ninguno de sus cambios. Puede que hayan leído tu pregunta. Avisa a tu grupo.",
   done: "Listo. Este dispositivo comprobó cada letra.",
+  cut: "La respuesta llegó a su límite de largo antes de terminar. Este dispositivo comprobó cada letra.",
 
   noCode: "Escribe el código de tu grupo.",
   unknownCode: "No reconocemos ese código. Revísalo o pide uno nuevo a tu grupo.",
+  revoked: "Tu código ya no funciona. Pide uno nuevo a tu grupo. Tu pregunta sigue aquí.",
   noQuestion: "Primero escribe tu pregunta.",
   longQuestion: "Tu pregunta es demasiado larga. Quítale unas {n} letras.",
   brokenSign: "Tu pregunta tiene un signo dañado, quizá medio emoji. Bórralo, por favor.",
@@ -115,7 +132,7 @@ export const es: Phrases = {
     "Las preguntas salen ahora en tandas de unas {n}, contando los señuelos. Eso ayuda a ocultar la tuya.",
   crowdUnknown: "Comprobando cuánta gente pregunta…",
   alone:
-    "Ahora pregunta poca gente. Si no corres peligro, deja esta página abierta unos minutos después de la respuesta. Eso ayuda a ocultar cuál fue tu pregunta.",
+    "Pregunta poca gente. Si no corres peligro, deja la página abierta unos minutos tras la respuesta. Eso te oculta mejor.",
   noticeTitle: "Las respuestas no son consejos.",
   notice:
     "Esto es una demostración. Solo escribe cosas sin sentido, aunque las palabras parezcan reales. Si necesitas ayuda, habla con tu grupo.",
@@ -154,5 +171,5 @@ export const es: Phrases = {
   copyHint:
     "El marcador o el archivo de tu grupo comprueba esta página cada vez, antes de que escribas nada. Entra siempre desde ahí. Un sitio web que se parezca a esta página es falso y podría leer lo que escribes.",
   keepsNothing:
-    "Esta página no guarda nada en tu dispositivo. Empezar a escribir una pregunta gasta un crédito de tu grupo, aunque no la envíes.",
+    "Esta página no guarda nada en tu dispositivo. Toma los créditos de tu grupo de dos en dos, desde que escribes el código. Los que no uses vuelven más tarde a los grupos.",
 };
