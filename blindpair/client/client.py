@@ -96,6 +96,7 @@ class Client:
         on_progress: Listener = lambda _: None,
         temperature: float = 1,
         in_parts: bool = True,
+        most_parts: int = 0,
         now: bool = True,
         min_crowd: int = 0,
         patience_s: float = ANONYMITY_PATIENCE_S,
@@ -170,7 +171,7 @@ class Client:
             while not question.is_answered:
                 async with departure.persisting():
                     credit, began_at_s = await self._credit(question, began_at_s, departure)
-                    question.begin(credit, began_at_s, in_parts, given)
+                    question.begin(credit, began_at_s, in_parts, given, most_parts)
                     # Only proof makes a token bad, so no gateway can empty the wallet.
                     with contextlib.suppress(BadToken):
                         pieces = contextlib.aclosing(self._follow(question, sent, departure))

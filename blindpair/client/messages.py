@@ -44,6 +44,7 @@ class Wish(Message):
     min_crowd: int = 0  # Ask only once so many questions set off together.
     patience_s: float = 300  # for them
     in_parts: bool = False  # Without it, an answer that needs parts is refused, free, as `TooLong`.
+    most_parts: int = 0  # that the asker was offered and agreed to; 0 for any number
     now: bool | None = None  # Do not wait to hide the question. The default on a local network.
 
     def check(self) -> None:

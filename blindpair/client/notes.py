@@ -75,4 +75,4 @@ def of_event(event: events.Event) -> Note | None:
     return None
 
 
-RETRYING = Note("\n[Carrying on with other volunteers.]")
+RETRYING = Note("\n[The answer was interrupted. Carrying on.]")

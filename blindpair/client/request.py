@@ -143,10 +143,13 @@ class Request:
 
     # A try
 
-    def begin(self, now_s: float, in_parts: bool = True) -> None:
-        """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused."""
+    def begin(self, now_s: float, in_parts: bool = True, most_parts: int = 0) -> None:
+        """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused.
+
+        An asker who agreed to `most_parts` is given no more without being asked again.
+        """
         self.error, self.has_left = None, False
-        self._in_parts, self._draft = in_parts, None
+        self._in_parts, self._most_parts, self._draft = in_parts, most_parts, None
         self._began_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
@@ -444,7 +447,10 @@ class Request:
             parts = self._parts_done + lengths.count_parts(length - have, longest)
         if parts > tickets.open_by(self._rules.deadline_s):
             parts = 0
-        if parts and self._in_parts:
+        is_over_agreed = 0 < self._most_parts < parts
+        if is_over_agreed and not self.book.is_free:
+            self.stop(f"the network has slowed, so the answer would come in {parts} parts", 1)
+        elif parts and self._in_parts and not is_over_agreed:
             self._longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
         elif parts:

@@ -19,6 +19,7 @@ import hashlib
 import math
 import os
 import random
+import re
 import unicodedata
 from collections import deque
 from collections.abc import Callable
@@ -309,8 +310,10 @@ def _keyring(roster: Roster) -> Keyring:
 
 
 def _plain_code(code: str) -> str:
-    """Without what a messenger or a word processor adds: marks, spaces, quotes, other dashes."""
-    kinds = ((it, unicodedata.category(it)) for it in unicodedata.normalize("NFKC", code).strip())
+    """Without a label such as "Code:", and without what a messenger or a word processor adds:
+    marks, spaces, quotes, other dashes."""
+    bare = re.sub("(?s)^.*:(?=.*[a-zA-Z0-9])", "", unicodedata.normalize("NFKC", code))
+    kinds = ((it, unicodedata.category(it)) for it in bare.strip())
     plain = "".join(
         "-" if kind == "Pd" else "" if kind[0] in "PSZ" or kind == "Cf" or it == "\t" else it
         for it, kind in kinds

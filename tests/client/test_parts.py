@@ -124,3 +124,21 @@ def test_parts_do_not_show_where_the_padding_begins(world: World) -> None:
         return [(it.ticket.length, it.question.manifest.terms.job) for it in submits], person.now_s
 
     assert seen(951) == seen(1000)
+
+
+def test_no_more_parts_come_than_the_asker_agreed_to(world: World) -> None:
+    person = person_on(world, 1000, 330)
+    offer = person.ask(most_parts=2)
+    assert isinstance(offer, TooLong)
+    assert (offer.parts, person.honest.charges) == (4, 0)
+
+    def slow_down(poll: Poll) -> Reply:
+        person.honest.fits = 160
+        return person.honest.say(poll)
+
+    pause = person.ask(person.midway(slow_down), most_parts=4)
+    assert isinstance(pause, Paused)
+    assert "in 6 parts" in pause.reason
+    assert len(person.text) == 250
+    assert person.ask() is None
+    assert person.honest.charges == 1

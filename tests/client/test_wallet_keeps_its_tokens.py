@@ -207,6 +207,8 @@ async def test_a_code_is_taken_as_messengers_and_word_processors_give_it(issuers
     code = issuers.code
     for pasted in (
         f"\u200e{code}\u200b",
+        f"Code: {code}",
+        f"Tu código:\n{code}:",
         f"\u201c{code}\u201d.\n",
         *(code.replace("-", gap) for gap in "\u2013\u2011\u2212\u00a0\t"),
     ):

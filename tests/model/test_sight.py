@@ -43,5 +43,15 @@ def test_characters_that_no_token_spells_are_counted_once_each() -> None:
     model, one, other = catalogue.load("dictionary"), "房东能换锁吗", "今天天气很好"
     assert reference.answer(model, one, 1, 16) == reference.answer(model, other, 1, 16)
     assert unseen("dictionary", one) == (0, 6)
-    assert unseen("dictionary", "the landlord\u2019s key") == (0, 1)
+    assert unseen("dictionary", "the landlord\u00b4s key") == (0, 1)
     assert unseen("dictionary", "the landlord's key") == (0, 0)
+
+
+def test_a_phones_quotes_and_dashes_are_read_as_plain_ones() -> None:
+    model, plain = catalogue.load("dictionary"), "the landlord's \"key\" - it's mine"
+    typed = "the landlord\u2019s \u201ckey\u201d\u00a0\u2013 it\u2019s mine"
+    assert unseen("dictionary", typed) == (0, 0)
+    assert reference.answer(model, typed, 1, 16) == reference.answer(model, plain, 1, 16)
+    hidden = (typed * 9).encode()[: unseen("dictionary", typed * 9).first_bytes].decode()
+    assert len(hidden) == unseen("dictionary", plain * 9).first_bytes > 0
+    assert catalogue.load("tiny").alphabet.plain(typed) == typed

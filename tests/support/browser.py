@@ -150,10 +150,9 @@ class Visit:
         await self.page.click("#enter")
         await expect(self.page.locator("#question")).to_be_focused()
 
-    async def begin_to_type(self) -> None:
-        """The page draws its token at the first key."""
+    async def enter_and_draw(self) -> None:
         async with self.page.expect_response(lambda got: BATCH_PREFIX in got.url and got.ok):
-            await self.page.fill("#question", "M")
+            await self.enter()
 
     async def ask(self, prompt: str, *options: str, length: int = 100, seed: int = SEED) -> None:
         await self.page.fill("#question", prompt)

@@ -58,12 +58,12 @@ class Person:
     def committees(self) -> list[Committee]:
         return [event.committee for event in self.told(Attempting)]
 
-    def ask(self, gateway: Gateway | None = None, in_parts: bool = True) -> BlindpairError | None:
+    def ask(self, gateway: Gateway | None = None, in_parts: bool = True, most_parts: int = 0) -> BlindpairError | None:
         """One try, to its end, which must come in time."""
         if self.query != self.question.query or not self.question.can_continue:
             self.question = Question(self.query, self.shortlist, os.urandom, self.replay)
         credit = self._credit() if self.question.needs_credit else None
-        self.question.begin(credit, self.now_s, in_parts)
+        self.question.begin(credit, self.now_s, in_parts, 0, most_parts)
         self.text = ""
         self._ends_by_s = self.now_s + ACCEPTANCE_S
         try:

@@ -181,6 +181,10 @@ class Stage:
     def bookmark(self, *mirrors: str) -> str:
         return render_bookmark(self.federation.config, mirrors or [self.url], "020 7946 0000")
 
+    @property
+    def tokens_drawn(self) -> int:
+        return sum(len(self._world.issuer_key.public.blinded_messages(it)) for it in self.draws)
+
     async def serve(self, request: http.Request) -> http.Reply:
         self.calls.append(Call(time.monotonic(), path := request.path, len(request.body)))
         if path.startswith(ohttp.RELAY_PREFIX):

@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.mirror import editions
+from blindpair.model import catalogue
 from blindpair.net import http
 from blindpair.ops.page import render_bookmark
 from blindpair.protocol.launching import LAUNCHER_PREFIX, PROOF_PATH
-from tests.support.browser import PROMPT, SEED, expected
+from tests.support.browser import SEED
 from tests.support.drivers import Driver
 from tests.support.federation import Federation
 from tests.support.mirrors import mirror_of
@@ -21,6 +22,7 @@ pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 NOBODY = "http://127.0.0.1:1"
 CHANGED = editions.newest() + b"<script>isFooled = true</script>"
+LETTER = "Dear tenant,\n\n" + "You must leave by Friday \u2013 the locks will be changed. " * 30
 IS_OPEN = "$('welcome')?.hidden === false"
 IS_REFUSED = "document.body?.innerText.includes('tell your group')"
 
@@ -41,13 +43,26 @@ async def other_mirror(reply: bytes | None) -> AsyncIterator[tuple[str, list[str
         yield f"http://127.0.0.1:{port}", calls
 
 
-async def test_a_bookmark_leads_to_an_exact_answer(stage: Stage, driver: Driver) -> None:
+async def test_a_bookmark_leads_to_the_answer_to_a_letter_and_a_follow_up_beneath_it(
+    stage: Stage, driver: Driver
+) -> None:
     """A `data:` page has no WebCrypto, and no origin for its workers."""
+    tiny, then = catalogue.load("tiny"), "And my deposit?"
+    first = stage.honest.rehearse(tiny, LETTER, SEED, 100)
+    chat = f"user: {LETTER}\nassistant: {first}\nuser: {then}\nassistant: "
+    second = stage.honest.rehearse(tiny, chat, SEED, 100)
     await driver.open_afresh(stage.bookmark())
     await driver.until(IS_OPEN)
     await driver.evaluate("$('code').value = 'code', $('enter').click()")
-    await driver.ask(PROMPT, SEED)
-    assert await driver.answer() == expected()
+    await driver.ask(LETTER, SEED)
+    assert await driver.answer() == first
+    await driver.evaluate("$('follow-up').click()")
+    await driver.ask(then, SEED)
+    assert await driver.answer() == second
+    earlier = "document.querySelector('#transcript .answer')"
+    assert await driver.evaluate(f"{earlier}.textContent") == first
+    assert await driver.evaluate(f"0 < {earlier}.offsetTop && {earlier}.offsetTop < $('asked').offsetTop")
+    assert await driver.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
 
 async def test_a_changed_launcher_does_not_run_and_the_screen_says_what_to_do(

@@ -34,7 +34,7 @@ async def test_a_host_is_killed_in_mid_answer(visit: Visit) -> None:
     await visit.ask(PROMPT)
     await visit.page.wait_for_selector("#answer:not(:empty)")
     kill(visit.network, "volunteer", meddler.manifests[-1].terms.committee.hosts[0])
-    await visit.was_told("Carrying on with others")
+    await visit.was_told("The answer was interrupted")
     assert await visit.answer() == expected()
     assert await visit.was_always_right()
     assert 0 < meddler.manifests[-1].terms.job.answer_length < 100

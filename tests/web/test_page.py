@@ -62,8 +62,7 @@ def holds_part_of_prompt(data: bytes) -> bool:
 
 async def test_the_answer_equals_the_reference_and_no_poll_stands_out(visit: Visit) -> None:
     before = await visit.network.audit()
-    await visit.enter()
-    await visit.begin_to_type()
+    await visit.enter_and_draw()
     await visit.poll_on(3)
     drawn = len(visit.requests)
     await visit.page.emulate_media(reduced_motion="no-preference")
@@ -287,7 +286,7 @@ async def test_trying_again_continues_the_answer_on_the_same_token(visit: Visit)
     assert await visit.was_always_right()
     assert meddler.manifests[-1].terms.job.answer_length == 300 - given < 300
     after = await visit.network.audit()
-    assert (after.drawn, after.charged) == (before.drawn + 1, before.charged + 1)
+    assert (after.drawn, after.charged) == (before.drawn + 2, before.charged + 1)
 
 
 async def test_a_gateway_that_fishes_hears_of_three_committees(visit: Visit) -> None:
@@ -316,28 +315,24 @@ async def test_a_gateway_that_fishes_hears_of_three_committees(visit: Visit) -> 
     assert len(fisher.offered) == len(fisher.shown) == 3
 
 
-async def test_five_sign_ins_and_one_question_waste_one_credit_each_at_most(
+async def test_five_sign_ins_and_one_question_draw_two_credits_each_and_spend_one(
     browser: Browser, network: LocalNetwork
 ) -> None:
     before, blinded = await network.audit(), []
     for number in range(5):
         async with visiting(browser, network) as visit:
-            await visit.enter()
-            await visit.begin_to_type()
+            await visit.enter_and_draw()
             if number == 0:
                 await visit.ask(PROMPT)
                 assert await visit.answer() == expected()
             await visit.poll_on(1)
             blinded += [r.post_data_buffer for r in visit.requests if BATCH_PREFIX in r.url]
     after = await network.audit()
-    assert (after.drawn - before.drawn, after.charged - before.charged) == (5, 1)
+    assert (after.drawn - before.drawn, after.charged - before.charged) == (10, 1)
     assert len(set(filter(None, blinded))) == 5
 
 
-@pytest.mark.parametrize("takes_time", [False, True])
-async def test_a_question_does_not_leave_at_the_moment_of_a_draw(
-    visit: Visit, takes_time: bool
-) -> None:
+async def test_a_question_does_not_leave_at_the_moment_of_a_draw(visit: Visit) -> None:
     """With the wall clock stopped, no wait is ever over, however short the lot made it."""
 
     async def hear_a_reply() -> None:
@@ -350,16 +345,14 @@ async def test_a_question_does_not_leave_at_the_moment_of_a_draw(
     await visit.page.evaluate("Date.now = (stopped => () => stopped + skewMs)(Date.now())")
     await visit.enter()
     await visit.page.fill("#question", PROMPT)
-    await visit.page.click("#options summary")
-    await visit.page.set_checked("#take-time", takes_time)
     await visit.page.click("#ask")
-    await visit.is_told("Waiting two minutes at most")
+    await visit.is_told("Your question leaves in")
     assert not await visit.accessibility_findings()
     await visit.poll_on(3)
     await hear_a_reply()
     assert not meddler.polls
     called = len(visit.requests)
-    for _ in range(120 // 8):  # A larger move would be a sleep, which starts the wait anew.
+    for _ in range(152 // 8):  # A larger move would be a sleep, which starts the wait anew.
         if not meddler.polls:
             await visit.page.evaluate("skewMs += 8_000")
             await hear_a_reply()
@@ -402,19 +395,21 @@ async def test_a_network_that_swallows_every_call_is_said_within_10_s(visit: Vis
 
 async def test_a_draw_whose_reply_was_lost_is_paid_for_once(visit: Visit) -> None:
     async def lose_reply(route: Route) -> None:
+        if not route.request.post_data_buffer:  # It only tries the code.
+            return await route.continue_()
         await route.fetch()
         await route.abort()
 
     before = await visit.network.audit()
-    await visit.enter()
     await visit.page.route(f"**{BATCH_PREFIX}*", lose_reply)
+    await visit.enter()
     await visit.ask(PROMPT)
     await visit.is_told("reach the network")
     await visit.page.unroute_all()
     await visit.page.click("#retry")
     await visit.skip_wait()
     assert await visit.answer() == expected()
-    assert (await visit.network.audit()).drawn == before.drawn + 1
+    assert (await visit.network.audit()).drawn == before.drawn + 2
 
 
 @pytest.mark.parametrize("way", ["button", "shift"])

@@ -154,7 +154,7 @@ async def test_a_long_question_and_its_follow_up_fit_the_screen(phone: Phone) ->
     await phone.press("follow-up")
     filler = " ." * 2710  # It leaves 724 bytes.
     await phone.type(filler + ARABIC * 20)
-    assert "about 180 letters" in await phone.evaluate("$('question-problem').textContent")
+    assert "about 360 letters" in await phone.evaluate("$('question-problem').textContent")
     await phone.type(ARABIC + filler)
     await phone.picture("5-follow-up")
     await phone.sees("follows", "ask")
@@ -248,7 +248,7 @@ async def test_a_lost_connection_is_said_within_10_s(phone: Phone) -> None:
     is_ready = f"hasModel && answered.some((url) => url.includes('{BATCH_PREFIX}'))"
     async with asyncio.timeout(PATIENCE_S):
         while not await phone.evaluate(is_ready):
-            await phone.type("Hello")  # A draw that fails is tried again only at a later key.
+            await phone.type("Hello")
             await asyncio.sleep(0.2)
     await phone.evaluate("isDown = true, untoldMs = 0")
     await phone.ask("Hello")

@@ -25,11 +25,10 @@ async def run_out_of_time(tab):
     await expect(tab.locator("#status")).to_contain_text("The answer is paused")
 
 
-async def test_signing_in_is_free_and_a_drawn_credit_is_not_called_free(stage, tab):
+async def test_a_drawn_credit_is_not_called_free(stage, tab):
     stage.say = refuse
     await enter(tab, stage.launcher())
     await poll_on(stage, 3)
-    assert not stage.draws
     await prepare_to_ask(tab)
     assert await press(tab, "#ask") == "stillBusy"
     assert len(stage.draws) == 1
@@ -54,6 +53,7 @@ async def test_a_code_may_be_pasted_as_a_messenger_gives_it(stage, tab):
 
     stage.refuse_draw = check
     pasted = [f"\u200e{CODE}\u200b.", f"\u201c{CODE}\u201d"]
+    pasted += [f"Code: {CODE}"]
     pasted += [CODE.replace("-", sign) for sign in "\u2013\u00a0\t"]
     for code in (*pasted, CODE[::-1]):
         await enter(tab, stage.launcher(), code)
@@ -81,7 +81,9 @@ async def test_an_answer_that_has_ended_is_not_called_a_start(stage, tab):
     await enter(tab, stage.launcher())
     await prepare_to_ask(tab, DEFINITION, seed=str(seed))
     await ask_and_get_only(stage, tab, 20)
-    await run_out_of_time(tab)
+    await expect(tab.locator("#status")).to_contain_text("That is the whole answer")
+    await tab.evaluate("steadySkewMs += 60_000")
+    assert await outcome(tab) == "done"
     assert await tab.text_content("#answer") == due
     assert not await tab.is_visible("#partial")
 

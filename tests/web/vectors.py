@@ -181,7 +181,7 @@ def _sights() -> Iterator[Case]:
     ):
         yield {"prompt": prompt, "reach": reach, "result": sight.unseen(PIECES, reach, prompt)}
     model = catalogue.load("dictionary")
-    for prompt in ("My landlord says so. " * 25, "房东 ñ 🔑"):
+    for prompt in ("My landlord says so. " * 25, "房东 ñ 🔑", "It\u2019s \u201cmine\u201d. " * 25):
         result = sight.unseen(model.alphabet, reach := sight.reach(model), prompt)
         yield {"model": model.name, "prompt": prompt, "reach": reach, "result": result}
 

@@ -156,6 +156,8 @@ for (const statuses of [
 ]) {
   test(`a draw is dropped only if every issuer has no credit: ${statuses}`, async (t) => {
     const [roster, purse, left] = [rosterOf(), new Purse("code"), [...statuses]];
+    // A group that cannot pay for two tokens is asked for one.
+    if (statuses.every((status) => status === 402)) left.push(...statuses);
     const issuer = { ...item(roster.listing.machines, 0), url: "http://127.0.0.1:1" };
     t.mock.method(roster, "listed", () => ["a", "b"].map((operator) => ({ ...issuer, operator })));
     t.mock.method(globalThis, "fetch", async () => new Response("", { status: left.pop() ?? 0 }));

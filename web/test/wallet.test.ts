@@ -35,7 +35,8 @@ test("a code is tried without buying a token", async (t) => {
 test("a code is taken as messengers and word processors give it", async (t) => {
   const roster = withIssuer(t);
   const gaps = [..."\u2013\u2011\u2212\u00a0\t"].map((gap) => `AB12${gap}CD34`);
-  for (const pasted of ["\u200eAB12-CD34\u200b", "\u201cAB12-CD34\u201d.\n", ...gaps])
+  const labelled = ["Code: AB12-CD34", "Tu código:\nAB12-CD34:"];
+  for (const pasted of ["\u200eAB12-CD34\u200b", "\u201cAB12-CD34\u201d.\n", ...gaps, ...labelled])
     await new Wallet(new Purse(pasted)).tryCode(roster);
   for (const wrong of ["...", "\u0416AB12"])
     assert.throws(() => new Wallet(new Purse(wrong)), UnknownCode);

@@ -89,21 +89,23 @@ def ask(
             patience_s=patience_s,
             now=now,
         )
-        try:
-            deliver(max_tokens=max_tokens, in_parts=bool(parts))
-        except blindpair.TooLong as offer:
-            if offer.parts and parts is None and not can_choose:
-                screen.note("With --parts you get the whole answer, which takes longer.")
-            if not (can_choose and offer.parts):
-                raise
-            choice = (
-                f"This answer would come in {offer.parts} parts, for the same one credit. "
-                f"Go on? If not, you get a shorter one of {offer.fits} tokens."
-            )
-            if typer.confirm(choice, default=True, err=True):
-                deliver(max_tokens=max_tokens, in_parts=True)
-            else:
-                deliver(max_tokens=offer.fits, in_place_of=max_tokens)
+        agreed: dict[str, int] = {"max_tokens": max_tokens, "in_parts": bool(parts)}
+        while True:  # The network may have slowed again while the asker was choosing.
+            try:
+                return deliver(**agreed)
+            except blindpair.TooLong as offer:
+                if offer.parts and parts is None and not can_choose:
+                    screen.note("With --parts you get the whole answer, which takes longer.")
+                if not (can_choose and offer.parts) or "in_place_of" in agreed:
+                    raise
+                choice = (
+                    f"This answer would come in {offer.parts} parts, for the same one credit. "
+                    f"Go on? If not, you get a shorter one of {offer.fits} tokens."
+                )
+                if typer.confirm(choice, default=True, err=True):
+                    agreed |= {"in_parts": True, "most_parts": offer.parts}
+                else:
+                    agreed = {"max_tokens": offer.fits, "in_place_of": max_tokens}
 
 
 def _connect(folder: Path, screen: "_Screen") -> "Connection":
