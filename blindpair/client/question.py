@@ -61,7 +61,12 @@ class Question:
         self._request = Request(self.query, book, self.shortlist, self._entropy, self._replay)
 
     def begin(
-        self, credit: Credit | None, now_s: float, in_parts: bool = True, given: int = 0, most_parts: int = 0
+        self,
+        credit: Credit | None,
+        now_s: float,
+        in_parts: bool = True,
+        given: int = 0,
+        most_parts: int = 0,
     ) -> None:
         """Give a `credit` if it `needs_credit`. Without `in_parts`, a long answer may be `TooLong`.
 

@@ -58,7 +58,9 @@ class Person:
     def committees(self) -> list[Committee]:
         return [event.committee for event in self.told(Attempting)]
 
-    def ask(self, gateway: Gateway | None = None, in_parts: bool = True, most_parts: int = 0) -> BlindpairError | None:
+    def ask(
+        self, gateway: Gateway | None = None, in_parts: bool = True, most_parts: int = 0
+    ) -> BlindpairError | None:
         """One try, to its end, which must come in time."""
         if self.query != self.question.query or not self.question.can_continue:
             self.question = Question(self.query, self.shortlist, os.urandom, self.replay)

@@ -61,7 +61,9 @@ async def test_a_bookmark_leads_to_the_answer_to_a_letter_and_a_follow_up_beneat
     assert await driver.answer() == second
     earlier = "document.querySelector('#transcript .answer')"
     assert await driver.evaluate(f"{earlier}.textContent") == first
-    assert await driver.evaluate(f"0 < {earlier}.offsetTop && {earlier}.offsetTop < $('asked').offsetTop")
+    assert await driver.evaluate(
+        f"0 < {earlier}.offsetTop && {earlier}.offsetTop < $('asked').offsetTop"
+    )
     assert await driver.evaluate("document.documentElement.scrollWidth <= innerWidth")
 
 

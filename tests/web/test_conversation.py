@@ -8,8 +8,7 @@ from playwright.async_api import expect
 from blindpair.model import catalogue, reference
 from tests.support.browser import PROMPT, SEED, ever_told, expected, look_at, tap
 from tests.support.models import DEFINITION, seed_that_ends
-from tests.support.waiting import eventually
-from tests.web.stage import ask_and_get_only, enter, outcome, poll_on, prepare_to_ask, press
+from tests.web.stage import ask_and_get_only, enter, outcome, prepare_to_ask, press
 from tests.web.test_notices import DICTIONARY, be_offered_parts, one_part_only
 from tests.web.test_slips import be_ready
 
