@@ -61,6 +61,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The web client](web-client.md): keeping a second client equal to the first.
 - [The page replays](the-page-replays.md): the reference in a browser, and polls that leave from a thread of their own.
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
+- [The first word](the-first-word.md): who must wait before asking, and when the page draws.
+- [Saying only what is true](saying-only-what-is-true.md): the rule behind each false message of the page.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
@@ -158,7 +160,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 172 | 2 | 2 | 61 |
+| Of 0.5.0 | 237 | 173 | 2 | 2 | 60 |
 
 ### Wrong answers, and who can read
 
@@ -559,7 +561,7 @@ The decisions, reviews and runs that go with them:
 - [T-operators-15](bug-t-operators-15-any-floor-was-signed.md): groups signed a `token_key_floor` that none could follow. Fixed.
 - [T-operators-16](bug-t-operators-16-a-backup-replaced-its-link.md): `office backup` to a symbolic link left the real backup as it was. Fixed.
 - [T-page-1](bug-t-page-1-a-second-tap-erased-the-question.md): a second tap erased the question, or a paid answer. Fixed.
-- [T-page-2](bug-t-page-2-a-visit-cost-what-it-called-free.md): a visit cost credit while the page said that nothing was charged. Fixed, but for a gap. *Not reached.*
+- [T-page-2](bug-t-page-2-a-visit-cost-what-it-called-free.md): a visit cost credit while the page said that nothing was charged. Fixed.
 - [T-page-3](bug-t-page-3-answering-with-no-gateway.md): with every gateway gone, the page said "Answering…" for 83 s. Fixed.
 - [T-page-4](bug-t-page-4-a-pasted-code-was-unknown.md): a good code was refused as messengers and word processors give it. Fixed.
 - [T-page-5](bug-t-page-5-what-could-not-be-cleared.md): Shift did not leave the launcher, and some things could not be cleared. Fixed.

@@ -12,6 +12,5 @@
 
 **Cost.** A group's lack of credit is told at Ask, and not at sign-in. An issuer sees when the typing of the first question begins, as it did for later ones, and the question waits for up to 20 s after that.
 
-**What remains.** Someone who types and leaves still wastes one credit. Drawing only at Ask would tell the issuer when the question was finished, and add up to a minute to every question.
-
-**Its expected failure** is in `tests/bugs/test_open_page.py`.
+**What remained** in 0.6.0: someone who typed and left still wasted one credit. Since 0.7.0 no key draws, and what a page draws and never spends goes back to the groups ([the draw's time](the-first-word.md#the-draws-time)).
+`tests/web/test_first_word.py` shows the first, and `tests/client/test_lost_tokens.py` the second.

@@ -66,5 +66,5 @@ async def _ask(page: Page, model: str, random: Random) -> None:
         shown=await page.evaluate("[...shown]"),
     )
     note("attack", name="browser", tried=f"a question: {status}")
-    await page.click("#clear" if status == "done" else "#back")
+    await page.click("#clear" if status in ("done", "cut") else "#back")
     await asyncio.sleep(_PAUSE_S)

@@ -237,10 +237,10 @@ def answers(record: Record, reference: Reference) -> Iterator[str]:
 def pages(record: Record, reference: Reference) -> Iterator[str]:
     for line in record.of["page"]:
         right = reference(tuple(line["question"]))
-        is_cut = line["status"] == "done" and line["text"] != right
+        is_cut = line["status"] in ("done", "cut") and line["text"] != right
         if is_cut or not all(map(right.startswith, line["shown"])):
             yield f"answer: the page showed a wrong one at {line['at']:.0f}"
-        if line["status"] not in ("done", "stillBusy", "longAnswer"):  # the last two are refusals
+        if line["status"] not in ("done", "cut", "stillBusy", "longAnswer"):  # two are refusals
             yield f"page: a question ended as {line['status']} at {line['at']:.0f}"
 
 

@@ -44,20 +44,6 @@ const book = (inS) => {
 new Poller({ roster: rosterOf(), config }, { book }, {});
 """
 
-# Its wallet is made up, and counts what the group would pay for. The visit then simply ends.
-_TYPE = """
-import { Visit } from "./src/page/visit.ts";
-import { config, rosterOf } from "./test/support.ts";
-let bought = 0;
-const roster = rosterOf();
-const mirror = { roster, config, requireFresh: async () => roster };
-const wallet = { topUp: async (_, count) => (bought += count) };
-const book = () => ({ reply: new Promise(() => {}), swap: async () => true });
-new Visit(mirror, wallet, {}, { book }, () => {}).noticeTyping();
-await new Promise(setImmediate);
-process.stdout.write(String(bought), () => process.exit());
-"""
-
 
 def run(script, **environment):
     return node("--input-type=module", "--eval", script, **environment).strip()
@@ -85,9 +71,3 @@ def test_a_stalled_page_leaves_no_gap_in_its_polls(stall_s):
     assert times[-1] > 7
     gap = max(later - earlier for earlier, later in pairwise(times))
     assert gap < 1.03, f"a relay sees a gap of {gap:.1f} periods"
-
-
-@known_bug("T-page-2", "it took 1 credit")
-def test_a_visit_that_asks_nothing_costs_nothing():
-    bought = int(run(_TYPE))
-    assert not bought, f"it took {bought} credit, which the page cannot keep"

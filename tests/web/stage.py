@@ -45,6 +45,7 @@ from tests.support.mirrors import endorsements
 from tests.support.waiting import PATIENCE_S, eventually
 from tests.web.world import World
 
+ANSWERED = ("done", "cut")  # A model that ends its answers may need more than their length.
 _BYTES = "application/octet-stream"
 
 

@@ -8,7 +8,7 @@ from playwright.async_api import expect
 from blindpair.model import catalogue, reference
 from tests.support.browser import PROMPT, SEED, ever_told, expected, look_at, tap
 from tests.support.models import DEFINITION, seed_that_ends
-from tests.web.stage import ask_and_get_only, enter, outcome, prepare_to_ask, press
+from tests.web.stage import ANSWERED, ask_and_get_only, enter, outcome, prepare_to_ask, press
 from tests.web.test_notices import DICTIONARY, be_offered_parts, one_part_only
 from tests.web.test_slips import be_ready
 
@@ -101,7 +101,7 @@ async def test_an_answer_that_its_length_cut_says_so_and_can_go_on(stage, tab):
     assert await press(tab, "#ask") == "cut"
     assert await tab.text_content("#answer") == start
     await look_at(tab, "cut")
-    assert await press(tab, "#go-on") in ("done", "cut")
+    assert await press(tab, "#go-on") in ANSWERED
     assert await tab.text_content("#answer") == start + rest
     assert stage.honest.charges == 2
 
