@@ -80,7 +80,9 @@ class Gateway(paper_gateway.Gateway):
     def rehearse(self, model: Model, prompt: str, seed: int, length: int) -> str:
         """The answer, worked out now so that the server will not stall over it."""
         _continuation(
-            model, model.alphabet.encode(prompt, length), (*reference.draws(seed, length),)
+            model,
+            model.alphabet.encode(prompt, length, model.longest_prompt),
+            (*reference.draws(seed, length),),
         )
         return reference.answer(model, prompt, seed, length)
 

@@ -33,6 +33,7 @@ async def test_it_stays_until_it_is_cleared(stage, tab):
     assert await press(tab, "#ask") == "done"
     await tab.click("#follow-up")
     await expect(tab.locator("#transcript .asked")).to_have_text(PROMPT)
+    await expect(tab.locator("#transcript .answer")).to_be_in_viewport()
     await look_at(tab, "following-up")
     await tab.click("#start-afresh")  # That leaves it out of the prompt, and not off the screen.
     await prepare_to_ask(tab, "<b>why</b>", seed=str(SEED))

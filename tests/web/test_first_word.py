@@ -40,9 +40,8 @@ async def arrive(stage, tab, lot=0.5):
 async def pass_time(stage, tab, seconds):
     """A move of over 10 s with no reply in it would be a sleep."""
     for step in (*[8] * (seconds // 8), seconds % 8):
-        stage.status = GatewayStatus(size := 3 if stage.status.size == 2 else 2)
         await tab.evaluate(f"skewMs += {step * 1000}")
-        await poll_on(stage, 1)
+        stage.status = GatewayStatus(size := 3 if stage.status.size == 2 else 2)
         await expect(tab.locator("#crowd")).to_contain_text(f"about {size}")
 
 
@@ -123,10 +122,11 @@ async def test_a_pasted_question_leaves_just_as_its_countdown_ends(stage, tab):
     await tab.click("#ask")
     await expect(tab.locator("#status")).to_contain_text("leaves in 90")
     await look_at(tab, "countdown")
-    await pass_time(stage, tab, 89)
-    await expect(tab.locator("#status")).to_contain_text("leaves in 1\u00a0s")
+    for left_s in range(83, 0, -7):
+        await pass_time(stage, tab, 7)
+        await expect(tab.locator("#status")).to_contain_text(f"leaves in {left_s}\u00a0s")
     assert not stage.honest.accepted
-    await tab.evaluate("skewMs += 1000")
+    await tab.evaluate("skewMs += 6000")
     await tab.wait_for_selector("#answer:not(:empty)")
 
 

@@ -106,8 +106,6 @@ export function erased<T extends HTMLInputElement | HTMLTextAreaElement>(field: 
 export function show(shown: { screen: HTMLElement }, focus?: HTMLElement): void {
   for (const each of [welcome, compose, conversation]) each.screen.hidden = each !== shown;
   scrollTo(0, 0);
-  // Beside a form, as much of the last answer as fits. An answer needs the room to grow.
-  if (!transcript.hidden)
-    shown.screen.scrollIntoView({ block: shown === compose ? "nearest" : "start" });
+  if (!transcript.hidden) shown.screen.scrollIntoView();
   focus?.focus({ preventScroll: true });
 }
