@@ -154,7 +154,7 @@ async def test_a_long_question_and_its_follow_up_fit_the_screen(phone: Phone) ->
     await phone.press("follow-up")
     filler = " ." * 2710  # It leaves 724 bytes.
     await phone.type(filler + ARABIC * 20)
-    assert "about 360 letters" in await phone.evaluate("$('question-problem').textContent")
+    assert "about 340 letters" in await phone.evaluate("$('question-problem').textContent")
     await phone.type(ARABIC + filler)
     await phone.picture("5-follow-up")
     await phone.sees("follows", "ask")

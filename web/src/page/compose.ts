@@ -1,6 +1,6 @@
 /** The second screen, where the question is written. */
 
-import { type Bytes, randomBytes, toHex } from "../base/bytes.ts";
+import { type Bytes, randomBytes, toHex, utf8 } from "../base/bytes.ts";
 import { sleep, wallNowS } from "../client/clock.ts";
 import { promptRoom } from "../model/tokenizer.ts";
 import { converse } from "./conversation.ts";
@@ -83,7 +83,7 @@ function review(visit: Visit): void {
   const [left, prompt] = [lettersLeftInForm(visit), promptInForm(visit)];
   const isTooLong = mustBeCut(visit);
   say(compose.left, left < 0 ? null : "lettersLeft", left);
-  say(compose.followsText, whatFollows(inSight(visit.rules, prompt)));
+  say(compose.followsText, earlier ? whatFollows(inSight(visit.rules, prompt)) : null);
   compose.follows.hidden = !earlier;
   complain(visit, isTooLong ? "longQuestion" : null);
   compose.plainChoice.hidden = !visit.rules.hasTemperature;
@@ -101,14 +101,19 @@ function roomBytes(visit: Visit): number {
   return promptRoom(Number(compose.length.value), visit.rules.longestPrompt);
 }
 
+function roomForQuestion(visit: Visit): number {
+  return roomBytes(visit) - (earlier ? turn("").length : 0);
+}
+
 function lettersLeftInForm(visit: Visit): number {
-  return lettersLeft(compose.question.value, roomBytes(visit) - (earlier ? turn("").length : 0));
+  return lettersLeft(compose.question.value, roomForQuestion(visit));
 }
 
 /** If the model would not read even all that fits, the rest is left off and nothing is lost. */
 function mustBeCut(visit: Visit): boolean {
+  if (utf8(compose.question.value).length <= roomForQuestion(visit)) return false;
   const prompt = promptInForm(visit);
-  return lettersLeftInForm(visit) < 0 && inSight(visit.rules, prompt) === prompt;
+  return inSight(visit.rules, prompt) === prompt;
 }
 
 function promptInForm(visit: Visit): string {

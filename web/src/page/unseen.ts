@@ -17,7 +17,7 @@ export function inSight({ alphabet, reachTokens }: Rules, prompt: string): strin
 export function tellOfUnseen(notes: Notes, rules: Rules, question: string, prompt: string): void {
   const after = question.endsWith(prompt) ? "" : TURN_END;
   const seen = inSight(rules, prompt).slice(0, -after.length || undefined);
-  const { characters } = unseen(rules.alphabet, rules.reachTokens, question);
+  const { characters } = unseen(rules.alphabet, rules.reachTokens, question.slice(-seen.length));
   say(notes.outOfSight, "outOfSight", letters(seen).length);
   say(notes.unspelt, "unspelt", characters);
   notes.outOfSight.hidden = seen.length >= question.length;

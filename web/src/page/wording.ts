@@ -47,6 +47,6 @@ export function turn(question: string): string {
 
 /** The end of `text`, in whole letters. */
 export function lastPart(text: string, roomBytes: number): string {
-  const all = letters(text);
+  const all = letters(text.slice(-2 * roomBytes - 1)); // A pasted book would be slow to split.
   return all.slice(all.length - fitting([...all].reverse(), roomBytes)).join("");
 }

@@ -129,7 +129,7 @@ export const en = {
   crowd: "Questions now set off in crowds of about {n}, decoys included. That helps to hide yours.",
   crowdUnknown: "Checking how many people are asking…",
   alone:
-    "Few people are asking. If it is safe to, leave this page open for a few minutes after your answer. That hides you better.",
+    "Few people are asking. To hide better, stay a few minutes after your answer, if it’s safe.",
   noticeTitle: "Answers are not advice.",
   notice:
     "This is a demonstration. It only writes nonsense, even when the words look real. For real help, talk to your group.",

@@ -132,7 +132,7 @@ export const es: Phrases = {
     "Las preguntas salen ahora en tandas de unas {n}, contando los señuelos. Eso ayuda a ocultar la tuya.",
   crowdUnknown: "Comprobando cuánta gente pregunta…",
   alone:
-    "Pregunta poca gente. Si no corres peligro, deja la página abierta unos minutos tras la respuesta. Eso te oculta mejor.",
+    "Pregunta poca gente. Para ocultarte mejor, quédate unos minutos tras la respuesta, si es seguro.",
   noticeTitle: "Las respuestas no son consejos.",
   notice:
     "Esto es una demostración. Solo escribe cosas sin sentido, aunque las palabras parezcan reales. Si necesitas ayuda, habla con tu grupo.",
