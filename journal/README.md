@@ -64,6 +64,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The first word](the-first-word.md): who must wait before asking, and when the page draws.
 - [Saying only what is true](saying-only-what-is-true.md): the rule behind each false message of the page.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
+- [`serve`, for real programs](serve.md): keep-alives that leave errors as errors, and what four libraries made of them.
+- [One pause for every question](one-pause-for-every-question.md): why it cannot be a batch, and three sessions for `serve`.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
 - **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
@@ -104,7 +106,9 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## The ledger and the federation
 
 - [Amendments](amendments.md): a chain of roots that the groups sign, in force only with a roster.
+- [The agreement](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
+- [The books](the-books.md): the ledger's rules as a function of blocks, and what the switch from etcd must still do.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).
@@ -114,6 +118,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - **Overturned** in part by [H1](bug-h1-an-answer-died-with-its-gateway.md) and [H2](bug-h2-one-token-bought-eight-answers.md): the spare, and what is given back, in [the meter](the-meter.md) and [the debit is the pay](the-debit-is-the-pay.md).
 - **Overturned** in part by [F9](bug-f9-h3-evictions-lapsed.md): verdicts that lapse, in [amendments](amendments.md). By [F3](bug-f3-made-up-names.md): a federation of eight groups, in [founding in three commands](founding-in-three-commands.md).
 - **Overturned** in part by [L3](bug-l3-one-write-spoilt-the-ledger.md) and [L9](bug-l9-a-certificate-outlived-its-role.md): rights by role and prefix alone, in [a gate before etcd](a-gate-before-etcd.md).
+- [Daily backups](daily-backups.md): checked before earlier ones go, and missed by the status when they stop.
 
 ## Measurements
 
@@ -160,7 +165,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 106 | 5 | 4 | 17 |
-| Of 0.5.0 | 237 | 173 | 2 | 2 | 60 |
+| Of 0.5.0 | 237 | 175 | 3 | 2 | 57 |
 
 ### Wrong answers, and who can read
 
@@ -213,7 +218,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. Fixed.
-- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* each seat's own books, and signed draws for cover.
+- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.** *Unfixable:* a lying replica among three, and an issuer while a group has short codes. *Tried and failed:* a gateway that withholds pay. *Not reached:* the switch to each seat's own books.
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.** *Tried and failed.*
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
@@ -415,7 +420,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 The decisions, reviews and runs that go with them:
 
 - [A line for each question](a-line-for-each-question.md)
-- [One question at a time](one-question-at-a-time.md)
+- [One question at a time](one-question-at-a-time.md). **Overturned** in part by [one pause for every question](one-pause-for-every-question.md).
 - [A question that outlives its agent](a-question-that-outlives-its-agent.md)
 - [A restore merges what survives](a-restore-merges-what-survives.md)
 - [A review of the changed tests](a-review-of-the-changed-tests.md)
@@ -449,7 +454,7 @@ The decisions, reviews and runs that go with them:
 ### The list
 
 - [K-1](bug-k-1-a-large-model-was-not-checked.md): under a model of over 4 MiB, a forged answer was shown as good. Fixed.
-- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Not reached.*
+- [K-2](bug-k-2-registries-chose-the-page.md): most registries and a mirror could have a launcher run a changed page. Fixed, but for a gap. *Unfixable.*
 - [K-3](bug-k-3-late-output-is-unpaid.md): a committee is not paid for output that reaches the asker after the next ticket is signed. Fixed.
 - [K-4](bug-k-4-an-understated-receipt.md): a changed client can take a committee's pay. **Partly fixed.** *Unfixable:* at another gateway.
 - [K-5](bug-k-5-a-full-ledger-voided-tokens.md): a full ledger voided tokens that were paid for. Fixed.
@@ -632,7 +637,7 @@ The decisions, reviews and runs that go with them:
 - [U-office-1](bug-u-office-1-one-rotten-salvage-outweighs-the-rest.md): one flipped bit in one salvage doubles a draw, or voids every wallet. Fixed, but for a gap. *Not reached.*
 - [U-office-2](bug-u-office-2-a-wiped-replica-salvages-an-older-ledger.md): a wiped replica salvages the ledger before last, and so undoes a restore. Fixed.
 - [U-office-3](bug-u-office-3-a-second-write-off-takes-back-the-first.md): a second write-off takes back the first. Fixed.
-- [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed, but for a gap. *Not reached.*
+- [U-office-4](bug-u-office-4-a-thiefs-codes-outlive-the-restore.md): codes that a thief made or revoked outlive the restore. Fixed.
 - [U-office-5](bug-u-office-5-a-stolen-machine-key-serves-again.md): a stolen machine's keys serve again under the new name. Fixed.
 - [U-office-6](bug-u-office-6-a-refused-join-replaces-the-credential.md): a `join` that is refused has replaced the running machine's credential. Fixed.
 - [U-office-7](bug-u-office-7-a-frozen-volunteer-is-called-well.md): `status` says that a frozen volunteer is serving. Fixed.
@@ -676,7 +681,7 @@ The decisions, reviews and runs that go with them:
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed, but for a gap. *Not reached.*
 - [U-desks-1](bug-u-desks-1-on-show-after-a-sleep.md): a question was on show after a sleep. Fixed.
-- [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. **Open.** *Not reached.*
+- [U-desks-2](bug-u-desks-2-a-retry-skips-the-pause.md): a retry skips the pause between two questions. Fixed.
 - [U-turns-4](bug-u-turns-4-a-credit-lapses-in-the-queue.md): an inherited question lost its credit in a long queue. Fixed.
 - [U-receipts-1](bug-u-receipts-1-a-thief-stops-a-second-try.md): a second try fails while a thief spends the same token. **Open.** *Not reached.*
 - [U-receipts-2](bug-u-receipts-2-a-write-that-the-keyring-refused.md): a write that the keyring refused leaves the next agent behind. **Partly fixed.** *Not reached.*

@@ -17,7 +17,7 @@ from collections.abc import AsyncGenerator, Callable, Hashable, Iterator
 from dataclasses import replace
 from typing import Self
 
-from blindpair.base.errors import Refused, Unavailable
+from blindpair.base.errors import ModelFault, Refused, Unavailable
 from blindpair.client import replays
 from blindpair.client.departure import Departure, Sessions
 from blindpair.client.events import Accepted, AnonymitySet, Attempting, BadToken, Event, Piece
@@ -34,7 +34,8 @@ from blindpair.client.wallet import Wallet
 from blindpair.model.reference import SEED_BITS
 from blindpair.net import clock
 from blindpair.net.calls import Caller
-from blindpair.protocol.config import Rules
+from blindpair.protocol.assignment import has_committee
+from blindpair.protocol.config import TOO_LARGE_TO_CHECK, Rules
 from blindpair.protocol.privacy_pass import Credit
 
 Listener = Callable[[Event], None]
@@ -60,7 +61,7 @@ class Client:
         self._replay_by = replay_by
         self._sessions = Sessions(mirror, caller, gateway)
         self.stay_online, self.hang_up = self._sessions.stay_online, self._sessions.hang_up
-        self.pause = self._sessions.pause
+        self.widen = self._sessions.widen
 
     async def __aenter__(self) -> Self:
         return self
@@ -84,6 +85,22 @@ class Client:
     def hides_in_s(self) -> float:
         """For how long a question would wait now, in a session that has no other."""
         return next((each.presence.wait_s() for each in self._sessions.pollers), 0)
+
+    async def check(self) -> None:
+        """Raises what we know would stop any question now. It asks no gateway and no issuer."""
+        await self.mirror.require_fresh()
+        roster, rules = self.mirror.roster, self.mirror.config.rules
+        if not rules.is_replayed:
+            raise ModelFault(TOO_LARGE_TO_CHECK)
+        await self.mirror.model_file(rules.model_digest)
+        statuses = [it.status for it in self._sessions.pollers if it.is_answered and it.status]
+        if not statuses:
+            raise Unavailable("no gateway is answering")
+        if not any(status.can_serve(roster.epoch) for status in statuses):
+            raise Unavailable("the gateway is cut off from the ledger, volunteers or registries")
+        if not has_committee(roster):
+            raise Unavailable("too few volunteers are online")
+        await self.wallet.require_credit(roster)
 
     # Its questions
 
@@ -129,11 +146,17 @@ class Client:
         With `canary`, its own replay, the question is opened to the judges if its answer is forged.
         """
         drawn_seed = secrets.randbits(SEED_BITS) if seed is None else seed
+        sent = sent or (prompt, max_tokens, temperature)
         departure = Departure(
-            self._sessions, self.wallet, on_progress, min_crowd, patience_s, hides=not now
+            self._sessions,
+            self.wallet,
+            on_progress,
+            min_crowd,
+            patience_s,
+            hides=not now,
+            sent=sent,
         )
         asked = Asked(prompt, drawn_seed, max_tokens, temperature, canary is not None, on_rules)
-        sent = sent or (prompt, max_tokens, temperature)
 
         async def fresh_query() -> Query:
             with _as_refusal():
@@ -179,6 +202,7 @@ class Client:
                             given = piece.stop
                             yield piece
                 began_at_s = clock.now_s()
+            departure.close(is_answered=True)
 
     async def _question_for(
         self, query: Query, question: Question | None, canary: Replay | None
@@ -275,7 +299,7 @@ class Client:
     ) -> Poller | None:
         """If there is no way to a gateway, its request ends with that news."""
         try:
-            poller = departure.session()
+            poller = departure.set_off()
         except Refused as refusal:
             question.request.stop(refusal.reason, refusal.retry_after_s)
             return None

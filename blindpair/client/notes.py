@@ -76,3 +76,4 @@ def of_event(event: events.Event) -> Note | None:
 
 
 RETRYING = Note("\n[The answer was interrupted. Carrying on.]")
+AFTER_A_LIKE_ONE = Note("Waiting until your earlier answer to these words has been read.", True)

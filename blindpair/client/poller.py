@@ -94,7 +94,7 @@ class Poller:
         self._unix_offset_s = time.time() - time.monotonic()
         first_at_s = self._now_s() + _PREPARE_S
         self._session = Session(mirror.roster, random.SystemRandom(), first_at_s, gateway, is_early)
-        self._statuses: dict[bytes, GatewayStatus] = {}
+        self.statuses: dict[bytes, GatewayStatus] = {}
         self._aboard: deque[_Aboard] = deque()
         self._boarding = set[Request]()  # They wait until our epoch is confirmed.
         self._gateway_epoch, self._heard_at_s = 0, -math.inf
@@ -120,7 +120,15 @@ class Poller:
     @property
     def status(self) -> GatewayStatus | None:
         """The anonymity set that our present gateway announces, once it has answered."""
-        return self._statuses.get(self.gateway)
+        return self.statuses.get(self.gateway)
+
+    @property
+    def is_answered(self) -> bool:
+        return clock.now_s() - self._heard_at_s <= self._reply_timeout_s
+
+    @property
+    def _reply_timeout_s(self) -> float:
+        return _REPLY_TIMEOUT_POLLS * self._rules.poll_period_s
 
     def prolong(self, by_s: float = 0.0) -> None:
         """Go on for long enough to answer a question that is asked `by_s` from now."""
@@ -180,8 +188,7 @@ class Poller:
 
         If no second relay vouches for our epoch, the gateway must, in a recent reply.
         """
-        recent_s = _REPLY_TIMEOUT_POLLS * self._rules.poll_period_s
-        is_recent = clock.now_s() - self._heard_at_s <= recent_s
+        is_recent = clock.now_s() - self._heard_at_s <= self._reply_timeout_s
         is_newest = is_recent and self._gateway_epoch <= self._mirror.roster.epoch
         return is_newest or self._mirror.is_confirmed
 
@@ -222,7 +229,7 @@ class Poller:
                 self._session.slowed(self._mirror.roster, route)
 
     def _hear(self, route: Route, status: GatewayStatus) -> None:
-        self._statuses[route.gateway.key] = status
+        self.statuses[route.gateway.key] = status
         self.presence.note_reply()
         if status.can_serve(self._mirror.roster.epoch):
             self._session.answered(route)
@@ -235,7 +242,7 @@ class Poller:
             route.relay.url + ohttp.relay_path(route.gateway.key),
             ohttp.REQUEST_TYPE,
             request,
-            timeout_s=_REPLY_TIMEOUT_POLLS * self._rules.poll_period_s,
+            timeout_s=self._reply_timeout_s,
             max_bytes=self._rules.poll_response_bytes,
         )
 

@@ -11,6 +11,7 @@ import os
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple, Protocol, Self, TypeVar
 
 import msgspec
@@ -26,6 +27,7 @@ from blindpair.ledger.calls import (
     MAX_BATCH_PARTS,
     NO_KEY,
     PATIENCE_S,
+    Amend,
     Batch,
     Denied,
     Full,
@@ -35,15 +37,19 @@ from blindpair.ledger.calls import (
     Outcomes,
     Page,
     Part,
+    Proof,
     Request,
     Row,
+    Versions,
     Watch,
     Watched,
 )
 from blindpair.ledger.calls import payload as payload
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.etcd_line import EtcdLine
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.room import needs_room
+from blindpair.ledger.succession import SEATS_FILE
 
 T = TypeVar("T")
 
@@ -94,6 +100,8 @@ class Store:
     ) -> None:
         """`seats` are the replicas' addresses in the configuration, if we dial them at others."""
         self.replicas: list[Replica] = []
+        if line is None and Path(settings.credentials, SEATS_FILE).exists():
+            line = Quorum(settings.credentials)
         if line is None:
             line = etcd = EtcdLine(settings.replicas, settings.credentials, seats)
             self.replicas = etcd.replicas
@@ -142,6 +150,10 @@ class Store:
         """
         watch = Watch(after, tuple(keys), tuple(prefixes))
         return (await _ask(self._line, watch, Watched, timeout_s))[0].has_changed
+
+    async def amend(self, proof: Proof | None) -> Versions:
+        """Show the ledger an amendment, or only ask which it knows. It is not for etcd's gates."""
+        return (await _ask(self._line, Amend(proof), Versions, CALL_TIMEOUT_S))[0]
 
     async def list(
         self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S

@@ -28,9 +28,10 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, handouts, review, sites
+from blindpair.ops import amendments, founding, handouts, old_launchers, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
 from blindpair.ops.office import Anchored
+from blindpair.ops.roles import is_running
 from blindpair.ops.sign_in import CARD_FILE
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
@@ -38,6 +39,7 @@ from blindpair.protocol import heartbeat, rotation
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
+from blindpair.protocol.drawing import warranted
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import Revocation, revoke
 from blindpair.protocol.roster import Publication, Roster, decode_publication
@@ -67,6 +69,22 @@ class GroupFolder(Anchored):
             raise BadInput(f"{path} is not a group's folder; `blindpair group apply` makes one")
         self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
         self.path, self.application = path, self.record.application
+
+    def renew_registry(self) -> Application:
+        """Give the stopped registry a new key, for the upgrade. Returns the new application."""
+        folder = self.path / "registry"
+        if "registry" not in self.application.roles:
+            raise BadInput("this group runs no registry")
+        chain = amendments.stored_chain(folder)
+        if not (self.config.awaits_upgrade and chain and old_launchers.may_exist(chain)):
+            raise BadInput("a new key is only for upgrading what 0.5.0 or earlier founded")
+        if is_running(folder):
+            raise BadInput("stop this group's `blindpair run` first")
+        key = old_launchers.renew_key(folder, self.config)
+        self.application = msgspec.structs.replace(self.application, registry_key=key)
+        self.record.application = self.application
+        write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
+        return self.application
 
     def duties(self) -> list[str]:
         """The roles that the group applied for, and that the configuration gives it."""
@@ -202,11 +220,19 @@ class GroupFolder(Anchored):
                     sites.write_settings(path, changed)
 
     def follow_cover(self) -> None:
-        """Cover nodes divide the floor among them, so each must know when another has left."""
+        """Cover nodes divide the floor among them, so each must know when another has left.
+
+        Releases up to 0.6.0 gave the node a code that cannot sign its draws.
+        """
         if "cover" in self.duties() and (path := self.path / "cover" / SETTINGS_FILE).exists():
             saved = sites.read_settings(path, sites.module_of("cover").Settings)
-            if saved.nodes != (nodes := founding.cover_nodes(self.config)):
-                sites.write_settings(path, msgspec.structs.replace(saved, nodes=nodes))
+            code = self._warranted_code() if saved.code == _cover_code(self.path) else saved.code
+            nodes = founding.cover_nodes(self.config)
+            if (changed := msgspec.structs.replace(saved, nodes=nodes, code=code)) != saved:
+                sites.write_settings(path, changed)
+
+    def _warranted_code(self) -> str:
+        return warranted(_cover_code(self.path), Folder(self.path).signer())
 
     def set_phrases(self, file: Path) -> int:
         """Give the cover node the group's own questions, and say how many. They go no further."""
@@ -286,7 +312,7 @@ class GroupFolder(Anchored):
                 supersede_former_ledgers(self.path / "ledger", earlier.ledger_number)
             start_afresh(self.path / "ledger")
         if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
-            forget_good_codes(self.path / "issuer")
+            forget_good_codes(self.path / "issuer", bundle.office_key)
 
     def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
         """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
@@ -412,7 +438,7 @@ class GroupFolder(Anchored):
         site = self._site(role)
         if role == "cover":
             nodes = founding.cover_nodes(config)
-            settings = sites.cover_settings(site, _cover_code(self.path), nodes)
+            settings = sites.cover_settings(site, self._warranted_code(), nodes)
             return msgspec.structs.replace(settings, texts=self._phrases())
         if role == "ledger":
             return sites.replica_settings(site, config.replicas)

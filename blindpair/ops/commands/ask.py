@@ -161,7 +161,10 @@ class _Screen:
 
 def serve(
     folder: Folder,
-    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free one.")] = 8741,
+    port: Annotated[
+        int | None,
+        typer.Option(min=0, max=65535, help="Listen here, on loopback. 0 picks a free port."),
+    ] = None,
     now: Now = None,
     trim: Annotated[
         bool, typer.Option(help="Drop the oldest messages of a chat that is too long.")
@@ -170,7 +173,7 @@ def serve(
         bool, typer.Option(help="Let a long answer come in parts, which takes over 90 s.")
     ] = False,
     socket: Annotated[
-        bool, typer.Option(help="Listen on serve.socket in the folder, which is safer than a port.")
+        bool, typer.Option(help="Listen on serve.socket in the folder. The default, and safer.")
     ] = False,
 ) -> None:
     """Offer an OpenAI-compatible endpoint at /v1, to your own programs on this machine."""
@@ -181,16 +184,19 @@ def serve(
     from blindpair.ops.roles import until_signalled
 
     is_local = settings.load(folder / settings.SETTINGS_FILE).is_local
+    waits = not (is_local if now is None else now)
 
     def say_ready(url: str, ready: Ready) -> None:
         typer.echo(f"Serving at {url}. Any API key will do.", err=True)
         typer.echo(LOG_WARNING, err=True)
+        if port is None:
+            typer.echo("For a program that cannot use a socket, add --port 8741.", err=True)
         if ready.rules.is_pilot:
             typer.echo(notes.PILOT.words, err=True)
-        if ready.wait_s and not (is_local if now is None else now):
+        if ready.wait_s and waits:
             typer.echo(f"To hide them, questions wait for the next {ready.wait_s:.0f} s.", err=True)
 
-    served = endpoint.Endpoint(folder.absolute(), now=now, trims=trim, in_parts=parts)
+    served = endpoint.Endpoint(folder.absolute(), now=now, trims=trim, in_parts=parts, widens=waits)
     asyncio.run(until_signalled(endpoint.serve(served, None if socket else port, say_ready)))
 
 
