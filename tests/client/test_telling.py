@@ -58,7 +58,7 @@ async def test_ask_goes_on_in_parts_only_if_it_is_told_to(front: Front, home: Pa
     whole = await run("ask", "--dir", home, "--parts", *LONG)
     assert (whole.returncode, whole.stdout) == (0, expected(max_tokens=500))
     assert "2 parts" in whole.stderr
-    assert "other volunteers" not in whole.stderr
+    assert "interrupted" not in whole.stderr
 
 
 async def test_a_part_is_never_called_the_finished_answer(front: Front, tmp_path: Path) -> None:
