@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable
-from functools import partial
+from functools import cache, partial
 
 import pytest
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ class Town:
         self.federation, self.directory, self.now_s = federation, Directory(federation.config), 0
         self.attendance = Attendance(self.directory, 0)
         self.outlook = Outlook(self.attendance)
+        self._credential = cache(federation.credential)  # One that returns has its invitation.
         self.wait(100)
         self.join(*federation.machines)
         self.sign_listing()
@@ -54,7 +55,7 @@ class Town:
 
     def join(self, *machines: Machine, limit: int = 100) -> None:
         for machine in machines:
-            credential = self.federation.credential(machine.operator, limit)
+            credential = self._credential(machine.operator, limit)
             enrolment = enrol(credential, self.federation.signers[machine.key], machine)
             self.attendance.join(machine.key, enrolment).reachable = True
 
@@ -206,7 +207,8 @@ def test_colluders_that_hide_their_addresses_from_the_draw_are_not_paired_up() -
     assert not any(map(colluders.issuperset, town.roster.pairs))
 
 
-def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out() -> None:
+@pytest.mark.parametrize("partners", ["leave", "hide"])
+def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out(partners: str) -> None:
     """Few others can be dialled, so most of their seated machines only deal."""
     federation, groups = four(16), ("lender30", "lender31")
     for number in range(16, 400):
@@ -217,7 +219,9 @@ def test_two_groups_cannot_pair_up_the_hosts_that_their_caps_left_out() -> None:
     drawn, vote = town.roster, town.outlook.vote(town.now_s)
     theirs = {each.key for each in drawn.listed(Role.VOLUNTEER) if each.group in groups}
     lost = {*filter(drawn.partner, theirs), *(key for pair in drawn.pairs[:3] for key in pair)}
-    town.sign_votes([replace(vote, reachable=tuple(set(vote.reachable) - lost))] * 3)
+    left = tuple(each for each in vote.enrolments if each.machine.key not in lost)
+    hidden = replace(vote, reachable=tuple(set(vote.reachable) - lost))
+    town.sign_votes([replace(vote, enrolments=left) if partners == "leave" else hidden] * 3)
     assert town.roster.listing.randomness == drawn.listing.randomness
     assert len([key for key in theirs if town.roster.partner(key)]) <= 1
 
@@ -317,7 +321,8 @@ def test_one_registrys_vote_neither_shrinks_a_groups_seats_nor_restores_them() -
 def test_no_listing_is_begun_while_too_few_volunteers_are_back(early: int) -> None:
     """Its votes would be cast without the rest, who would then have to wait for a second one."""
     town = Town(four(8))
-    drawn, volunteers = town.roster, town.roster.listed(Role.VOLUNTEER)
+    drawn = town.roster
+    volunteers = [each for each in town.federation.machines if each.role is Role.VOLUNTEER]
     town.remove([each.key for each in volunteers], for_good=True)
     town.join(*volunteers[:early])
     assert town.run(8) == []
