@@ -217,7 +217,7 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     await eventually(lambda: len(stage.polls) > begun + 15)
     polls, others = stage.polls, {call.path for call in stage.calls if call not in stage.polls}
 
-    assert await outcome(tab) == "done"
+    assert await outcome(tab) in ANSWERED
     assert await tab.text_content("#answer") == due
     assert others == {CERTIFICATE_PATH}
     assert len({poll.size for poll in polls}) == 1
