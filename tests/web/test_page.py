@@ -395,10 +395,11 @@ async def test_a_network_that_swallows_every_call_is_said_within_10_s(visit: Vis
 
 async def test_a_draw_whose_reply_was_lost_is_paid_for_once(visit: Visit) -> None:
     async def lose_reply(route: Route) -> None:
-        if not route.request.post_data_buffer:  # It only tries the code.
-            return await route.continue_()
-        await route.fetch()
-        await route.abort()
+        if route.request.post_data_buffer:
+            await route.fetch()
+            await route.abort()
+        else:  # It only tries the code.
+            await route.continue_()
 
     before = await visit.network.audit()
     await visit.page.route(f"**{BATCH_PREFIX}*", lose_reply)
