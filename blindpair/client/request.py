@@ -442,17 +442,15 @@ class Request:
         have, length = len(self.output), self._query.length
         longest = lengths.round_down(refusal.fits if refusal.part is None else refusal.part)
         is_long = length > lengths.always_whole(self._rules.exchanges_per_token)
-        parts = 0
-        if is_long and not self._accepted_stop and 0 < longest < self._stop - have:
-            parts = self._parts_done + lengths.count_parts(length - have, longest)
+        may_split = is_long and not self._accepted_stop and 0 < longest < self._stop - have
+        parts = self._parts_done + lengths.count_parts(length - have, longest) if may_split else 0
         if parts > tickets.open_by(self._rules.deadline_s):
             parts = 0
-        is_over_agreed = 0 < self._most_parts < parts
-        if is_over_agreed and not self.book.is_free:
-            self.stop(f"the network has slowed, so the answer would come in {parts} parts", 1)
-        elif parts and self._in_parts and not is_over_agreed:
+        if parts and self._in_parts and not 0 < self._most_parts < parts:
             self._longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
+        elif parts and self._most_parts and not self.book.is_free:
+            self.stop(f"the network has slowed, so the answer would come in {parts} parts", 1)
         elif parts:
             self._find_no_room(error_for(refusal, parts))
         else:  # It is too long for this committee, but the next may be faster.
