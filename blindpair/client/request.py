@@ -143,10 +143,13 @@ class Request:
 
     # A try
 
-    def begin(self, now_s: float, in_parts: bool = True) -> None:
-        """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused."""
+    def begin(self, now_s: float, in_parts: bool = True, most_parts: int = 0) -> None:
+        """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused.
+
+        An asker who agreed to `most_parts` is given no more without being asked again.
+        """
         self.error, self.has_left = None, False
-        self._in_parts, self._draft = in_parts, None
+        self._in_parts, self._most_parts, self._draft = in_parts, most_parts, None
         self._began_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
@@ -439,14 +442,15 @@ class Request:
         have, length = len(self.output), self._query.length
         longest = lengths.round_down(refusal.fits if refusal.part is None else refusal.part)
         is_long = length > lengths.always_whole(self._rules.exchanges_per_token)
-        parts = 0
-        if is_long and not self._accepted_stop and 0 < longest < self._stop - have:
-            parts = self._parts_done + lengths.count_parts(length - have, longest)
+        may_split = is_long and not self._accepted_stop and 0 < longest < self._stop - have
+        parts = self._parts_done + lengths.count_parts(length - have, longest) if may_split else 0
         if parts > tickets.open_by(self._rules.deadline_s):
             parts = 0
-        if parts and self._in_parts:
+        if parts and self._in_parts and not 0 < self._most_parts < parts:
             self._longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
+        elif parts and self._most_parts and not self.book.is_free:
+            self.stop(f"the network has slowed, so the answer would come in {parts} parts", 1)
         elif parts:
             self._find_no_room(error_for(refusal, parts))
         else:  # It is too long for this committee, but the next may be faster.
