@@ -121,6 +121,9 @@ def take_roster(draft: Draft, value: bytes) -> None:
         roster = Roster(members(draft).latest, signed := decode_signed_roster(value))
     except BlindpairError:
         return
+    in_force = members(draft).in_force
+    if roster.config.version < in_force.version and roster.config.registries != in_force.registries:
+        return  # They can still sign whatever they like under their old configuration.
     if signed.chain:
         take_proof(draft, Proof(signed.chain, signed.certificate))
     with contextlib.suppress(PeerFault):  # A key may be malformed.
