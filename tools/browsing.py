@@ -17,7 +17,7 @@ _CHROMIUM = Path(__file__).resolve().parents[1] / ".tools" / "chromium"
 _VISITORS = 3
 _LENGTH = 100
 _PAUSE_S = 3
-_PATIENCE_MS = 300_000  # after drawing tokens, the page waits for up to two minutes
+_PATIENCE_MS = 300_000  # a busy network can keep the page trying for minutes
 _RECORD_ANSWERS = """
     window.shown = new Set();
     new MutationObserver(() => shown.add(document.getElementById("answer")?.textContent ?? ""))
@@ -66,5 +66,5 @@ async def _ask(page: Page, model: str, random: Random) -> None:
         shown=await page.evaluate("[...shown]"),
     )
     note("attack", name="browser", tried=f"a question: {status}")
-    await page.click("#clear" if status == "done" else "#back")
+    await page.click("#clear" if status in ("done", "cut") else "#back")
     await asyncio.sleep(_PAUSE_S)

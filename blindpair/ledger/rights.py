@@ -18,7 +18,7 @@ from blindpair.ledger.credentials import Holder
 from blindpair.ledger.layout import Kind, Owner
 from blindpair.protocol.rotation import BALLOTS
 
-_KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
+KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
 
 # Beside these, a role may read any one key that it may write. A gateway cannot scan the tokens, so
 # it reads the records only of those that it was shown.
@@ -48,7 +48,7 @@ def check_listing(caller: Caller, listing: Listing) -> None:
         return first.startswith(prefix) and end.startswith(prefix)
 
     role = caller.holder.role
-    _require(role in _KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
+    _require(role in KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
     # To filter, a seat loads all of the range.
     _require(is_within(layout.CODE_HASHES) or not listing.least_version, "only codes are filtered")
 
@@ -111,7 +111,7 @@ def _check_part(caller: Caller, part: Part, now_s: float) -> None:
 
 
 def _may_get(role: str, key: str) -> bool:
-    if role in _KEEPERS or key == NO_KEY or key in _GETS[role] or key.startswith(_SCANS[role]):
+    if role in KEEPERS or key == NO_KEY or key in _GETS[role] or key.startswith(_SCANS[role]):
         return True
     kind = layout.kind_of(key)
     if kind is not None and kind.prefix == records.STUBS:

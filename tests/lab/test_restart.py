@@ -171,7 +171,7 @@ def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons
     kill_as_it_grows(old, ports)
     output("up", "--dir", old.root, "--detach")
     after = status(old.root)
-    assert [node["role"] for node in after["nodes"]].count("ledger") == 5
+    assert [node["role"] for node in after["nodes"]].count("ledger") == 7
     assert (after["config_version"], len(read_config(office / "config").replicas)) == (5, 5)
     assert {name: output("office", name, "--dir", office) for name in shown} == shown
     assert shown["evictions"].count("yes") == 1

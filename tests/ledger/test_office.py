@@ -1,4 +1,4 @@
-"""The office's commands, as the guides give them, on five real replicas."""
+"""The office's commands, as the guides give them, on seven real replicas."""
 
 import asyncio
 import contextlib

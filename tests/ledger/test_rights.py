@@ -16,6 +16,7 @@ from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.store import ABSENT, Change, Store, part_of
 from blindpair.ops.sites import LEDGER_CLIENTS
 from blindpair_lab.bench.books import Book
+from tests.seats.test_calls import is_let_in
 from tests.support.changed_calls import in_a_block
 from tests.support.ledger import PATIENCE_S, LocalLedger
 from tests.support.waiting import patiently
@@ -118,11 +119,16 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
     ],
 )
 async def test_a_key_has_one_writer(ledger: LocalLedger, key: str, writer: str | None) -> None:
-    for role in (*LEDGER_CLIENTS, "relay"):
+    for role in LEDGER_CLIENTS:
         async with dial(ledger, role) as line:
             assert await is_refused(line, put(key.format(name=line.name))) == (role != writer)
     async with await ledger.empty_store():
         pass
+
+
+async def test_a_relay_gets_no_link(ledger: LocalLedger) -> None:
+    assert await is_let_in(ledger, ledger.settings_of("issuer").credentials)
+    assert not await is_let_in(ledger, ledger.settings_of("relay").credentials)
 
 
 @pytest.mark.parametrize("role", sorted(LEDGER_CLIENTS))
@@ -136,8 +142,9 @@ async def test_a_client_can_neither_watch_the_tokens_nor_copy_the_books(
             with pytest.raises(Denied):
                 await line.call(watch, PATIENCE_S)
         seat = line.seats.by_key[ledger.config.replicas[0].key]
-        for request in (wire.AskBlocks(1), wire.AskPiece(ledger.succession.ledger, 1)):
-            assert await seat.ask(request, bytes) is None
+        piece = wire.AskPiece(ledger.succession.ledger, 1)
+        for request in (wire.AskStanding(), wire.AskBlocks(1), piece):
+            assert await seat.ask(request, bytes) in (None, encode(None))
 
 
 async def test_an_issuer_can_do_its_own_work(ledger: LocalLedger) -> None:

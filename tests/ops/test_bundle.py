@@ -17,7 +17,10 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.signing import Signer
+from blindpair.ledger.books import Terms, first_checkpoint
 from blindpair.ledger.calls import Seats
+from blindpair.ledger.credentials import Authority
+from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.succession import Succession
 from blindpair.net.folder import Folder
 from blindpair.ops import founding, sign_in, volunteering
@@ -195,6 +198,26 @@ def test_a_replica_that_joins_starts_empty_and_knows_the_founders(tmp_path: Path
     assert ("ledger" in cedar.duties(), elms.duties()) == (False, ["ledger"])
     assert not (elms.path / "ledger" / "disk").exists()
     assert Succession.read(elms.path / "ledger").seats == Seats.of(genesis)
+
+
+def test_a_founder_refuses_a_ledger_that_the_office_has_filled_or_seated(tmp_path: Path) -> None:
+    apart = applied(tmp_path)
+    apart.found()
+    office = Office(tmp_path / "office")
+    genesis, terms = office.config, Terms(Authority(office.path).pem)
+    first, *others = genesis.replicas
+    usurped = replace(genesis, replicas=(replace(first, key=bytes(32)), *others))
+    for group, arguments in (
+        ("alder", (genesis, terms, [("accounts/group/thief", 1, bytes(9))])),
+        ("alder", (genesis, replace(terms, is_for_tests=True), [])),
+        ("dunes", (usurped, terms, [])),
+    ):
+        first_checkpoint(tmp_path / "first", *arguments, revision=1)
+        succession_from(tmp_path / "first").save(office.path)
+        office.issue(office.bundle())
+        with pytest.raises(BadInput, match="not the empty one"):
+            apart.accept(group)
+        assert not list((tmp_path / group).glob("*/ledger-seats"))
 
 
 def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) -> None:

@@ -11,8 +11,6 @@ from msgspec.structs import replace
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Totals
 from blindpair.gateway.metrics import LastHour
-from blindpair.ledger.calls import Head, Seats
-from blindpair.ledger.succession import Checkpoint, Signed
 from blindpair.ledger.wire import Standing, State
 from blindpair.ops.odds import Coalition, draw_roster
 from blindpair.ops.status import Status, assess_answers, assess_cover, assess_ledger, assess_roster
@@ -70,12 +68,8 @@ def test_a_boastful_pair_does_not_swell_the_capacity() -> None:
 
 def standings(*sizes: int) -> dict[str, Standing | None]:
     """A seat of size 0 is away."""
-
-    def serving(size_bytes: int) -> Standing:
-        checkpoint = Checkpoint(Head(0, b"", 0, Seats(1, ())), bytes(32), size_bytes, bytes(32))
-        return Standing(State.SERVING, 0, 1, 0, (Signed(checkpoint, {}),))
-
-    return {f"keeper-{at}": serving(size) if size else None for at, size in enumerate(sizes)}
+    found = (Standing(State.SERVING, 0, 1, 0, (), None, it) if it else None for it in sizes)
+    return {f"keeper-{at}": each for at, each in enumerate(found)}
 
 
 def test_two_seats_cannot_make_the_ledger_seem_large() -> None:

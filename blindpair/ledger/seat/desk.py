@@ -11,7 +11,7 @@ from blindpair.ledger import wire
 from blindpair.ledger.calls import PATIENCE_S, Batch, Listing, Refusal, Watch, Watched, decode_call
 from blindpair.ledger.credentials import NOBODY, Holder
 from blindpair.ledger.dialling import MOST_OPEN, NUMBER_BYTES
-from blindpair.ledger.rights import Caller
+from blindpair.ledger.rights import KEEPERS, Caller
 from blindpair.ledger.seat.bookkeeper import Bookkeeper
 from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.seat.holdings import Holdings
@@ -91,16 +91,18 @@ class Desk:
         match request:
             case Order(call):
                 guest.allowance.owe(len(call) * _CALL_BYTE_S)
-                return await self._order(holder, certificate, call)
+                return await self._order(caller, holder, certificate, call)
             case Read(request=Watch() as watch):
                 return await self._watch(guest, caller, request, watch)
             case Read():
                 return await self._read(guest, caller, request)
             case AskChanges(version):
                 return self._succession.changes_after(version)[: wire.MOST_DECISIONS]
-        return self._standing()
+        return self._standing() if holder.role in KEEPERS else None
 
-    async def _order(self, holder: Holder, certificate: bytes, entry: bytes) -> Word:
+    async def _order(
+        self, caller: Caller, holder: Holder, certificate: bytes, entry: bytes
+    ) -> Word:
         if (call := decode_call(entry)).certificate != certificate:
             raise PeerFault("a caller may bring only its own calls")
         name, words = call.name(self._succession.ledger), self._keeper.words
