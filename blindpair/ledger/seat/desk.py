@@ -103,7 +103,7 @@ class Desk:
     async def _order(
         self, caller: Caller, holder: Holder, certificate: bytes, entry: bytes
     ) -> Word:
-        if (call := decode_call(entry)).certificate != papers:
+        if (call := decode_call(entry)).certificate != certificate:
             raise PeerFault("a caller may bring only its own calls")
         name, words = call.name(self._succession.ledger), self._keeper.words
         async with asyncio.timeout(PATIENCE_S):
