@@ -169,7 +169,7 @@ class Noted(Message, tag="noted"):
 
 
 class Reason(enum.Enum):
-    """Only after `EXPIRED` may the call have taken effect."""
+    """Only after `EXPIRED` or `SHARE_USED` may the call have taken effect, or yet take it."""
 
     FULL = "the ledger is full"
     SHARE_USED = "this writer has used up its share of the ledger"
@@ -249,7 +249,7 @@ class Call(Message):
 
 
 class Seats(Message):
-    """Those of one configuration, in its order."""
+    """In the configuration's order. Their version follows its own, a step at a time."""
 
     version: Count
     members: Annotated[tuple[tuple[str, bytes], ...], Meta(max_length=64)]  # address, key

@@ -354,9 +354,8 @@ async def own_standing(ours: group.GroupFolder) -> Standing | None:
 
 
 def ledger_bytes(standing: Standing | None) -> int:
-    """As of its last checkpoint, which is at most an hour old. 0 unless it serves."""
-    held = standing.checkpoints if standing and serves(standing) else ()
-    return held[0].checkpoint.size_bytes if held else 0
+    """0 unless it serves."""
+    return standing.used_bytes if standing and serves(standing) else 0
 
 
 async def _roster(status: Status, ours: office.Anchored) -> tuple[Roster | None, Config]:

@@ -23,6 +23,7 @@ from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
 from blindpair.ops.commands import office
 from blindpair_lab.bench.books import LENGTH, Book
+from tests.support import folds
 from tests.support.backups import copy_of
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, fold_settled_records
@@ -121,7 +122,7 @@ async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_d
 
 
 async def test_a_fold_that_is_killed_at_any_write_or_has_a_rival_returns_the_same(monkeypatch):
-    monkeypatch.setattr(folding, "_PAYEES_BYTES", 300)
+    monkeypatch.setattr(folds, "_AT_ONCE", 2)
     start = await used(PaperStore(), 0, (7, 5, 3), 4)
     await Accounts(start).raise_floor(1)
     expected = returns_in(await retire(PaperStore(start.values()), 1))

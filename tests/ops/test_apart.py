@@ -230,10 +230,10 @@ def test_a_wallet_outlives_one_rotation(apart: Apart) -> None:
 def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -> None:
     wait_until(lambda: not apart.status().problems)
     apart.stop("cedar")
-    shutil.rmtree(apart.root / "cedar" / "ledger" / "replica")
-    wait_until(lambda: apart.status().figures["ledger_replicas"] == 4)
+    shutil.rmtree(apart.root / "cedar" / "ledger" / "disk")
+    wait_until(lambda: apart.status().figures["ledger_replicas"] == 6)
     apart.status("office", "--page", page := apart.root / "status.html")
-    assert "Only 4 of the ledger" in page.read_text()
+    assert "Only 6 of the ledger" in page.read_text()
     assert "No registry answers at: cedar." in page.read_text()
     assert apart.status("cedar").problems.keys() == {"ledger", "registry", "judge"}
     apart.supervise("cedar")
@@ -403,10 +403,8 @@ def test_the_status_weighs_the_real_ledger(apart: Apart, monkeypatch: pytest.Mon
 
 
 def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: Apart) -> None:
-    exported = set()
-    for group, role in [("alder", r) for r in ("supervisor", "registry", "gateway")] + [
-        ("dunes", "cover")
-    ]:
+    exported, roles = set(), ("supervisor", "registry", "gateway", "ledger")
+    for group, role in [("alder", r) for r in roles] + [("dunes", "cover")]:
         address = GroupFolder(apart.root / group).metrics_listen(role)
         with urllib.request.urlopen(f"http://{address}/metrics") as reply:
             exported |= set(re.findall(r"# TYPE (\w+)", reply.read().decode()))
@@ -432,11 +430,11 @@ def test_a_new_group_takes_over_a_registry_and_a_replica(apart: Apart) -> None:
     assert "+ replicas: 'maple'" in shown
     command("amendment", "publish", amendment, "--dir", apart.root / "maple")
     apart.supervise("maple")
-    wait_until(lambda: "Serving" in apart.said("maple"))  # Only a replica that commits says so.
+    wait_until(lambda: "it serves" in apart.said("maple"))  # Only a seated replica says so.
     wait_until(lambda: apart.said("cedar").rpartition("RoleStarted")[2].count("RoleExited") >= 3)
     roster = asyncio.run(Office(apart.root / "office").roster())
     seats = [each.operator for each in roster.config.replicas]
-    assert seats == ["alder", "birch", "maple", "gorse", "hazel"]
+    assert seats == ["alder", "birch", "maple", "gorse", "hazel", "reeds", "sedge"]
     assert roster.listing.publication.token_key_floor >= keys > 0
     for role in ("ledger", "registry"):
         assert asyncio.run(_may_use_ledger(apart, f"maple/{role}"))
