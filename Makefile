@@ -127,7 +127,7 @@ $(BIN)/uv: requirements/uv.txt | $(BIN)/pip
 	@touch $@
 
 # Prints the path of an etcd whose release is sound, or fails.
-FIND_ETCD := $(BIN)/python -c 'from blindpair.ledger.replica.etcd import find_etcd; print(find_etcd())'
+FIND_ETCD := $(BIN)/python -c 'from tests.support.etcd import find_etcd; print(find_etcd())'
 .tools/etcd: | .venv/.package
 	mkdir -p .tools
 	$(FIND_ETCD) >/dev/null 2>&1 \

@@ -10,4 +10,5 @@ for an issuer     accounts.py
 for a gateway     charging.py
 for the books     folding.py, returning.py
 for the office    audit.py, backup.py, salvage.py, restoring.py
+for the upgrade   etcd/
 """

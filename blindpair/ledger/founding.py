@@ -2,6 +2,7 @@
 
 import contextlib
 import tempfile
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -19,12 +20,15 @@ from blindpair.ledger.credentials import (
     consent,
     holder_in,
 )
+from blindpair.ledger.etcd import replica
+from blindpair.ledger.seat.disk import Disk, alone_in
 from blindpair.ledger.seat.founding import found_seat, succession_from
-from blindpair.ledger.succession import Succession
-from blindpair.net.folder import write_atomically
+from blindpair.ledger.succession import SEATS_FILE, Succession
+from blindpair.net.folder import read_file, sync_folder, write_atomically
 from blindpair.protocol.config import Config, Replica
 
-_FORMER = "former-replica-"
+_FORMER = "former-"  # then "disk-", or "replica-" for one of an earlier release
+_BEFORE_UPGRADE = "replica-before-upgrade"
 _SUPERSEDED_FILE = "superseded"
 
 
@@ -72,6 +76,27 @@ def equip_seat(
     signature = consent(group, "ledger", key)
     Credentials(folder).install(authority.certify_replica(key, holder, signature))
     write_atomically(folder / CONFIG_FILE, encode(config))
+
+
+def give_up_ledger(folder: Path) -> None:
+    """A stopped seat's disk is kept beside the next, for a salvage. A repeat changes nothing."""
+    replica.require_stopped(folder)
+    with alone_in(folder):
+        disk, old, seats = Disk(folder).root, folder / replica.ROOT, folder / SEATS_FILE
+        if disk.exists() and seats.exists():
+            write_atomically(disk / SEATS_FILE, read_file(seats))
+        for root in filter(Path.exists, (disk, old)):
+            root.rename(folder / f"{_FORMER}{root.name}-{time.time_ns()}")
+        seats.unlink(missing_ok=True)
+        sync_folder(folder)
+
+
+def retire_replica(folder: Path) -> None:
+    """At the upgrade. Its data stays, for its operator to delete once all is well."""
+    replica.require_stopped(folder)
+    if (folder / replica.ROOT).exists():
+        (folder / replica.ROOT).rename(folder / _BEFORE_UPGRADE)
+        sync_folder(folder)
 
 
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:

@@ -111,9 +111,12 @@ def propose(
         files.append(catalogue.read(rules["model"]))
     rules = _token_key_rule(present, config) | rules
     replicas = _seated(present.replicas, config.replicas)
+    if not present.awaits_upgrade:
+        review.check_seats(present.replicas, replicas)
     config = replace(config, rules=amend_rules(config.rules, rules), replicas=replicas)
     config = replace(config, former_groups=review.former_groups(present, config.groups))
-    founding.check_roles_filled(config)
+    if not present.awaits_upgrade:  # A local network adds the seats itself. `examine` checks all.
+        founding.check_roles_filled(config)
     named = (config.page, config.rules.model_digest)
     enclosed = (each for each in dict.fromkeys(files) if hashlib.sha256(each).digest() in named)
     return Amendment(earlier, _dated(config), tuple(enclosed))
@@ -214,10 +217,14 @@ def ratify(copies: Sequence[Amendment], known: Config) -> tuple[Config, Chain]:
 def publish(copies: Sequence[Amendment], known: Config, registry: Path) -> Config:
     """Hands it to one registry, which tells the others."""
     config, chain = ratify(copies, known)
-    for content in copies[0].files:
+    hand_to(registry, chain, copies[0].files)
+    return config
+
+
+def hand_to(registry: Path, chain: Chain, files: Sequence[bytes]) -> None:
+    for content in files:
         Files(registry).add(content)
     write_atomically(registry / CHAIN_FILE, encode(chain))
-    return config
 
 
 def _successor(
@@ -289,9 +296,7 @@ def _seated(before: tuple[Replica, ...], after: tuple[Replica, ...]) -> tuple[Re
     """Those that stay keep their seats. A newcomer takes one that was left, or else a new one."""
     newcomers = (each for each in after if each not in before)
     kept = [each if each in after else next(newcomers, None) for each in before]
-    seats = (*filter(None, kept), *newcomers)
-    review.check_seats(before, seats)
-    return seats
+    return (*filter(None, kept), *newcomers)
 
 
 def _open(known: Config, chain: Chain) -> Config:

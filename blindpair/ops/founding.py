@@ -18,6 +18,7 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger.credentials import Admission
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
+from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, MEMBERS, may_lend
 from blindpair.protocol.config import (
     FEWEST_SEATS,
@@ -91,7 +92,7 @@ class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
 
 
 class Bundle(Message):
-    """The office writes a later one only to admit a group, or to restore the ledger."""
+    """The office writes a later one only to admit a group, or for a restore or the upgrade."""
 
     office_key: Bytes32
     serial: Count
@@ -100,10 +101,11 @@ class Bundle(Message):
     applications: tuple[Application, ...]
     certificates: dict[str, Admission]  # for the ledger, by "group/role"
     ledger_number: Count = 0  # how often the ledger has been started afresh
-    is_ledger_closed: bool = False  # to all but the office, until a backup has been restored
+    is_ledger_closed: bool = False  # The last is given up, and no backup has been restored yet.
     token_key_floor: Count = 0  # A restored ledger honours no key numbered below it.
     lost_epoch: Count = 0  # The ledger before it may have seen any epoch up to this one.
     ledger_seats: bytes = b""  # the office's file of that name: see `ledger/succession.py`
+    ledger_chain: Chain | None = None  # of the ledger's first configuration, unless the genesis
 
     def fingerprint(self) -> str:
         """Groups that read out the same one have accepted the same federation, whether they
@@ -116,7 +118,8 @@ class Bundle(Message):
 
     def in_use(self) -> tuple[object, ...]:
         """Its fields, less those that earlier releases lack, while they are not needed."""
-        unused = 0 if self.ledger_seats else 1 if self.lost_epoch else 2
+        later = (self.ledger_chain, self.ledger_seats, self.lost_epoch)
+        unused = next((at for at, each in enumerate(later) if each), len(later))
         return msgspec.structs.astuple(self)[: -unused or None]
 
 

@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, BlindpairError, Unavailable
+from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.cover.phrases import PHRASES_FILE, read_phrases
 from blindpair.issuer.folder import forget_good_codes
@@ -21,9 +21,17 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
-from blindpair.ledger.founding import empty_ledger, ledger_in
+from blindpair.ledger.database import Damaged
+from blindpair.ledger.etcd import exports
+from blindpair.ledger.founding import (
+    empty_ledger,
+    give_up_ledger,
+    ledger_in,
+    retire_replica,
+    supersede_former_ledgers,
+)
 from blindpair.ledger.seat.founding import found_seat, seat_key
-from blindpair.ledger.succession import Succession
+from blindpair.ledger.succession import Succession, keys_of
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
@@ -31,7 +39,7 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, handouts, old_launchers, review, sites
+from blindpair.ops import amendments, founding, handouts, new_ledger, old_launchers, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
 from blindpair.ops.office import Anchored
 from blindpair.ops.roles import is_running
@@ -39,7 +47,7 @@ from blindpair.ops.sign_in import CARD_FILE
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat, rotation
-from blindpair.protocol.amendments import Chain, lineage
+from blindpair.protocol.amendments import Chain, lineage, open_chain
 from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
 from blindpair.protocol.drawing import warranted
@@ -53,7 +61,7 @@ WITHDRAWN_FOLDER = "withdrawn"
 _ACCEPTED_FILE = "accepted-bundle"
 _OF_ANOTHER = "that bundle is from another federation than this group joined"
 _OTHER_LEDGER = (
-    "the ledger in that bundle is not the empty one that its founders' seats would start with. "
+    "the ledger in that bundle is not the one that the federation's seats would start with. "
     "Do not use it, and tell the other groups"
 )
 _METERED = ("supervisor", *ROLES[1:], "ledger")
@@ -89,7 +97,32 @@ class GroupFolder(Anchored):
         if is_running(folder):
             raise BadInput("stop this group's `blindpair run` first")
         key = old_launchers.renew_key(folder, self.config)
-        self.application = msgspec.structs.replace(self.application, registry_key=key)
+        return self._apply_again(registry_key=key)
+
+    def apply_for_seat(self) -> Application:
+        """A replica of an earlier release had no key to vote with."""
+        if "ledger" not in self.application.roles or not self.config.awaits_upgrade:
+            raise BadInput("only a group with a replica of 0.6.0 or earlier has one to export")
+        return self._apply_again(seat_key=seat_key(self.path / "ledger"))
+
+    def export(self) -> Path:
+        name, signer = self.application.name, Folder(self.path).signer()
+        try:
+            exports.export(self.path / "ledger", self._export_file, self.config, name, signer)
+        except Damaged as error:
+            self._export_file.unlink(missing_ok=True)
+            raise BadInput(
+                f"this replica cannot be exported: {error}. Send only the application, since the "
+                "other replicas' exports may do"
+            ) from None
+        return self._export_file
+
+    @property
+    def _export_file(self) -> Path:
+        return self.path / f"{self.application.name}{exports.SUFFIX}"
+
+    def _apply_again(self, **changes: bytes) -> Application:
+        self.application = msgspec.structs.replace(self.application, **changes)
         self.record.application = self.application
         write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
         return self.application
@@ -127,12 +160,14 @@ class GroupFolder(Anchored):
         if helpline is not None:
             self.record.helpline = helpline
         for_members = self._handouts(self.config if earlier else bundle.genesis)
-        self._change_ledger(bundle, earlier)
+        self._change_ledger(bundle, earlier, file.parent / new_ledger.FOLDER)
         if not earlier:
             write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
         for path, content in for_members.items():
             write_atomically(path, content)
+        if earlier and bundle.ledger_chain and self.config.awaits_upgrade:
+            self._take_upgrade(bundle.ledger_chain, enclosure)
         self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
         for role in self.application.roles:
             self._equip(role, bundle)
@@ -295,34 +330,105 @@ class GroupFolder(Anchored):
         made = handouts.make(config, self.application.name, self.record.helpline)
         return {self.path / name: content for name, content in made.items()}
 
-    def _change_ledger(self, bundle: Bundle, earlier: Bundle | None) -> None:
-        is_new_ledger = self._is_new_ledger(bundle, earlier)
-        if bundle.ledger_seats:
-            self._join_ledger(bundle, is_founder=is_new_ledger and not earlier)
+    def _change_ledger(self, bundle: Bundle, earlier: Bundle | None, sent: Path) -> None:
+        """`sent` is the folder that comes with the bundle of a restore, or of the upgrade."""
+        is_new_ledger, folder = self._is_new_ledger(bundle, earlier), self.path / "ledger"
+        start = self._start_of(bundle) if bundle.ledger_seats else None
+        is_given_up = earlier and is_new_ledger and "ledger" in self.application.roles
+        if earlier and is_given_up and not (start and ledger_in(folder) == start[0].ledger):
+            if not earlier.is_ledger_closed:
+                supersede_former_ledgers(folder, earlier.ledger_number)
+            give_up_ledger(folder)
+        if start:
+            for role in self.application.ledger_keys:
+                if ledger_in(Folder(self.path / role).path) != start[0].ledger:
+                    self._join_ledger(role, *start, bundle, earlier, sent)
         if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
             forget_good_codes(self.path / "issuer", bundle.office_key)
 
-    def _join_ledger(self, bundle: Bundle, *, is_founder: bool) -> None:
-        """Only a founder's seat starts with the books. Any other copies them from the rest."""
+    def _start_of(self, bundle: Bundle) -> tuple[Succession, Config]:
+        """The ledger's seats, and the configuration that it began under. The groups have signed
+        that, so the office cannot name seats of its own."""
         succession = Succession.decode(bundle.ledger_seats, "the bundle's list of seats")
-        first_seats = succession.first.head.seats
-        if (is_founder or first_seats.version == 1) and first_seats != Seats.of(bundle.genesis):
-            raise BadInput(_OTHER_LEDGER)
-        for role in self.application.ledger_keys:
-            if ledger_in(folder := Folder(self.path / role).path) == succession.ledger:
-                continue
-            if role == "ledger" and is_founder and not bundle.ledger_number:
-                self._found_seat(bundle, succession.ledger)
-            else:
-                succession.save(folder)
+        known = self.config if (self.path / CONFIG_FILE).exists() else bundle.genesis
+        with contextlib.suppress(PeerFault):
+            first = open_chain(known, chain) if (chain := bundle.ledger_chain) else bundle.genesis
+            if succession.first.head.seats == Seats.of(first):
+                return succession, first
+        raise BadInput(_OTHER_LEDGER)
 
-    def _found_seat(self, bundle: Bundle, ledger: bytes) -> None:
+    def _join_ledger(
+        self,
+        role: str,
+        succession: Succession,
+        first: Config,
+        bundle: Bundle,
+        earlier: Bundle | None,
+        sent: Path,
+    ) -> None:
+        """Only a founder's seat starts with the books. Any other copies them from the rest."""
+        folder, ours = self.path / role, self.application
+        if earlier and earlier.ledger_seats and self.config.version > first.version:
+            # Seats that have left must not come back with a restore. One may be on its way out.
+            is_next = earlier.ledger_number != bundle.ledger_number or earlier.is_ledger_closed
+            if (
+                is_next
+                and len({each.key for each in self.config.replicas} - {*succession.keys}) > 1
+            ):
+                raise BadInput(_OTHER_LEDGER)
+        if role != "ledger":
+            succession.save(folder)
+            return
+        if _is_of_etcd(settings := folder / SETTINGS_FILE):
+            sites.write_settings(settings, self._settings(role, first))
+        is_seated = ours.seat_key in keys_of(succession.first.head.seats)
+        if not (is_seated and (making := self._first_checkpoint(first, bundle, earlier, sent))):
+            retire_replica(folder)
+            succession.save(folder)
+            return
+        with making as file:
+            if hash_of(file) != succession.ledger:
+                raise BadInput(_OTHER_LEDGER)
+            if earlier and not earlier.is_ledger_closed:
+                self._require_own_writes(succession.first.head.revision)
+            retire_replica(folder)
+            found_seat(folder, file)
+
+    def _first_checkpoint(
+        self, first: Config, bundle: Bundle, earlier: Bundle | None, sent: Path
+    ) -> contextlib.AbstractContextManager[Path] | None:
+        """None unless our seat founds this ledger. It takes the office's word for the accounts
+        only once its operator has accepted that the last ledger is given up."""
         admission = bundle.certificates.get(f"{self.application.name}/ledger")
         terms = Terms(admission.trusted_callers if admission else b"")
-        with empty_ledger(self.path, bundle.genesis, terms) as first:
-            if hash_of(first) != ledger:
-                raise BadInput(_OTHER_LEDGER)
-            found_seat(self.path / "ledger", first)
+        if not earlier:
+            is_founder = self._is_founder(bundle.genesis) and not bundle.ledger_number
+            return empty_ledger(self.path, first, terms) if is_founder else None
+        is_upgrade = not (earlier.ledger_seats or earlier.is_ledger_closed)
+        if earlier.ledger_number != bundle.ledger_number or not (
+            is_upgrade or earlier.is_ledger_closed
+        ):
+            return None
+        if not sent.is_dir():
+            raise BadInput(f"a seat also needs the office's folder {sent.name}: save it as {sent}")
+        if is_upgrade:
+            return new_ledger.upgraded(sent, self.path, first, terms)
+        return new_ledger.restored(sent / new_ledger.RESTORED_FILE, self.path, first, terms)
+
+    def _require_own_writes(self, revision: int) -> None:
+        """The office might have kept the exports of an upgrade that was called off."""
+        if self._export_file.exists() and exports.committed_in(self._export_file) > revision:
+            raise BadInput(
+                "the ledger in that bundle lacks writes that this group's replica had confirmed. "
+                "Do not use it, and tell the other groups"
+            )
+
+    def _take_upgrade(self, chain: Chain, enclosure: Enclosure) -> None:
+        """As `publish` does, so that no group needs to."""
+        config = open_chain(self.config, chain)
+        if "registry" in self.application.roles:
+            amendments.hand_to(self.path / "registry", chain, enclosure.files)
+        write_atomically(self.path / CONFIG_FILE, encode(config))
 
     def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
         """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
@@ -522,6 +628,10 @@ def describe(bundle: Bundle) -> Iterator[str]:
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, and honours no token key numbered below {floor}"
+
+
+def _is_of_etcd(settings: Path) -> bool:
+    return settings.exists() and "replicas" in sites.read_settings(settings, dict)
 
 
 def _cover_code(path: Path) -> str:

@@ -48,7 +48,8 @@ def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
 def check_amendment(present: Config, config: Config) -> None:
     if config.former_groups != former_groups(present, config.groups):
         raise BadInput("the amendment misstates which groups have left or changed")
-    check_seats(_seats(present), _seats(config))
+    if not present.awaits_upgrade:  # Its seats found a ledger, and copy from nobody.
+        check_seats(_seats(present), _seats(config))
     _check_floor(config.rules.token_key_floor, present.rules.token_key_floor)
     _check_protocol(present, config)
     new, old = config.rules, present.rules
@@ -142,8 +143,6 @@ def _check_protocol(present: Config, config: Config) -> None:
         return
     if config.page == present.page:
         raise BadInput("the present page cannot speak the new protocol, so it must change too")
-    if config.replicas != present.replicas:  # They would take it as in force while they are down.
-        raise BadInput("change the ledger's replicas in a later amendment than the protocol")
 
 
 def _check_structure(config: Config) -> None:

@@ -19,13 +19,14 @@ from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.cover.phrases import PHRASES_FILE
 from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
 from blindpair.ops import founding, status, tether
 from blindpair.ops.group import GroupFolder
-from blindpair.ops.sites import PORTS, SETTINGS_FILE
+from blindpair.ops.sites import LEDGER_USERS, PORTS, SETTINGS_FILE
 from blindpair.protocol.config import HOW_TO_UPGRADE
 from blindpair.protocol.progress import Proofs
 from blindpair.protocol.rotation import due_key_epoch
@@ -157,7 +158,11 @@ async def _own_ledger_bytes(group: GroupFolder) -> int:
 
 
 def _duties_now(group: GroupFolder) -> list[str]:
-    return [] if group.config.awaits_upgrade else group.duties()
+    """A role of the ledger's has none from `office new-ledger`, or the upgrade, to its bundle."""
+    duties = [] if group.config.awaits_upgrade else group.duties()
+    return [
+        it for it in duties if it not in LEDGER_USERS or (group.path / it / SEATS_FILE).exists()
+    ]
 
 
 def _content(file: Path) -> bytes:

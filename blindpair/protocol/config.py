@@ -35,7 +35,7 @@ UPGRADABLE_PROTOCOLS = (5, 6, 7)
 HOW_TO_UPGRADE = (
     "the federation is still on the protocol of blindpair 0.6.0 or earlier, which this release "
     "does not serve. Its groups must stop their nodes, sign "
-    "`blindpair amendment propose protocol_version=8`, and each publish it: "
+    "`blindpair amendment propose protocol_version=8`, and each accept the office's bundle: "
     "see docs/guides/upgrading.md"
 )
 

@@ -29,6 +29,7 @@ from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.folder import add_members
 from blindpair.ledger.calls import Seats
+from blindpair.ledger.founding import ledger_in
 from blindpair.ledger.survey import next_proposer, survey
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
@@ -154,7 +155,8 @@ class Network:
         for entry in entries:
             kept = {port: each for port, each in saved[entry.name].items() if each in free}
             site = (await self._wire(entry.name, entry.role, entry.operator, kept)).site
-            edit_settings(site, **place_of(site))
+            if entry.role != "ledger" or ledger_in(site.folder):  # or the upgrade writes them
+                edit_settings(site, **place_of(site))
             (site.folder / STATUS_FILE).unlink(missing_ok=True)  # It is stale.
         self._numbers = {role: itertools.count(len(self.of_role(role))) for role in PORTS}
         self.write_census()

@@ -1,14 +1,13 @@
 """Starts a stopped local network again, with its keys and accounts.
 
-One of an earlier release is first taken through docs/guides/upgrading.md: the upgrade is signed
-and published while all is stopped, and the ledger then grows by one seat for each amendment.
+One of an earlier release is first taken through docs/guides/upgrading.md: while all is stopped, the
+upgrade is signed, and seven seats are founded from what the old replicas agree on.
 Each step is chosen from what the folder holds, so a start that is interrupted can be repeated.
 """
 
 import contextlib
 import time
 from collections.abc import AsyncIterator
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,15 +15,21 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.client import settings as client_settings
+from blindpair.ledger.books import Terms
 from blindpair.ledger.credentials import Authority, holder_in
+from blindpair.ledger.database import Damaged
+from blindpair.ledger.etcd.exports import SUFFIX, Export, export, vouched
+from blindpair.ledger.founding import equip_seat, ledger_in, retire_replica
+from blindpair.ledger.seat.founding import found_seat, succession_from
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import State, read_config, read_status
-from blindpair.ops import old_launchers, page, sites
+from blindpair.ops import new_ledger, old_launchers, page, sites
 from blindpair.ops.sites import CONFIG_FILE
-from blindpair.protocol.config import PROTOCOLS, Config
+from blindpair.protocol.config import FEWEST_SEATS, PROTOCOLS, Config
 from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, empty_network
-from blindpair_lab.local.office import group_signer
+from blindpair_lab.local.office import group_signer, seat_of
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.turns import turn_to_start
 
@@ -36,7 +41,7 @@ async def relaunch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     """As `launch`, for a folder that `is_founded`. `plan` follows from `saved_plan`."""
     async with empty_network(folder, plan) as network:
         await network.recall()
-        _upgrade(network)
+        await _upgrade(network)
         _equip_client(network)
         async with turn_to_start():
             for node in network.nodes:
@@ -46,22 +51,67 @@ async def relaunch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
         yield network
 
 
-def _upgrade(network: Network) -> Config:
-    """Returns the latest configuration, which is then of this release's protocol."""
+async def _upgrade(network: Network) -> None:
     layout = network.layout
     config, _, _ = amending.latest(layout)
     if config.awaits_upgrade:
-        changes = [f"protocol_version={max(PROTOCOLS)}"]
-        amendment = amending.signed(layout, changes, partial(_with_renewed_keys, network))
-        config = amending.publish(layout, amendment)
-    # As `amendment publish` does in each group's folder. Volunteers hear of it by themselves.
+        config = await _sign_upgrade(network, config)
+    if not (layout.office / SEATS_FILE).exists():
+        _found_seats(network, config)
+    # As `group accept` does in each group's folder. Volunteers hear of it by themselves.
     servers = (node.site.folder for node in network.nodes if node.role != "volunteer")
     for folder in (layout.office, *servers):
         if read_config(folder / CONFIG_FILE).awaits_upgrade:
             write_atomically(folder / CONFIG_FILE, encode(config))
     launcher = page.render_launcher(config, config.mirrors)
     write_atomically(layout.office / page.LAUNCHER_FILE, launcher)
-    return config
+
+
+async def _sign_upgrade(network: Network, earlier: Config) -> Config:
+    """The further seats go to groups that so far have only a registry."""
+    layout, taken = network.layout, {node.site.operator for node in network.of_role("ledger")}
+    groups = [each.operator for each in earlier.registries if each.operator not in taken]
+    for group in groups[: max(0, FEWEST_SEATS - len(taken))]:
+        await network.place("ledger", group)
+    network.write_census()
+    replicas = {node.site.operator: node.site for node in network.of_role("ledger")}
+    files = []
+    for group in (each.operator for each in earlier.replicas):
+        folder, signer = replicas[group].folder, group_signer(layout.office, group)
+        with contextlib.suppress(Damaged):  # The others may do.
+            export(folder, file := folder / f"{group}{SUFFIX}", earlier, group, signer)
+            files.append(file)
+    vouched([Export(file, earlier) for file in files], len(earlier.replicas))
+
+    def edit(config: Config) -> Config:
+        seats = tuple(map(seat_of, replicas.values()))
+        return _with_renewed_keys(network, replace(config, replicas=seats))
+
+    amendment = amending.signed(layout, [f"protocol_version={max(PROTOCOLS)}"], edit)
+    new_ledger.gather_upgrade(layout.office, amendment, files)
+    for file in files:
+        file.unlink()
+    return amending.publish(layout, amendment)
+
+
+def _found_seats(network: Network, config: Config) -> None:
+    """The office's own list of the seats comes last, and marks this step as done."""
+    office = network.layout.office
+    authority, seats = Authority(office), {each.operator: each for each in config.replicas}
+    with new_ledger.upgraded(
+        office / new_ledger.FOLDER, office, config, Terms(authority.pem)
+    ) as it:
+        succession = succession_from(it)
+        for site in (node.site for node in network.nodes):
+            if site.role in sites.LEDGER_CLIENTS:
+                succession.save(site.folder)
+            elif site.role == "ledger" and ledger_in(site.folder) != succession.ledger:
+                signer = group_signer(office, site.operator)
+                equip_seat(authority, site.folder, seats[site.operator], config, signer)
+                sites.write_settings(site.folder / sites.SETTINGS_FILE, sites.node_settings(site))
+                retire_replica(site.folder)
+                found_seat(site.folder, it)
+    succession.save(office)
 
 
 def _with_renewed_keys(network: Network, config: Config) -> Config:

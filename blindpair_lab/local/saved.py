@@ -16,6 +16,7 @@ from blindpair.ops.sites import (
     read_settings,
     write_settings,
 )
+from blindpair_lab.local import amending
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.ports import LOOPBACK
@@ -43,8 +44,8 @@ def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
     """Where others dial it, by the port's name. Signed configurations and rosters hold these."""
     folder = layout.nodes / node.name
     if node.role == "ledger":
-        seats = read_config(folder / CONFIG_FILE).replicas
-        return {"client": next(each.client for each in seats if each.operator == node.operator)}
+        seats = amending.latest(layout)[0].replicas  # An upgrade may have yet to give it one.
+        return {"client": each.client for each in seats if each.operator == node.operator}
     settings = _settings(node.role, folder)
     if node.role == "volunteer" and not settings.address.startswith(LOOPBACK):
         return {}  # It lived in a home, which is made anew.

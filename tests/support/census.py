@@ -25,7 +25,7 @@ NOT_FUZZED = {
         "ledger.agreement.messages.Certified",
         "ledger.agreement.messages.Saved",
         "ledger.books",
-        "ledger.replica",
+        "ledger.etcd",
         "mpc.replay.Evidence",
         "mpc.sizes._LongJob",
         "protocol.enrolment.Credential",

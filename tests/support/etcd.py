@@ -1,4 +1,4 @@
-"""The program that releases up to 0.6.0 kept their ledger in."""
+"""The program that releases up to 0.6.0 kept their ledger in. Only they need it."""
 
 import functools
 import re
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from blindpair.base.errors import BadInput
 
-_TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
+_TOOLS = Path(__file__).parents[2] / ".tools"  # where `make peers` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
 _LOWEST_PATCH = {(3, 4): 23, (3, 5): 7}
 
