@@ -167,7 +167,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 87 | 2 | 1 | 6 |
-| New | 132 | 109 | 4 | 4 | 15 |
+| New | 132 | 110 | 4 | 4 | 14 |
 | Of 0.5.0 | 237 | 179 | 4 | 2 | 52 |
 
 ### Wrong answers, and who can read
@@ -331,7 +331,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.** *Not reached.*
 - [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. Fixed.
 - [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. Fixed.
-- [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. **Partly fixed.** *Not reached.*
+- [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. Fixed.
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-issuer-1](bug-n-issuer-1-a-late-ballot.md): a ballot that landed late replaced a newer one. Fixed.

@@ -44,6 +44,15 @@ def ledger_in(folder: Path) -> bytes | None:
     return None
 
 
+def follow(folder: Path, succession: Succession) -> None:
+    """Give a folder that list of the seats, unless it has one of this ledger that is as late."""
+    with contextlib.suppress(BadInput):
+        own = Succession.read(folder)
+        if own.ledger == succession.ledger and own.seats.version >= succession.seats.version:
+            return
+    succession.save(folder)
+
+
 def found_seats(
     office: Path,
     folders: Sequence[Path],

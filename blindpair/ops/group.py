@@ -21,7 +21,7 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
-from blindpair.ledger.founding import empty_ledger, ledger_in
+from blindpair.ledger.founding import empty_ledger, follow, ledger_in
 from blindpair.ledger.seat.founding import found_seat, seat_key
 from blindpair.ledger.succession import Succession
 from blindpair.net import sealing_keys
@@ -309,12 +309,10 @@ class GroupFolder(Anchored):
         if (is_founder or first_seats.version == 1) and first_seats != Seats.of(bundle.genesis):
             raise BadInput(_OTHER_LEDGER)
         for role in self.application.ledger_keys:
-            if ledger_in(folder := Folder(self.path / role).path) == succession.ledger:
-                continue
-            if role == "ledger" and is_founder and not bundle.ledger_number:
+            is_new = ledger_in(folder := Folder(self.path / role).path) != succession.ledger
+            if role == "ledger" and is_new and is_founder and not bundle.ledger_number:
                 self._found_seat(bundle, succession.ledger)
-            else:
-                succession.save(folder)
+            follow(folder, succession)
 
     def _found_seat(self, bundle: Bundle, ledger: bytes) -> None:
         admission = bundle.certificates.get(f"{self.application.name}/ledger")

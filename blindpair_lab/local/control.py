@@ -16,6 +16,7 @@ from blindpair.client import settings as client_settings
 from blindpair.client.agent_socket import stop_in
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.ledger.backup import Tally, tally
+from blindpair.ledger.seat import status as seat_status
 from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE, render_bookmark
@@ -105,11 +106,16 @@ async def accounts(layout: Layout) -> Tally | None:
     return None
 
 
+def seat_serves(folder: Path) -> bool:
+    return bool((found := seat_status.read_status(folder)) and found.state == "serving")
+
+
 def _node_status(layout: Layout, node: NodeEntry) -> NodeStatus:
     folder, state = layout.nodes / node.name, node.process.state
     if state == "running":
         own_word = read_status(folder)
-        usual = State.SERVING if node.role in ("ledger", "cover") else State.WAITING
+        is_serving = node.role == "cover" or (node.role == "ledger" and seat_serves(folder))
+        usual = State.SERVING if is_serving else State.WAITING
         state = (own_word.state if own_word else usual).value
     entry = NodeStatus(node.name, node.role, node.operator, node.process.pid, str(folder), state)
     if node.role == "volunteer":

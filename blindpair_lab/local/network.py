@@ -43,6 +43,7 @@ from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.internet.world import internet
 from blindpair_lab.local import disks
+from blindpair_lab.local.control import seat_serves
 from blindpair_lab.local.fork_server import Birth
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.homes import HomeWiring
@@ -253,7 +254,8 @@ class Network:
                 await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _is_serving(self) -> bool:
-        return await self.is_served_by(self.of_role("volunteer"))
+        has_seats = all(seat_serves(node.site.folder) for node in self.of_role("ledger"))
+        return has_seats and await self.is_served_by(self.of_role("volunteer"))
 
     async def is_served_by(self, volunteers: Sequence[Node]) -> bool:
         """Whether they and all the servers are on one roster, and known to the gateways."""

@@ -240,12 +240,12 @@ async def test_the_ledger_is_not_told_the_order_of_arrival(
 
 
 async def test_the_revision_does_not_tell_whether_a_batch_was_empty(store: Store) -> None:
-    steps = set()
+    """Each batch makes one. So does each block, however many the seats take to decide it."""
     for count in (0, 1, 1000):
         before = await store.revision()
         await enter(store, *(Book.made_up() for _ in range(count)))
-        steps.add(await store.revision() - before)
-    assert steps == {2}  # the batch, and its block
+        versions = (each.version for each in (await store.list(records.ROOT)).values())
+        assert len({each for each in versions if each > before}) == 1
 
 
 @pytest.mark.parametrize("crowd", [250, 256])

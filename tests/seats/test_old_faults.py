@@ -11,7 +11,6 @@ from blindpair.ledger.store import Store
 from blindpair.ledger.wire import State
 from blindpair.net.member import background
 from tests.seats.test_disks import get, put, stop_with_the_write_on_five
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import EVERYONE, MAY_BE_FULL, PATIENCE_S, LocalLedger, patched
 from tests.support.ledger_faults import Rig, seated
 from tests.support.ledger_storm import UNSEATED, die_joining
@@ -111,10 +110,9 @@ async def test_seats_that_are_emptied_before_their_first_start_join(tmp_path):
         await rig.whole()
 
 
-@known_bug("N-ledger-8", "the ledger has no majority")
 @pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
 async def test_a_ledger_whose_disks_are_all_slow_still_saves(tmp_path):
-    """Each write must be in time, also once the next to propose is gone."""
+    """N-ledger-8. Each write must be in time, also once the next to propose is gone."""
     async with seated(tmp_path) as rig, Store(rig.ledger.settings) as store:
         with slow_disks(rig.ledger, 1.5, *EVERYONE):
             for _ in range(10):
