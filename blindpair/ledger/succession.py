@@ -107,7 +107,9 @@ class Succession:
             for change in changes:
                 if (block := decode_block(change.block)).seats.version <= self.seats.version:
                     continue
-                is_named = change.certificate.name == block_name(change.block)
+                # One quorum can fit several versions, so a liar could leave one out.
+                is_next = block.seats.version == self.seats.version + 1
+                is_named = is_next and change.certificate.name == block_name(change.block)
                 if not (is_named and is_certified(self.ledger, self.keys, change.certificate)):
                     break
                 self._changes.append(change)

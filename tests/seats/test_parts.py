@@ -78,6 +78,14 @@ def test_a_change_of_seats_needs_a_quorum_of_the_seats_before_it(tmp_path):
         Succession.read(tmp_path)
 
 
+def test_no_change_of_seats_can_be_left_out():
+    """Or its learner would trust no checkpoint from that term."""
+    succession, first, second = Succession(FIRST), decision(5, 2), decision(9, 3, range(1, 6))
+    assert not succession.learn([second])
+    assert succession.learn([first, second])
+    assert succession.is_certified(succession.sift(signed(succession, 7, 2, range(1, 6))))
+
+
 def test_a_checkpoint_counts_only_by_the_seats_of_its_height():
     succession = Succession(FIRST, [decision(5, 2)])
 

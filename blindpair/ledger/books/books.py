@@ -430,7 +430,8 @@ def _is_due(draft: Draft, block_bytes: int, has_new_seats: bool) -> bool:
     wanted_s = _WANTED_AFTER_S + draft.used_bytes // _WANTED_BYTES_A_SECOND
     is_due = (
         has_new_seats
-        or abs(draft.now_s - since.at_s) >= (wanted_s if since.is_wanted else CHECKPOINT_EVERY_S)
+        or abs(draft.now_s - since.at_s) >= CHECKPOINT_EVERY_S
+        or (since.is_wanted and draft.now_s - since.at_s >= wanted_s)  # A liar's time may go back.
         or since.block_bytes >= max(draft.used_bytes, members.terms(draft).checkpoint_bytes)
     )
     draft.put({_SINCE: encode(_Since(draft.now_s) if is_due else since)})

@@ -30,7 +30,7 @@ from blindpair.ledger.codes import Codes
 from blindpair.ledger.store import span_of
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import Book
-from tests.support.books import BareLedger
+from tests.support.books import START_S, BareLedger
 from tests.support.charges import issued
 
 AGENDA, VOTE = layout.AGENDAS + "registry:1", layout.VOTES + "registry:0"
@@ -321,6 +321,14 @@ def test_a_checkpoint_is_due_hourly_or_when_blocks_outgrow_it_or_soon_if_wanted(
     assert [is_due(each) for each in (0, 3599, 1, 0)] == [False, False, True, False]
     assert [is_due(0, WantCheckpoint()), is_due(2), is_due(2)] == [False, True, False]
     assert [is_due(0, put(VOTE, bytes(60_000))) for _ in range(3)] == [False, True, False]
+
+
+def test_a_proposer_that_skews_the_time_gets_no_more_checkpoints(ledger):
+    is_due = []
+    for skew_s in (10, 0) * 5:
+        ledger.now_s = START_S + skew_s
+        is_due.append(ledger.apply(ledger.replica.signed(WantCheckpoint())).is_checkpoint_due)
+    assert sum(is_due) <= 1
 
 
 async def test_the_first_checkpoint_keeps_an_earlier_ledgers_versions(tmp_path):
