@@ -17,7 +17,6 @@ from blindpair.ledger.store import ABSENT, Store, Transaction
 
 COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
 
-_MAX_COUNT = 2**40
 _DRAWS_AT_ONCE = 400
 _REST_TRIES = (3, 7)  # after a write we rest for a random time: as long as so many tries take
 _LONGEST_TRY_S = 0.2
@@ -176,6 +175,6 @@ async def _move(
 
 
 def _transfer(group: str, count: int) -> Transfer:
-    if not 0 < count <= _MAX_COUNT:
+    if not 0 < count <= records.MAX_TRANSFER:
         raise BadInput("a number of credits must be positive, and within reason")
     return Transfer(group, count)

@@ -12,6 +12,7 @@ from blindpair.base.hashing import digest
 from blindpair.protocol.drawing import Signature, is_draw_signed
 
 Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
+MAX_TRANSFER = 2**40  # credits. With no limit, one draw could take the totals past an `Amount`.
 
 ROOT = "accounts/"
 FLOOR = ROOT + "floor"

@@ -194,6 +194,7 @@ def _transfers(part: Part, prefix: str) -> tuple[Counter[str], dict[str, records
             transfer = records.decode_transfer(payload(value or b""))
             is_new = _before(part, key) is None
             _require(is_new and transfer.count > 0, "a draw or a grant is new, and positive")
+            _require(transfer.count <= records.MAX_TRANSFER, "a draw or a grant is too large")
             counts[records.GROUPS + transfer.group] += transfer.count
         elif key.startswith(records.GROUPS):
             accounts[key] = records.decode_group(payload(value or b""))

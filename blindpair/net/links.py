@@ -10,6 +10,7 @@ held to a slot scheduler's instants.
 
 import asyncio
 import contextlib
+import ipaddress
 import math
 import socket
 import ssl
@@ -493,9 +494,15 @@ class Links:
         key: bytes,
         timeout_s: float = HANDSHAKE_TIMEOUT_S,
         slots: SlotScheduler | None = None,
+        *,
+        only_public: bool = False,
     ) -> Link:
-        """Connect to the holder of `key`. Anyone else at that address is sent no frame."""
-        return await _link_to(key, _connect(address, slots), self._dialling, slots, timeout_s)
+        """Connect to the holder of `key`. Anyone else at that address is sent no frame.
+
+        With `only_public`, no name or spelling leads to this machine or to its private network.
+        """
+        connecting = _connect(address, slots, only_public)
+        return await _link_to(key, connecting, self._dialling, slots, timeout_s)
 
     async def call_over(self, connecting: Awaitable[socket.socket], key: bytes) -> Link:
         """As `dial`, over a connection of the caller's making."""
@@ -596,14 +603,21 @@ async def _link_to(
     return link
 
 
-async def _connect(address: str, slots: SlotScheduler | None) -> socket.socket:
+async def _connect(address: str, slots: SlotScheduler | None, only_public: bool) -> socket.socket:
     """IPv4 comes first. Registries list the address that they find, for all to use."""
     loop = asyncio.get_running_loop()
     places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
     for family, *_, place in sorted(places, key=lambda each: each[0] != socket.AF_INET):
-        with contextlib.suppress(OSError):
-            return await connect(socket.socket(family), place, slots)
+        if not only_public or is_public(str(place[0])):
+            with contextlib.suppress(OSError):
+                return await connect(socket.socket(family), place, slots)
     raise ConnectionError
+
+
+def is_public(ip: str) -> bool:
+    with contextlib.suppress(ValueError):
+        return ipaddress.ip_address(ip.removeprefix("::ffff:")).is_global
+    return False
 
 
 async def _secure(

@@ -6,13 +6,12 @@ there. It is then kept as a number, so that no name can later be pointed at some
 
 import asyncio
 import contextlib
-import ipaddress
 import random
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.net.holes import Hole
-from blindpair.net.links import Link, Links
+from blindpair.net.links import Link, Links, is_public
 from blindpair.net.member import background
 from blindpair.net.sockets import Place
 from blindpair.protocol import heartbeat
@@ -152,7 +151,7 @@ class Prober:
         if self._has_news.is_set():
             self._punched = ""
         self._has_news.clear()
-        if enrolled and not _is_indoors(enrolled, host) and (door := await self._dial(enrolled)):
+        if enrolled and (door := await self._dial(enrolled)):
             return door
         if not self._listening:
             await self._wait_for_news(_HEAD_START_S)
@@ -162,9 +161,12 @@ class Prober:
         return await self._dial(f"{host}:{port}") if is_new else ""
 
     async def _dial(self, address: str) -> str:
+        """To dial a private address for a machine on the internet would be to call a neighbour."""
+        key, is_far = self._machine.key, is_public(self._session.far_end[0])
         with contextlib.suppress(Unavailable):
             async with self._turns.dials:
-                with await self._links.dial(address, self._machine.key, PROBE_TIMEOUT_S) as link:
+                dialling = self._links.dial(address, key, PROBE_TIMEOUT_S, only_public=is_far)
+                with await dialling as link:
                     host, port = link.far_end
                     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         return ""
@@ -206,12 +208,3 @@ async def _echo(anchors: asyncio.Queue[Link]) -> None:
             while True:
                 link.post(await link.receive(max_bytes=0))
                 await asyncio.sleep(heartbeat.KEEPALIVE_S)
-
-
-def _is_indoors(address: str, seen_host: str) -> bool:
-    """Whether it is of a home's own network. To dial it would be to call one of our neighbours."""
-    try:
-        enrolled, seen = map(ipaddress.ip_address, (address.rpartition(":")[0], seen_host))
-    except ValueError:
-        return False
-    return seen.is_global and not enrolled.is_global
