@@ -45,6 +45,7 @@ from tests.support.mirrors import endorsements
 from tests.support.waiting import PATIENCE_S, eventually
 from tests.web.world import World
 
+ANSWERED = ("done", "cut")  # A model that ends its answers may need more than their length.
 _BYTES = "application/octet-stream"
 
 
@@ -79,7 +80,9 @@ class Gateway(paper_gateway.Gateway):
     def rehearse(self, model: Model, prompt: str, seed: int, length: int) -> str:
         """The answer, worked out now so that the server will not stall over it."""
         _continuation(
-            model, model.alphabet.encode(prompt, length), (*reference.draws(seed, length),)
+            model,
+            model.alphabet.encode(prompt, length, model.longest_prompt),
+            (*reference.draws(seed, length),),
         )
         return reference.answer(model, prompt, seed, length)
 
@@ -180,6 +183,10 @@ class Stage:
 
     def bookmark(self, *mirrors: str) -> str:
         return render_bookmark(self.federation.config, mirrors or [self.url], "020 7946 0000")
+
+    @property
+    def tokens_drawn(self) -> int:
+        return sum(len(self._world.issuer_key.public.blinded_messages(it)) for it in self.draws)
 
     async def serve(self, request: http.Request) -> http.Reply:
         self.calls.append(Call(time.monotonic(), path := request.path, len(request.body)))
