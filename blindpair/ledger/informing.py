@@ -22,10 +22,18 @@ async def keep_informed(store: Store, directory: Directory, saved: Roster | None
     while True:
         roster = directory.newest if directory.rosters else saved
         with contextlib.suppress(BlindpairError):
-            if directory.chain and directory.latest.version > known.latest:
-                known = await store.amend(None)
-                if directory.latest.version > known.latest:
-                    known = await store.amend(Proof(directory.chain, None))
-            if roster and roster.signed.chain and roster.config.version > known.in_force:
-                known = await store.amend(Proof(roster.signed.chain, roster.signed.certificate))
+            known = await _inform(store, directory, roster, known)
         await asyncio.sleep(_LOOK_EVERY_S)
+
+
+async def _inform(
+    store: Store, directory: Directory, roster: Roster | None, known: Versions
+) -> Versions:
+    in_force = roster.config.version if roster else 1
+    if directory.latest.version > known.latest or in_force > known.in_force:
+        known = await store.amend(None)
+    if directory.chain and directory.latest.version > known.latest:
+        known = await store.amend(Proof(directory.chain, None))
+    if roster and roster.signed.chain and in_force > known.in_force:
+        known = await store.amend(Proof(roster.signed.chain, roster.signed.certificate))
+    return known

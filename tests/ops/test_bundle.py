@@ -276,7 +276,7 @@ def test_every_group_makes_the_same_launcher(founded: Apart) -> None:
 
 def test_a_federation_that_could_never_seat_four_groups_is_not_founded(tmp_path: Path) -> None:
     apart = applied(tmp_path)
-    for group in LENDERS[1:]:
+    for group in set(LENDERS[1:]).difference(GROUPS):
         apart.group(group, "apply", group)
     with pytest.raises(BadInput, match="at least 4 groups must be able to invite volunteers"):
         apart.office("found", "test", *tmp_path.glob("*/*.application"), "--pilot")

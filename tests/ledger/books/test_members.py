@@ -90,10 +90,10 @@ async def test_a_registry_tells_the_books_of_an_amendment_and_then_that_it_is_in
     config, chain = amended(ledger.config, ledger.signers.values())
     directory, store = mock.Mock(latest=config, chain=chain), ledger.registry.store
     for roster, in_force in ((None, 1), (Roster(config, roster_of(ledger, config, chain)), 2)):
-        await informing._inform(store, directory, roster)
+        await informing._inform(store, directory, roster, Versions(1, 1))
         assert await store.amend(None) == Versions(in_force, 2)
     head = ledger.head
-    await informing._inform(store, directory, roster)
+    await informing._inform(store, directory, roster, Versions(1, 1))
     assert ledger.head == head
 
 
