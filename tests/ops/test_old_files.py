@@ -90,7 +90,7 @@ def test_a_founding_that_a_full_disk_cut_short_can_be_run_again(tmp_path, monkey
     apart, sync, room = Apart(tmp_path), os.fsync, [0]
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
-    for group in LENDERS:
+    for group in set(LENDERS).difference(GROUPS):
         apart.group(group, "apply", group)
     words = ("found", "test", *sorted(tmp_path.glob("*/*.application")), "--pilot")
 

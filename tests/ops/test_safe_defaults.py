@@ -155,7 +155,7 @@ def test_the_guides_federation_serves_only_once_ten_groups_really_lend(tmp_path:
         wait_until(lambda: apart.status().figures.get("lending_groups") == 9)
         assert "10 groups" in apart.status().problems["volunteers"]
         join(GUIDES_LENDERS[9])
-        wait_until(lambda: apart.status().figures["ledger_replicas"] == 5)
+        wait_until(lambda: apart.status().figures["ledger_replicas"] == 7)
         apart.office("grant", "alder", 100)
         wait_until(lambda: not apart.status().problems)
         assert 0 < (apart.status().figures["percent_read_by_two_groups"] or 0) < 40
