@@ -277,7 +277,7 @@ def _liars() -> Schedule:
 
 def _upgrade() -> Schedule:
     """The groups change a rule, the page and the model, while every node is restarted in turn."""
-    roles = [*sorted(_first_nodes(), key=lambda node: node.split("/")[::-1]), *LAST_REPLICAS]
+    roles = [*sorted(_first_nodes(), key=lambda node: node.split("/")[::-1]), *REPLICAS[3:]]
     volunteers = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
     restarts = [
         *(Fault(10 + 4 * turn, "restart", node) for turn, node in enumerate(roles)),

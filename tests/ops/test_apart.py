@@ -12,7 +12,7 @@ import signal
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -61,7 +61,8 @@ def founding_commands(lenders: Sequence[str] = LENDERS) -> list[list[str]]:
     text = GUIDE.read_text().partition("## 5.")[0]
     shown = [line.split()[1:] for line in text.splitlines() if line.startswith("    blindpair ")]
     shown = [words for words in shown if words[1] != "apply" or words[2] in (*GROUPS, *lenders)]
-    groups_that = {"accept": (*GROUPS, *lenders), "--dir": GROUPS}  # the second is `run --dir`
+    groups_that: dict[str, Iterable[str]]
+    groups_that = {"accept": dict.fromkeys((*GROUPS, *lenders)), "--dir": GROUPS}  # `run --dir`
     return [
         [group if word == "alder" else word for word in words]
         for words in shown
@@ -164,7 +165,7 @@ def _publication(apart: Apart) -> Publication:
 def test_each_group_gives_three_commands_and_makes_one_exchange(apart: Apart) -> None:
     commands = founding_commands()
     by_folder = Counter(words[words.index("--dir") + 1] for words in commands)
-    usual = {"office": 1} | dict.fromkeys(GROUPS, 3) | dict.fromkeys(LENDERS, 2)
+    usual = {"office": 1} | dict.fromkeys(LENDERS, 2) | dict.fromkeys(GROUPS, 3)
     assert by_folder == usual | {"dunes": 4}  # which also writes the questions for its cover
     carried = {word for words in commands for word in words if "/" in word}
     assert carried == {"*/*.application", "office/federation.bundle"}
