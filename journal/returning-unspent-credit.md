@@ -15,6 +15,8 @@
 
 **What the average costs.** A group that spends all its tokens gains from one that wastes them. If one draws 10 and spends 10, and another draws 90 and spends none, they pay 1 and 9. Before, they paid 10 and 90. Nobody pays more than before.
 
+**Cover is outside the average.** It was first a group like any other, and so got 99% of what members left. [An independent test](a-test-of-the-first-changes-for-0-7-0.md) found that. It now bears the charges first, up to its draws.
+
 **Why a further draw never pays.** With `C` charges and `D` draws, a group that drew `d` bears `C·d/D`. If it draws `x` more and uses none, it bears `C·(d+x)/(D+x)`, which is no less.
 
 ## Rounding

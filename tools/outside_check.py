@@ -589,9 +589,17 @@ def refunds(record: Record) -> Iterator[str]:
         yield f"credit: {sum(got.values())} came back, and {sum(unspent.values())} expired unspent"
     for key, count in got.items():
         name = key.removeprefix("group/")
-        parts = [Fraction(unspent[at] * draws[at][name], draws[at].total()) for at in folded]
+        parts = [_part(name, draws[at], unspent[at]) for at in folded]
         if not sum(map(math.floor, parts)) <= count <= sum(map(math.ceil, parts)):
             yield f"credit: {key} got back {count}, which is not its part"
+
+
+def _part(name: str, draws: Counter[str], unspent: int) -> Fraction:
+    """Cover gets only what is left once the groups have all their draws back."""
+    of_groups = draws.total() - draws["federation/cover"]
+    if name == "federation/cover":
+        return Fraction(max(0, unspent - of_groups))
+    return Fraction(min(unspent, of_groups) * draws[name], of_groups or 1)
 
 
 def _unaccounted(state: dict[str, Any]) -> int:

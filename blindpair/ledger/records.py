@@ -184,11 +184,6 @@ def draw_key(group: str, draw_id: bytes, epoch: int) -> str:
     return f"{DRAWS}{epoch}/{transfer_name(group, draw_id)}"
 
 
-def share_key(group: str, epoch: int) -> str:
-    """By a hash, so that the groups come in another order under each key."""
-    return f"{SHARES}{epoch}/{transfer_name(group, str(epoch).encode())}"
-
-
 def require_current(epoch: int, stored_floor: bytes | None) -> None:
     if epoch < number(stored_floor):
         raise TokenExpired("the token's key has been retired")

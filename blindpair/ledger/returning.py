@@ -4,6 +4,9 @@ Tokens are blind, so nobody knows whose were left. Each group therefore bears th
 proportion to its draws, and gets the rest back. If two groups drew 30 and 10, and 20 were charged,
 they get 15 and 5. To draw more only raises a group's part of the same charges, so it never pays.
 
+Cover draws far more than all the groups, and spends nearly all of it. In the same proportion, it
+would get most of what their members left. So it bears the charges first, up to its draws.
+
 The fold adds a key's charges and draws to its *pool*, in the totals, and each group's draws to
 that group's *share*. It folds the shares last, and that is when it returns credit. Each step is in
 the transaction that deletes what it has counted, so none can happen twice.
@@ -17,6 +20,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records, stubs
+from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.records import Group, Pool, Returns, Transfer
 from blindpair.ledger.store import Transaction
@@ -36,11 +40,21 @@ def part_of(pool: Pool, drawn: int) -> int:
     return max(0, uncharged * shared // max(shared, pool.drawn, 1) - pool.returned)
 
 
+def _after(pool: Pool, share: Transfer) -> tuple[Pool, int]:
+    """With that share's return. Cover's leaves the pool, and takes the charges that it bears."""
+    if share.group == COVER_ACCOUNT:
+        unborne = pool.charged - pool.shared + pool.returned
+        borne, left = max(0, min(share.count, unborne)), max(0, pool.drawn - share.count)
+        return replace(pool, drawn=left, charged=pool.charged - borne), share.count - borne
+    count = part_of(pool, share.count)
+    return replace(pool, shared=pool.shared + share.count, returned=pool.returned + count), count
+
+
 async def pooled(returns: Returns, epoch: int, part: Audit, transaction: Transaction) -> Returns:
     """With the draws and the charges of `part`, which are being folded."""
     epoch = max(epoch, returns.pooled_until)
     drawn = _by_group(part.draws)
-    keys = [records.share_key(group, epoch) for group in drawn]
+    keys = [_share_key(group, epoch) for group in drawn]
     for group, key, stored in zip(drawn, keys, await transaction.read(*keys), strict=True):
         earlier = records.decode_transfer(stored).count if stored else 0
         transaction.write[key] = encode(Transfer(group, earlier + drawn[group]))
@@ -56,11 +70,11 @@ async def shared(
     """Gives each of those groups its return. The pool must have all its draws and charges."""
     pool = returns.pools.get(epoch, Pool())
     for share in shares:
-        if count := part_of(pool, share.count):
+        pool, count = _after(pool, share)
+        if count:
             (stored,) = await transaction.read(key := records.GROUPS + share.group)
             group = records.decode_group(stored) if stored else Group()
             transaction.write[key] = encode(replace(group, returned=group.returned + count))
-        pool = replace(pool, shared=pool.shared + share.count, returned=pool.returned + count)
     return _with(returns, epoch, pool)
 
 
@@ -72,8 +86,14 @@ def closed_below(returns: Returns, epoch: int) -> Returns:
     return replace(returns, pools=pools, unpaid=returns.unpaid + over)
 
 
+def _share_key(group: str, epoch: int) -> str:
+    """Cover's comes first. The groups follow by a hash, so in another order under each key."""
+    name = records.transfer_name(group, str(epoch).encode())
+    return f"{records.SHARES}{epoch}/{'0' * len(name) if group == COVER_ACCOUNT else name}"
+
+
 def _with(returns: Returns, epoch: int, pool: Pool) -> Returns:
-    if pool == Pool():
+    if pool == Pool() and epoch not in returns.pools:
         return returns
     return replace(returns, pools=dict(sorted((returns.pools | {epoch: pool}).items())))
 
@@ -134,6 +154,6 @@ class Opening:
         pools = {at: Pool(charged=count) for at, count in sorted(self._stubs.items()) if at > first}
         charged = max(0, totals.charged - sum(pool.charged for pool in pools.values()))
         returns = Returns({first: Pool(drawn.total(), charged), **pools}, pooled_until=first)
-        shares = {records.share_key(name, first): Transfer(name, drawn[name]) for name in drawn}
+        shares = {_share_key(name, first): Transfer(name, drawn[name]) for name in drawn}
         writes = {**dict(sorted(shares.items())), records.TOTALS: replace(totals, returns=returns)}
         return {key: encode(value) for key, value in writes.items()}

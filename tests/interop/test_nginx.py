@@ -32,6 +32,7 @@ async def test_nginx_is_held_to_what_our_relay_is(tmp_path: Path) -> None:
         await relays.check_bad_requests_stop_here(port, GATEWAY, seen)
         await relays.check_only_ciphertext_crosses(port, GATEWAY, seen)
         assert files_in(tmp_path) == {"nginx.conf", "listen.conf", "tls.pem", "nginx.pid"}
+    assert files_in(tmp_path) == {"nginx.conf", "listen.conf", "tls.pem"}
 
 
 async def test_nginx_relays_over_tls(tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.folding import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import Change, Store
+from blindpair.ledger.store import Change, Store, Transaction
 from blindpair.ops.commands import office
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
@@ -30,7 +30,7 @@ from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 
 GRANT = 1000
-GROUPS = ("alder", "birch", COVER_ACCOUNT)
+GROUPS = ("alder", "birch", "cedar")
 NAMES = Random(0)
 
 
@@ -298,3 +298,34 @@ def test_the_office_is_told_that_a_groups_return_is_an_average(monkeypatch, caps
         ["alder", "100", "30", "85", "15"],
     ]
     assert "an average" in note
+
+
+@pytest.mark.parametrize(
+    ("charges", "due"),
+    [(920, (15, 5, 0)), (940, (0, 0, 0)), (950, (0, 0, 0)), (900, (30, 10, 0)), (7, (30, 10, 893))],
+)
+async def test_what_members_leave_goes_back_to_their_groups_and_not_to_cover(charges, due):
+    """Cover draws far more than they do, and spends nearly all."""
+    start = await used(PaperStore(), 0, (30, 10), charges)
+    await Accounts(start).grant(COVER_ACCOUNT, GRANT, b"")
+    await Accounts(start).draw(COVER_ACCOUNT, 900, b"", 0)
+    await Accounts(start).raise_floor(1)
+    store, copies = PaperStore(start.values()), [await copy_of(start)]
+    while await cut_short(store, 1, fold_retired_epoch(store)):
+        copies.append(await copy_of(store))
+    for each in (store, *[await restored(copy, floor=1) for copy in copies]):
+        audit = await retire(each, 1)
+        assert (*returns_in(audit), audit.groups[COVER_ACCOUNT].returned) == due
+        assert (audit.unspent, audit.returns.unpaid) == (0, max(0, charges - 940))
+
+
+async def test_covers_late_draws_take_no_charge_that_a_group_has_borne():
+    """A restore can bring them after some groups have had their return."""
+    transaction = Transaction(PaperStore())
+    late = records.Returns({0: Pool(drawn=15, charged=8, shared=5, returned=1)})
+    shares = [records.Transfer(COVER_ACCOUNT, 5), records.Transfer("alder", 5)]
+    assert (await returning.shared(late, 0, shares, transaction)).pools[0].unspent == 0
+    assert read_audit(0, transaction.write).groups == {
+        COVER_ACCOUNT: Group(returned=1),
+        "alder": Group(returned=5),
+    }

@@ -103,6 +103,14 @@ def returned(account, **more):
     }
 
 
+def beside_cover(to_group, to_cover):
+    """Each of the two drew one."""
+    cover, both = "federation/cover", returned([9, 2, to_group])
+    both["read"]["changed"] |= {"draw/0/d": ["g", 1, None], "draw/0/e": [cover, 1, None]}
+    both["reread"]["changed"] |= {"draw/0/e": None, f"group/{cover}": [0, 0, to_cover]}
+    return both
+
+
 STOLEN = {"token": "t1", "replay": True}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
@@ -390,6 +398,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("2 came back, and 1 expired", returned([9, 2, 2], totals=[1])),
     ("1 of what was granted is nowhere", RESTORED | returned([9, 2, 0])),
     ("group/h got back 1, which is not its part", returned([9, 2, 0], **{"group/h": [1, 0, 1]})),
+    ("cover got back 1, which is not its part", beside_cover(0, 1)),
     ("draw/0/d went back", returned([9, 2]) | {"reread": {"changed": {"draw/0/d": None}}}),
     ("code was revoked", {"revoked": REVOKED, "reread": {"changed": {"group/g": [9, 3]}}}),
     ("10.1 s after its eviction", {"rest": {"at": 120.1}}),
@@ -440,6 +449,7 @@ def test_so_does_what_only_just_follows_a_revocation_or_eviction() -> None:
 def test_so_does_what_a_promise_itself_excepts() -> None:
     assert judged({"moved": MOVED}) == []
     assert judged(returned([9, 2, 1])) == []
+    assert judged(beside_cover(1, 0)) == []
     assert judged(RESTORED | {"page": PAGE}) == []
     assert judged(BACKED_UP | {"reread": {"changed": FOLDED | {"group/g": [9, 2]}}}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
