@@ -180,7 +180,7 @@ def _wall_in(folder: Path) -> None:
     for path in (*(Path(it) for it in _SHARED_FOLDERS if not folder.is_relative_to(it)), folder):
         with contextlib.suppress(FileExistsError):
             path.mkdir()
-            path.chmod(0o1777)
+            path.chmod(path.parent.stat().st_mode)
         _check(_libc.mount(b"tmpfs", bytes(path), b"tmpfs", 0, None))
     with socket.socket() as any_socket:
         fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
