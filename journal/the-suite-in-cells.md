@@ -86,3 +86,26 @@ that the cure is a ledger which stays quick on busy cores. Until then, the runne
 
 **`bench federation` without `--real`.** A volunteer sleeps for up to 2 ms before each of its slots, on purpose, and 125 stand-ins share one thread. They no longer sleep.
 With 125 of them and 5 asks a second for 20 s, side by side on six cores each: all 100 asks failed before, and all 100 finished after, in a median of 48 s.
+
+## Every run while it was built
+
+None was whole. All but the last row had twelve cores that other work shared, and the machine's load was 35 to 180.
+
+| What ran | Timed share | Minutes | Passed | Failed |
+|---|---|---|---|---|
+| A sample of every kind, by `make test` | 0.65 | 5 | 408 | none |
+| The cheap files, with one session for all. We stopped it | 0.65 | 11 | 817 | `test_a_true_objection_is_heard_…`, starved as told above |
+| The rest of them, that test among them, and small federations | 0.8 | 9 | 4,116 | none |
+| Middling federations, and the new ledger's seats | 0.8 | 9 | 251 | none |
+| Upgrades, stories and the ledger's faults. We stopped it | 0.8 | 19 | 385 | `test_stand_ins_answer_…` |
+| The newest files | 1 | 2 | 39 | none |
+| `make quick`, for a change to the gateway's core | 0.65 | 3.3 | 2,391 | none |
+| Four files on two cores, without root | 0.65 | 2 | 34 | none |
+
+`test_stand_ins_answer_…` met G9: every ask finished, but one write to the ledger took 2.36 s, while four threads wanted each core. Unlike the trials' tests, it allows no long wait.
+
+`make quick` missed its three minutes there, so its budget went from 65 s of each core to 50. That was not timed again.
+
+We also played the scheduler on paper, with the study's costs on 32 cores. It took 41 minutes at a timed share of 0.55, 35 at 0.65 and 30 at 0.75. But a fifth of the booked time
+was that of 20 new files, which had no record yet and mostly take seconds. So expect about 27 minutes at the study's speed, which it put a quarter below an idle machine's.
+The timed tests are the limit: computing ended after 19 minutes.

@@ -30,7 +30,7 @@ def test_the_nearest_files_come_first_and_only_while_they_fit(tmp_path):
     changed = {"app/net/links.py", "tests/other/test_changed.py", "tests/test_removed.py"}
     first, free, direct, same_folder, indirect, *_ = tests
     assert pick(tmp_path, changed, table, cores=32) == [first, direct, same_folder, indirect, free]
-    assert pick(tmp_path, changed, table, cores=1) == [first, direct, same_folder, free]
+    assert pick(tmp_path, changed, table, cores=1) == [first, direct, free]
 
 
 def test_a_change_is_whatever_is_uncommitted_or_on_no_remote(tmp_path):

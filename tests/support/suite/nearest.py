@@ -15,7 +15,7 @@ from pathlib import Path
 from tests.support.suite import costs
 from tests.support.suite.costs import Cost, Kind
 
-_BUDGET_S = 65  # of each core. A run keeps about two thirds of them at work, and must collect too.
+_BUDGET_S = 50  # of each core. A run keeps about two thirds of them at work, and must collect too.
 _LONGEST_S = 110
 _FAR = 4
 _FAR_CORE_S = 3  # Files that are far from the change run only if they cost next to nothing.
