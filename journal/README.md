@@ -109,6 +109,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The agreement](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [The books](the-books.md): the ledger's rules as a function of blocks, and what the switch from etcd must still do.
+- [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).

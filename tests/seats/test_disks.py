@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import signal
 import sqlite3
 
 import pytest
@@ -14,15 +13,18 @@ from blindpair.ledger.credentials import Authority
 from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.store import Store
 from blindpair.ledger.wire import State
+from tests.support.ledger import PATIENCE_S
 from tests.support.one_write import VALUE, logged, patiently
 from tests.support.seat_trials import assert_stopped
-from tests.support.seats import EVERYONE, MAY_BE_FULL, flip, patched, seated
+from tests.support.seats import EVERYONE, MAY_BE_FULL, patched, seated
 from tests.support.slow_disks import can_slow_disks, slow_disks
 
 
-async def put(rig, key="key"):
-    async with Store(rig.ledger.settings) as store:
-        await patiently(lambda: store.put(key, VALUE))
+async def put(rig, key="key", store=None):
+    """In one call, however slow the machine is."""
+    async with contextlib.AsyncExitStack() as stack:
+        store = store or await stack.enter_async_context(Store(rig.ledger.settings))
+        await stack.enter_context(store.lane(PATIENCE_S / 5)).put(key, VALUE)
 
 
 async def get(rig, key="key"):
@@ -35,7 +37,7 @@ async def stop_with_the_write_on_five(rig, *rewound, store=None):
     rig.ledger.kill(5, 6)
     for index in rewound:
         rig.back_up(index)
-    await (patiently(lambda: store.put("key", VALUE)) if store else put(rig))
+    await put(rig, store=store)
     rig.ledger.kill(*range(5))
     for index in rewound:
         rig.rewind(index)
@@ -74,15 +76,13 @@ async def test_three_rewound_disks_stop_it_if_the_writer_lives(tmp_path):
 
 
 async def test_rewound_disks_beside_a_lost_journal_lose_no_write_silently(tmp_path):
-    """The books of seat 0 still have it, but seat 3 is the first to come back with its block."""
+    """The books of seat 0 still have it."""
     async with seated(tmp_path) as rig:
         await stop_with_the_write_on_five(rig, 1, 2)
         rig.disk(0).set_aside([Part.JOURNAL])
-        rig.ledger.start(0, 1, 2, 4)
-        rig.ledger.send(signal.SIGSTOP, 4)
-        rig.ledger.start(5, 6)
+        rig.ledger.start(0, 1, 2, 5, 6)
         await assert_stopped(rig, State.LACKS_BLOCKS.value, 0)
-        rig.ledger.send(signal.SIGCONT, 4)
+        rig.ledger.start(4)
         assert await get(rig) == VALUE
 
 
@@ -111,7 +111,7 @@ async def test_each_damaged_part_is_set_aside_and_made_again(tmp_path):
         for index in (2, 3, 4):
             rig.settle(index, Part.BOOKS)
             assert rig.misspell(index, VALUE)
-        flip(rig.file(4, Part.CHECKPOINTS), 600)
+        assert rig.misspell(4, VALUE, Part.CHECKPOINTS)
         rig.ledger.start(*EVERYONE)
         assert await get(rig) == VALUE
         await rig.whole()

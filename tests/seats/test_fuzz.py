@@ -120,6 +120,10 @@ async def test_forged_messages_stop_no_seat_and_count_as_no_damage(tmp_path):
                     await send_all(links, seat, sent, lambda: [encode(hello)])
 
                 await asyncio.gather(*map(tell, ledger.config.replicas[1:4]))
+                requests = map(calls.decode_request, forger.covering(calls.Request))
+                async with ledger.line(ledger.settings_of(role, "2")) as line:
+                    orders = asyncio.gather(*map(line._order, requests))  # Even a watch.
+                    await asyncio.wait_for(orders, PATIENCE_S)
             await send_all(Links(Signer.generate()), seat, forger.covering(wire.Hello))
             assert (await patiently(lambda: gateway.get(key))).value == VALUE
         await rig.whole(*EVERYONE[1:])

@@ -212,13 +212,10 @@ class SeatRig(Rig):
         return Disk(self.ledger.folder(index))
 
     def file(self, index: int, part: Part) -> Path:
-        """Of the checkpoints, the latest."""
-        folder = self.disk(index).path(part)
+        """Of the books, or the journal."""
         if part is Part.BOOKS:
             return self.disk(index).books_file(self.ledger.succession.ledger)
-        if part is Part.JOURNAL:
-            return folder / "journal.db"
-        return max(folder.glob("?" * 64), key=os.path.getmtime)
+        return self.disk(index).path(part) / "journal.db"
 
     def settle(self, index: int, part: Part) -> Path:
         """Moves a stopped seat's write-ahead log into the database."""

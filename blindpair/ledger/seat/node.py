@@ -144,7 +144,8 @@ class Seat:
             self.peers.hear(seat, message)
             ledger, last = self.succession.ledger, message.fork
             if last and not self._idle and is_certified(ledger, self.succession.keys, last):
-                self.voting.confirm(last.height, last.name)  # so that the other side stops too
+                self.voting.confirm(last.height - 1, last.previous)  # So the other side stops too.
+                self.voting.confirm(last.height, last.name)
         elif isinstance(message, wire.Gossip) and not self._idle:
             self.voting.hear(seat, message.packet)
 
