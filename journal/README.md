@@ -61,6 +61,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The web client](web-client.md): keeping a second client equal to the first.
 - [The page replays](the-page-replays.md): the reference in a browser, and polls that leave from a thread of their own.
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
+- [The first word](the-first-word.md): who must wait before asking, and when the page draws.
+- [Saying only what is true](saying-only-what-is-true.md): the rule behind each false message of the page.
 - [No second opinions](no-second-opinions.md): the replay is the stronger check.
 - [`serve`, for real programs](serve.md): keep-alives that leave errors as errors, and what four libraries made of them.
 - [One pause for every question](one-pause-for-every-question.md): why it cannot be a batch, and three sessions for `serve`.
@@ -166,7 +168,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 85 | 2 | 2 | 7 |
 | New | 132 | 107 | 4 | 4 | 17 |
-| Of 0.5.0 | 237 | 175 | 3 | 2 | 57 |
+| Of 0.5.0 | 237 | 176 | 3 | 2 | 56 |
 
 ### Wrong answers, and who can read
 
@@ -567,7 +569,7 @@ The decisions, reviews and runs that go with them:
 - [T-operators-15](bug-t-operators-15-any-floor-was-signed.md): groups signed a `token_key_floor` that none could follow. Fixed.
 - [T-operators-16](bug-t-operators-16-a-backup-replaced-its-link.md): `office backup` to a symbolic link left the real backup as it was. Fixed.
 - [T-page-1](bug-t-page-1-a-second-tap-erased-the-question.md): a second tap erased the question, or a paid answer. Fixed.
-- [T-page-2](bug-t-page-2-a-visit-cost-what-it-called-free.md): a visit cost credit while the page said that nothing was charged. Fixed, but for a gap. *Not reached.*
+- [T-page-2](bug-t-page-2-a-visit-cost-what-it-called-free.md): a visit cost credit while the page said that nothing was charged. Fixed.
 - [T-page-3](bug-t-page-3-answering-with-no-gateway.md): with every gateway gone, the page said "Answering…" for 83 s. Fixed.
 - [T-page-4](bug-t-page-4-a-pasted-code-was-unknown.md): a good code was refused as messengers and word processors give it. Fixed.
 - [T-page-5](bug-t-page-5-what-could-not-be-cleared.md): Shift did not leave the launcher, and some things could not be cleared. Fixed.
