@@ -35,6 +35,7 @@ All of etcd's faults passed at the first try. What failed was found by reading, 
 | *Independent:* votes on a change went by which seats said that they served. Two liars could so make every proposal fail | Only proposing goes by that. We had added that rule for safety |
 | *Independent:* liars could show a checkpoint that only they knew to be certified, and withhold it | Each checkpoint has its turn |
 | *Independent:* a hundred requests for one reply of 8 MB took 810 MB | Replies that wait count against their guest |
+| *Independent:* a liar could leave one change out of those that it passed on, since one quorum fits two terms | The seats' version rises by one each time |
 | *Independent:* the office could make up any number of holders, each with a share | All that are no members have one share |
 
 We guessed that three bad disks would stop it. Three *empty* ones do not, since four whole disks are enough to catch up with. It stops, and each seat's log names all seven states, if three are full, if a fourth is away too, or if a caller or a seat's books know of a block that all others have lost. With three rewound disks and no witness it goes on, and stops for good when a holder returns (K-7).
@@ -43,7 +44,14 @@ We guessed that three bad disks would stop it. Three *empty* ones do not, since 
 
 `tests/support/seat_trials.py` runs the code, the load and the seeds of etcd's trials. Two gateways race for every token, and each reply is checked against the record of confirmed writes.
 
-TRIALS
+| Trial | Outcome |
+|---|---|
+| Each pair of five disk faults, while the others run and after a total stop | 30 of 30. It served again within 4.2 s, and was whole within 8 s |
+| Three bad disks and a seat away; three full disks; rot in all seven books | It stopped and named them, twice, and repaired all seven |
+| The nine kinds of kill, pause, cut and wipe, in turn | Passed |
+| The storm | 150 rounds of 150 |
+| Two liars that forge, forget, replay, equivocate, flood, dawdle or whisper; and beside paused pairs | 8 of 8, with no fork and no disk set aside |
+| Seats replaced one by one under load, alive or dead | Passed for two |
 
 Two things differ. A seat has no join, so "a join dies" kills it at its first fetched block or its first sync. And "a bit of the log" falls in the journal's last records, half of the time in SQLite's own log, where it only rewinds the seat.
 

@@ -108,7 +108,12 @@ class Succession:
                 if (block := decode_block(change.block)).seats.version <= self.seats.version:
                     continue
                 is_named = change.certificate.name == block_name(change.block)
-                if not (is_named and is_certified(self.ledger, self.keys, change.certificate)):
+                is_next = block.seats.version == self.seats.version + 1  # One quorum can fit two.
+                if not (
+                    is_next
+                    and is_named
+                    and is_certified(self.ledger, self.keys, change.certificate)
+                ):
                     break
                 self._changes.append(change)
                 self._terms.append((block.height, block.seats))

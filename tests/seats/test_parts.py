@@ -66,7 +66,8 @@ def signed(succession, height, version, by):
 def test_a_change_of_seats_needs_a_quorum_of_the_seats_before_it(tmp_path):
     succession = Succession(FIRST)
     other = replace(decision(5, 2), block=decision(5, 3).block)
-    for false in (decision(5, 2, range(4)), decision(5, 2, range(3, 8)), other):
+    skipping = decision(9, 3, range(1, 6))
+    for false in (decision(5, 2, range(4)), decision(5, 2, range(3, 8)), other, skipping):
         assert not succession.learn([false])
     assert succession.learn([decision(5, 2), decision(9, 3, range(1, 6)), decision(12, 4)])
     assert succession.seats == seats(3)  # Two of the last one's signers had left.
