@@ -46,7 +46,7 @@ We guessed that three bad disks would stop it. Three *empty* ones do not, since 
 
 | Trial | Outcome |
 |---|---|
-| Each pair of five disk faults, while the others run and after a total stop | 30 of 30. It served again within 4.2 s, and was whole within 8 s |
+| Each pair of five disk faults, while the others run and after a total stop | 30 of 30. It served again within 4.3 s, and was whole within 8 s |
 | Three bad disks and a seat away; three full disks; rot in all seven books | It stopped and named them, twice, and repaired all seven |
 | The nine kinds of kill, pause, cut and wipe, in turn | Passed |
 | The storm | 150 rounds of 150 |

@@ -66,8 +66,7 @@ def signed(succession, height, version, by):
 def test_a_change_of_seats_needs_a_quorum_of_the_seats_before_it(tmp_path):
     succession = Succession(FIRST)
     other = replace(decision(5, 2), block=decision(5, 3).block)
-    skipping = decision(9, 3, range(1, 6))
-    for false in (decision(5, 2, range(4)), decision(5, 2, range(3, 8)), other, skipping):
+    for false in (decision(5, 2, range(4)), decision(5, 2, range(3, 8)), other):
         assert not succession.learn([false])
     assert succession.learn([decision(5, 2), decision(9, 3, range(1, 6)), decision(12, 4)])
     assert succession.seats == seats(3)  # Two of the last one's signers had left.
@@ -77,6 +76,14 @@ def test_a_change_of_seats_needs_a_quorum_of_the_seats_before_it(tmp_path):
     flip(tmp_path / SEATS_FILE, 60)
     with pytest.raises(BadInput, match="is damaged"):
         Succession.read(tmp_path)
+
+
+def test_no_change_of_seats_can_be_left_out():
+    """Or its learner would trust no checkpoint from that term."""
+    succession, first, second = Succession(FIRST), decision(5, 2), decision(9, 3, range(1, 6))
+    assert not succession.learn([second])
+    assert succession.learn([first, second])
+    assert succession.is_certified(succession.sift(signed(succession, 7, 2, range(1, 6))))
 
 
 def test_a_checkpoint_counts_only_by_the_seats_of_its_height():
