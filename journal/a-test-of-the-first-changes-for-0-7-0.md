@@ -87,5 +87,5 @@ Gateways and judges also learn volunteers' addresses, which SECURITY.md now says
 | The restore's balances in `test_apart.py` | A little weaker. Each group's return is compared only in the sum, since a fold may come at any moment |
 | nginx | Stricter, with real workers. Its files were no longer counted after it had stopped; that is restored |
 | The odds, and hosts that cannot be dialled | Stricter. The simulator has one new excuse, which applies only where a machine is closed |
-| The page's `done` | A little weaker. Six assertions also take `cut`, though each still compares the whole answer |
+| The page's `done` | Six assertions had come to take either `done` or `cut`. Each names one again |
 | The suite's schedule, the simulator's etcd, names and arguments | Gone with their code, or unchanged in what they assert |

@@ -21,7 +21,7 @@ from tests.support.browser import (
     look_at,
 )
 from tests.support.waiting import eventually
-from tests.web.stage import ANSWERED, Stage, enter, outcome, prepare_to_ask, press, skip_wait
+from tests.web.stage import Stage, enter, outcome, prepare_to_ask, press, skip_wait
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -64,7 +64,7 @@ async def test_an_answer_in_parts_is_announced_first_and_finished_only_at_its_en
     await expect(tab.locator("#partial")).to_contain_text("3 parts. It is not finished yet")
     await look_at(tab, "parts-coming")
     stage.say = stage.honest.say
-    assert await outcome(tab) in ANSWERED
+    assert await outcome(tab) == "done"
     assert await tab.text_content("#answer") == reference.answer(DICTIONARY, PROMPT, SEED, 300)
     assert set(await tab.evaluate("finishes")) == {300}
     await expect(tab.locator("#partial")).to_be_hidden()
@@ -75,7 +75,7 @@ async def test_an_answer_in_parts_is_announced_first_and_finished_only_at_its_en
 async def test_the_asker_may_choose_a_shorter_answer(stage: Stage, tab: Page) -> None:
     await be_offered_parts(stage, tab)
     await expect(tab.locator("#shorter")).to_contain_text("33%")
-    assert await press(tab, "#shorter") in ANSWERED
+    assert await press(tab, "#shorter") == "cut"
     assert await tab.text_content("#answer") == reference.answer(DICTIONARY, PROMPT, SEED, 100)
     assert (len(stage.honest.accepted), len(stage.draws)) == (1, 1)
 
@@ -96,7 +96,7 @@ async def test_a_part_that_no_other_follows_is_not_called_the_answer(
     assert not await tab.evaluate("finishes")
 
     stage.say = stage.honest.say
-    assert await press(tab, "#retry") in ANSWERED
+    assert await press(tab, "#retry") == "done"
     assert await tab.text_content("#answer") == reference.answer(DICTIONARY, PROMPT, SEED, 300)
     assert (len(stage.honest.accepted), stage.honest.charges) == (3, 1)
 
@@ -179,6 +179,6 @@ async def test_it_is_said_of_a_model_that_comes_while_the_question_waits(
     stage.amend(DICTIONARY)
     await eventually(lambda: len(stage.models_fetched) > 1)
     stage.say = stage.honest.say
-    assert await press(tab, "#retry") in ANSWERED
+    assert await press(tab, "#retry") == "cut"
     await expect(tab.locator("#asked-unspelt").filter(visible=True)).to_contain_text("blanks: 2.")
     await look_at(tab, "unseen-in-the-answer")

@@ -19,7 +19,7 @@ from tests.support.browser import PROMPT, SEED, Meddler, Visit, expected, look_a
 from tests.support.models import too_large
 from tests.support.network import LocalNetwork
 from tests.support.waiting import eventually
-from tests.web.stage import ANSWERED, Call, Stage, enter, outcome, prepare_to_ask, press
+from tests.web.stage import Call, Stage, enter, outcome, prepare_to_ask, press
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -106,7 +106,7 @@ async def test_the_model_is_fetched_with_no_question_and_again_when_it_changes(
     stage.amend(DICTIONARY)
     await eventually(lambda: len(stage.models_fetched) > 1)
     await prepare_to_ask(tab, PROMPT, seed=str(SEED))
-    assert await press(tab, "#ask") in ANSWERED
+    assert await press(tab, "#ask") == "cut"
     assert await tab.text_content("#answer") == reference.answer(DICTIONARY, PROMPT, SEED, 100)
     assert stage.models_fetched == [catalogue.SHIPPED[name] for name in ("tiny", "dictionary")]
 
@@ -217,7 +217,7 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     await eventually(lambda: len(stage.polls) > begun + 15)
     polls, others = stage.polls, {call.path for call in stage.calls if call not in stage.polls}
 
-    assert await outcome(tab) in ANSWERED
+    assert await outcome(tab) == "done"
     assert await tab.text_content("#answer") == due
     assert others == {CERTIFICATE_PATH}
     assert len({poll.size for poll in polls}) == 1
