@@ -82,6 +82,19 @@ The visit's start dates such a question, and only a wait before it could hide th
 
 At the peak the first study scores a batch, and knows nothing of a page's waits, so this rule does not move its figure. The second study is too slow at that rate.
 
+### Seconds from Ask to the first word
+
+One run of each in Chromium at 360 by 640, on six busy cores. Six askers typed 58 letters in 12 s, and four pasted 1,160 and asked 7 s after signing in. The quiet day was a local network. The busy day was the tests' staged federation, which reported a crowd of 128, so it shows only the page's own waits.
+
+| Day | Asker | ee594123 | Now | Its countdown began at |
+|---|---|---|---|---|
+| Quiet | types | 6, 11, 27, 62, 65, 73 | 2.9, 3.6, 4.2, 4.3, 4.3, 4.5 | |
+| Quiet | pastes | 17, 64, 93, 108 | 37, 52, 55, 109 | 32, 47, 50, 103 |
+| Busy | types | 1.9 to 5.3 | 1.8 to 2.5 | |
+| Busy | pastes | 3.6, 3.6, 10, 13 | 3, 10, 13, 15 | none, 7, 10, 12 |
+
+On the same local network, WebKit (447 by 602, the least that its window allows) and Chromium each went from the bookmark to the reference's answer to a letter of 1,301 bytes, and to a follow-up beneath it. No real phone was tried.
+
 ## The draw's time
 
 0.6.0 drew at the first key, so the ledger's replicas saw which group was about to ask, before every question.
