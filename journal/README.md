@@ -111,6 +111,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The agreement](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [The books](the-books.md): the ledger's rules as a function of blocks.
+- [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
 - [The switch](the-switch.md): the product on seven seats, the tests that went with etcd, and what is left.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
@@ -148,6 +149,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Attacking the lots](attacking-the-lots.md): the check held, but no canary was long.
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
 - [Attacking one for one, and the roster](attacking-one-for-one.md): one registry could stop the rosters, and a convict opened any number of views.
+- [A test of the first changes for 0.7.0](a-test-of-the-first-changes-for-0-7-0.md): the members' unspent credit went to cover.
 - The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), [liars in every role](liars-in-every-role.md), [every run and verdict up to 0.4.0](the-outside-check-up-to-0-4-0.md), [one of tickets](checking-tickets-from-outside.md), and [one of four redesigns](checking-the-redesigns-from-outside.md).
 - Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md), [the third](a-third-review-of-the-tests.md), and [the fourth](a-fourth-review-of-the-tests.md), which also tried the page.
 
