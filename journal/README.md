@@ -111,6 +111,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The agreement](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [The books](the-books.md): the ledger's rules as a function of blocks.
+- [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
 - [The switch](the-switch.md): the product on seven seats, the tests that went with etcd, and what is left.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
@@ -148,6 +149,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Attacking the lots](attacking-the-lots.md): the check held, but no canary was long.
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
 - [Attacking one for one, and the roster](attacking-one-for-one.md): one registry could stop the rosters, and a convict opened any number of views.
+- [A test of the first changes for 0.7.0](a-test-of-the-first-changes-for-0-7-0.md): the members' unspent credit went to cover.
 - The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), [liars in every role](liars-in-every-role.md), [every run and verdict up to 0.4.0](the-outside-check-up-to-0-4-0.md), [one of tickets](checking-tickets-from-outside.md), and [one of four redesigns](checking-the-redesigns-from-outside.md).
 - Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md), [the third](a-third-review-of-the-tests.md), and [the fourth](a-fourth-review-of-the-tests.md), which also tried the page.
 
@@ -167,7 +169,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 87 | 2 | 1 | 6 |
-| New | 132 | 109 | 4 | 4 | 15 |
+| New | 132 | 110 | 4 | 4 | 14 |
 | Of 0.5.0 | 237 | 179 | 4 | 2 | 52 |
 
 ### Wrong answers, and who can read
@@ -331,7 +333,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.** *Not reached.*
 - [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. Fixed.
 - [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. Fixed.
-- [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. **Partly fixed.** *Not reached.*
+- [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. Fixed.
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-issuer-1](bug-n-issuer-1-a-late-ballot.md): a ballot that landed late replaced a newer one. Fixed.

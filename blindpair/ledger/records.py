@@ -12,6 +12,7 @@ from blindpair.base.hashing import digest
 from blindpair.protocol.drawing import Signature, is_draw_signed
 
 Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
+MAX_TRANSFER = 2**40  # credits. With no limit, one draw could take the totals past an `Amount`.
 
 ROOT = "accounts/"
 FLOOR = ROOT + "floor"
@@ -181,11 +182,6 @@ def transfer_name(group: str, transfer_id: bytes) -> str:
 
 def draw_key(group: str, draw_id: bytes, epoch: int) -> str:
     return f"{DRAWS}{epoch}/{transfer_name(group, draw_id)}"
-
-
-def share_key(group: str, epoch: int) -> str:
-    """By a hash, so that the groups come in another order under each key."""
-    return f"{SHARES}{epoch}/{transfer_name(group, str(epoch).encode())}"
 
 
 def require_current(epoch: int, stored_floor: bytes | None) -> None:

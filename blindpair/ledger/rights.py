@@ -37,7 +37,6 @@ _SCANS = {
 class Caller(NamedTuple):
     holder: Holder
     name: str  # of its certificate
-    is_ledger_new: bool = False  # No registry has used it, so it can have charged nobody.
 
 
 def check_listing(caller: Caller, listing: Listing) -> None:
@@ -70,8 +69,6 @@ def check_batch(caller: Caller, parts: Sequence[Part], now_s: float) -> bool:
     if role == "ledger":  # The books let it write nothing, but in tests.
         return False
     check_size(parts)
-    if role == "office" and caller.is_ledger_new:  # It may be restoring a backup.
-        return False
     for part in parts:
         _check_part(caller, part, now_s)
     return True
@@ -175,6 +172,7 @@ def _transfers(part: Part, prefix: str) -> tuple[Counter[str], dict[str, records
             transfer = records.decode_transfer(payload(value or b""))
             is_new = _before(part, key) is None
             _require(is_new and transfer.count > 0, "a draw or a grant is new, and positive")
+            _require(transfer.count <= records.MAX_TRANSFER, "a draw or a grant is too large")
             counts[records.GROUPS + transfer.group] += transfer.count
         elif key.startswith(records.GROUPS):
             accounts[key] = records.decode_group(payload(value or b""))

@@ -33,7 +33,7 @@ _MEMBERS_LOCK = "members.lock"
 _ENCLOSURE = "enclosure"
 _CHANGES = "between restores"
 _GRANTS = "grants"
-_UNUSED = encode(records.Group())
+_UNUSED = (encode(records.Group()), encode((0, 0)))  # Releases up to 0.6.0 kept no returns.
 _decode_changes: Decoder[list[dict[str, bytes]]] = Decoder(list[dict[str, bytes]], BadInput)
 _decode_enclosure: Decoder[Enclosure] = Decoder(Enclosure)
 
@@ -232,7 +232,7 @@ def _shared_half(office: Office, group: str) -> str:
 
 def _may_have_unknown_codes(mandate: bytes | None, account: bytes | None) -> bool:
     """A group that had credit before it had a mandate may have codes that only issuers know."""
-    return mandate is not None or records.decode_group(account or _UNUSED) != records.Group()
+    return mandate is not None or account not in (None, *_UNUSED)
 
 
 def _renewed_mandate(old: bytes | None, shared: str, has_short_codes: bool) -> bytes:

@@ -102,20 +102,17 @@ def propose(
         elif name == "leave":
             config = _without_group(config, value)
         elif name == "pardon":
-            if not re.fullmatch("[0-9a-f]{64}", value):
-                raise BadInput("name the evicted machine by its whole key, in hexadecimal")
-            config = replace(config, pardons=(*config.pardons, bytes.fromhex(value)))
+            config = _with_pardon(config, value)
         else:
             rules[name] = value
     if "model" in rules:
         files.append(catalogue.read(rules["model"]))
     rules = _token_key_rule(present, config) | rules
     replicas = _seated(present.replicas, config.replicas)
-    if not present.awaits_upgrade:
-        review.check_seats(present.replicas, replicas)
     config = replace(config, rules=amend_rules(config.rules, rules), replicas=replicas)
     config = replace(config, former_groups=review.former_groups(present, config.groups))
     if not present.awaits_upgrade:  # A local network adds the seats itself. `examine` checks all.
+        review.check_seats(present.replicas, replicas)
         founding.check_roles_filled(config)
     named = (config.page, config.rules.model_digest)
     enclosed = (each for each in dict.fromkeys(files) if hashlib.sha256(each).digest() in named)
@@ -264,6 +261,12 @@ def _with_group(config: Config, application: founding.Application) -> Config:
         registries=others.registries + registries,
         replicas=others.replicas + replicas,
     )
+
+
+def _with_pardon(config: Config, key: str) -> Config:
+    if not re.fullmatch("[0-9a-f]{64}", key):
+        raise BadInput("name the evicted machine by its whole key, in hexadecimal")
+    return replace(config, pardons=(*config.pardons, bytes.fromhex(key)))
 
 
 def _with_urls(config: Config, role: str, text: str) -> Config:

@@ -13,25 +13,15 @@ from typing import Any
 import msgspec
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.cover.phrases import PHRASES_FILE, read_phrases
-from blindpair.issuer.folder import forget_good_codes
 from blindpair.issuer.members import code_hash
-from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd import exports
-from blindpair.ledger.founding import (
-    empty_ledger,
-    give_up_ledger,
-    ledger_in,
-    retire_replica,
-    supersede_former_ledgers,
-)
-from blindpair.ledger.seat.founding import found_seat, seat_key
-from blindpair.ledger.succession import Succession, keys_of
+from blindpair.ledger.seat.founding import seat_key
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
@@ -41,6 +31,7 @@ from blindpair.net.links import Links
 from blindpair.net.member import read_config
 from blindpair.ops import amendments, founding, handouts, new_ledger, old_launchers, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
+from blindpair.ops.ledger_change import LedgerChange, export_file
 from blindpair.ops.office import Anchored
 from blindpair.ops.roles import is_running
 from blindpair.ops.sign_in import CARD_FILE
@@ -60,10 +51,6 @@ RECORD_FILE = "group.json"
 WITHDRAWN_FOLDER = "withdrawn"
 _ACCEPTED_FILE = "accepted-bundle"
 _OF_ANOTHER = "that bundle is from another federation than this group joined"
-_OTHER_LEDGER = (
-    "the ledger in that bundle is not the one that the federation's seats would start with. "
-    "Do not use it, and tell the other groups"
-)
 _METERED = ("supervisor", *ROLES[1:], "ledger")
 METRICS_PORTS = {role: 7420 + at for at, role in enumerate(_METERED)}
 _REPORT_TIMEOUT_S = 10.0
@@ -107,19 +94,16 @@ class GroupFolder(Anchored):
 
     def export(self) -> Path:
         name, signer = self.application.name, Folder(self.path).signer()
+        file = export_file(self.path, name)
         try:
-            exports.export(self.path / "ledger", self._export_file, self.config, name, signer)
+            exports.export(self.path / "ledger", file, self.config, name, signer)
         except Damaged as error:
-            self._export_file.unlink(missing_ok=True)
+            file.unlink(missing_ok=True)
             raise BadInput(
                 f"this replica cannot be exported: {error}. Send only the application, since the "
                 "other replicas' exports may do"
             ) from None
-        return self._export_file
-
-    @property
-    def _export_file(self) -> Path:
-        return self.path / f"{self.application.name}{exports.SUFFIX}"
+        return file
 
     def _apply_again(self, **changes: bytes) -> Application:
         self.application = msgspec.structs.replace(self.application, **changes)
@@ -155,18 +139,23 @@ class GroupFolder(Anchored):
         bundle, enclosure = founding.read_with_enclosure(file)
         earlier = self.bundle() if self.bundle_file.exists() else None
         self._check(bundle, earlier)
+        known = self.config if earlier else bundle.genesis
         if not (self.path / "cover" / SETTINGS_FILE).exists():  # A restore must not wait for them.
-            self.require_phrases(self.config if earlier else bundle.genesis)
+            self.require_phrases(known)
         if helpline is not None:
             self.record.helpline = helpline
-        for_members = self._handouts(self.config if earlier else bundle.genesis)
-        self._change_ledger(bundle, earlier, file.parent / new_ledger.FOLDER)
+        for_members = self._handouts(known)
+        sent, is_founder = file.parent / new_ledger.FOLDER, self._is_founder(bundle.genesis)
+        change = LedgerChange(self.path, self.application, known, bundle, earlier, sent, is_founder)
+        change.carry_out()
+        if bundle.ledger_seats and _is_of_etcd(settings := self.path / "ledger" / SETTINGS_FILE):
+            sites.write_settings(settings, self._settings("ledger", known))
         if not earlier:
             write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
         for path, content in for_members.items():
             write_atomically(path, content)
-        if earlier and bundle.ledger_chain and self.config.awaits_upgrade:
+        if bundle.ledger_chain and self.config.awaits_upgrade:
             self._take_upgrade(bundle.ledger_chain, enclosure)
         self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
         for role in self.application.roles:
@@ -330,116 +319,12 @@ class GroupFolder(Anchored):
         made = handouts.make(config, self.application.name, self.record.helpline)
         return {self.path / name: content for name, content in made.items()}
 
-    def _change_ledger(self, bundle: Bundle, earlier: Bundle | None, sent: Path) -> None:
-        """`sent` is the folder that comes with the bundle of a restore, or of the upgrade."""
-        is_new_ledger, folder = self._is_new_ledger(bundle, earlier), self.path / "ledger"
-        start = self._start_of(bundle) if bundle.ledger_seats else None
-        is_given_up = earlier and is_new_ledger and "ledger" in self.application.roles
-        if earlier and is_given_up and not (start and ledger_in(folder) == start[0].ledger):
-            if not earlier.is_ledger_closed:
-                supersede_former_ledgers(folder, earlier.ledger_number)
-            give_up_ledger(folder)
-        if start:
-            for role in self.application.ledger_keys:
-                if ledger_in(Folder(self.path / role).path) != start[0].ledger:
-                    self._join_ledger(role, *start, bundle, earlier, sent)
-        if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
-            forget_good_codes(self.path / "issuer", bundle.office_key)
-
-    def _start_of(self, bundle: Bundle) -> tuple[Succession, Config]:
-        """The ledger's seats, and the configuration that it began under. The groups have signed
-        that, so the office cannot name seats of its own."""
-        succession = Succession.decode(bundle.ledger_seats, "the bundle's list of seats")
-        known = self.config if (self.path / CONFIG_FILE).exists() else bundle.genesis
-        with contextlib.suppress(PeerFault):
-            first = open_chain(known, chain) if (chain := bundle.ledger_chain) else bundle.genesis
-            if succession.first.head.seats == Seats.of(first):
-                return succession, first
-        raise BadInput(_OTHER_LEDGER)
-
-    def _join_ledger(
-        self,
-        role: str,
-        succession: Succession,
-        first: Config,
-        bundle: Bundle,
-        earlier: Bundle | None,
-        sent: Path,
-    ) -> None:
-        """Only a founder's seat starts with the books. Any other copies them from the rest."""
-        folder, ours = self.path / role, self.application
-        if earlier and earlier.ledger_seats and self.config.version > first.version:
-            # Seats that have left must not come back with a restore. One may be on its way out.
-            is_next = earlier.ledger_number != bundle.ledger_number or earlier.is_ledger_closed
-            if (
-                is_next
-                and len({each.key for each in self.config.replicas} - {*succession.keys}) > 1
-            ):
-                raise BadInput(_OTHER_LEDGER)
-        if role != "ledger":
-            succession.save(folder)
-            return
-        if _is_of_etcd(settings := folder / SETTINGS_FILE):
-            sites.write_settings(settings, self._settings(role, first))
-        is_seated = ours.seat_key in keys_of(succession.first.head.seats)
-        if not (is_seated and (making := self._first_checkpoint(first, bundle, earlier, sent))):
-            retire_replica(folder)
-            succession.save(folder)
-            return
-        with making as file:
-            if hash_of(file) != succession.ledger:
-                raise BadInput(_OTHER_LEDGER)
-            if earlier and not earlier.is_ledger_closed:
-                self._require_own_writes(succession.first.head.revision)
-            retire_replica(folder)
-            found_seat(folder, file)
-
-    def _first_checkpoint(
-        self, first: Config, bundle: Bundle, earlier: Bundle | None, sent: Path
-    ) -> contextlib.AbstractContextManager[Path] | None:
-        """None unless our seat founds this ledger. It takes the office's word for the accounts
-        only once its operator has accepted that the last ledger is given up."""
-        admission = bundle.certificates.get(f"{self.application.name}/ledger")
-        terms = Terms(admission.trusted_callers if admission else b"")
-        if not earlier:
-            is_founder = self._is_founder(bundle.genesis) and not bundle.ledger_number
-            return empty_ledger(self.path, first, terms) if is_founder else None
-        is_upgrade = not (earlier.ledger_seats or earlier.is_ledger_closed)
-        if earlier.ledger_number != bundle.ledger_number or not (
-            is_upgrade or earlier.is_ledger_closed
-        ):
-            return None
-        if not sent.is_dir():
-            raise BadInput(f"a seat also needs the office's folder {sent.name}: save it as {sent}")
-        if is_upgrade:
-            return new_ledger.upgraded(sent, self.path, first, terms)
-        return new_ledger.restored(sent / new_ledger.RESTORED_FILE, self.path, first, terms)
-
-    def _require_own_writes(self, revision: int) -> None:
-        """The office might have kept the exports of an upgrade that was called off."""
-        if self._export_file.exists() and exports.committed_in(self._export_file) > revision:
-            raise BadInput(
-                "the ledger in that bundle lacks writes that this group's replica had confirmed. "
-                "Do not use it, and tell the other groups"
-            )
-
     def _take_upgrade(self, chain: Chain, enclosure: Enclosure) -> None:
         """As `publish` does, so that no group needs to."""
         config = open_chain(self.config, chain)
         if "registry" in self.application.roles:
             amendments.hand_to(self.path / "registry", chain, enclosure.files)
         write_atomically(self.path / CONFIG_FILE, encode(config))
-
-    def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
-        """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
-        if not earlier:
-            return self._is_founder(bundle.genesis)
-        ours = Credentials(self.path / "ledger").trusted_replicas
-        theirs = bundle.certificates.get(f"{self.application.name}/ledger")
-        is_other = theirs and ours.exists() and theirs.trusted_replicas != ours.read_bytes()
-        return bundle.ledger_number > earlier.ledger_number or bool(
-            is_other and bundle.is_ledger_closed
-        )
 
     def _is_founder(self, genesis: Config) -> bool:
         ours = self.application

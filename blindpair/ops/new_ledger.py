@@ -14,7 +14,7 @@ from pathlib import Path
 
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger.books import Terms, first_checkpoint
-from blindpair.ledger.calls import ATTEMPT_ID_BYTES
+from blindpair.ledger.calls import ATTEMPT_ID_BYTES, MAX_KEY_BYTES
 from blindpair.ledger.etcd import exports
 from blindpair.ledger.etcd.exports import Export
 from blindpair.ledger.etcd.replica import rows_at
@@ -22,7 +22,7 @@ from blindpair.net.folder import Folder, sync_folder
 from blindpair.ops import amendments, review
 from blindpair.ops.amendments import Amendment
 from blindpair.ops.backups import Backup
-from blindpair.protocol.amendments import open_to_amend
+from blindpair.protocol.amendments import lineage, open_to_amend
 from blindpair.protocol.config import Config
 
 FOLDER = "new-ledger"
@@ -39,7 +39,8 @@ def emptied(office: Path) -> Path:
 def restored(file: Path, scratch: Path, config: Config, terms: Terms) -> Iterator[Path]:
     """The first checkpoint of a ledger with the rows of that backup."""
     backup = Backup(file)
-    rows = ((key, 1, bytes(ATTEMPT_ID_BYTES) + value) for key, value in backup.items())
+    held = (it for it in backup.items() if it[0].isascii() and len(it[0]) <= MAX_KEY_BYTES)
+    rows = ((key, 1, bytes(ATTEMPT_ID_BYTES) + value) for key, value in held)
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         first_checkpoint(first := Path(folder, "first"), config, terms, rows, 1, backup.taken_at_s)
         yield first
@@ -57,11 +58,11 @@ def gather_upgrade(office: Path, amendment: Amendment, files: Sequence[Path]) ->
     return folder
 
 
-def earlier_config(amendment: Amendment, config: Config) -> Config:
+def earlier_config(amendment: Amendment, known: Config) -> Config:
     """The last of the earlier release, which names the groups that may vouch."""
     with contextlib.suppress(PeerFault):
-        earlier = open_to_amend(config, amendment.earlier)
-        if earlier.awaits_upgrade and earlier.version + 1 == config.version:
+        earlier = open_to_amend(known, amendment.earlier)
+        if earlier.awaits_upgrade:
             return earlier
     raise BadInput("that amendment does not upgrade this federation")
 
@@ -71,6 +72,8 @@ def upgraded(folder: Path, scratch: Path, config: Config, terms: Terms) -> Itera
     """The first checkpoint of the ledger that follows etcd. It keeps every version, and goes on
     from the last revision, since the log's places and the issuers' codes go by them."""
     earlier = earlier_config(amendments.read(folder / _AMENDMENT_FILE), config)
+    if lineage(earlier) != config.previous:
+        raise BadInput(f"{folder} is not of the upgrade that the groups signed")
     given = [Export(file, earlier) for file in sorted(folder.glob(f"*{exports.SUFFIX}"))]
     found, revision = exports.vouched(given, len(earlier.replicas))
     rows, proposed_at_s = rows_at(found.writes(), revision), config.expires_at_s - review.LIFETIME_S

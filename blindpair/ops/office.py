@@ -33,7 +33,7 @@ from blindpair.ops.amendments import Amendment
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle, Enclosure
 from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol import heartbeat
-from blindpair.protocol.amendments import Chain, lineage, open_chain
+from blindpair.protocol.amendments import Chain, open_chain
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.progress import Proofs
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Roster, decode_signed_roster
@@ -183,25 +183,20 @@ class Office(Anchored):
         draft = replace(before, token_key_floor=token_key_floor, lost_epoch=lost)
         self.issue(replace(draft, is_ledger_closed=False, ledger_chain=chain))
 
-    def upgrade(self, copies: Sequence[Amendment], exports: Sequence[Path]) -> None:
+    def upgrade(self, copies: Sequence[Amendment], exports: Sequence[Path]) -> bool:
         """Take in the signed upgrade, and make its ledger from the old replicas' `exports`.
 
-        If the ledger has been given up, a restore makes the next one. It may be repeated, also with
-        other exports, for as long as no seat has been founded.
+        If the ledger has been given up, a restore makes the next one. False, and nothing changes,
+        if it has been done already.
         """
         before, proposed = self.bundle(), copies[0]
-        earlier = new_ledger.earlier_config(proposed, proposed.config)
-        if (
-            lineage(earlier)[0] != lineage(self.config)[0]
-            or self.config.version > earlier.version + 1
-        ):
-            raise BadInput("that amendment does not follow the latest configuration")
+        earlier = new_ledger.earlier_config(proposed, self.config)
+        if before.ledger_chain:
+            return False
         config, chain = amendments.ratify(copies, earlier)
         if lacking := self.uncertifiable(config):
             raise BadInput(f"name the applications that it holds for: {', '.join(lacking)}")
         if not before.is_ledger_closed:
-            if before.ledger_chain not in (None, chain) or self._has_been_restored():
-                raise BadInput("the ledger has been upgraded already")
             for file in exports:
                 Export(file, earlier)  # Here, so that an error names the file as it was given.
             folder = new_ledger.gather_upgrade(self.path, proposed, exports)
@@ -210,9 +205,7 @@ class Office(Anchored):
         self.take([Proofs(chain)], proposed.files)
         write_atomically(self.path / CONFIG_FILE, encode(config))
         self.issue(replace(before, ledger_chain=chain))
-
-    def _has_been_restored(self) -> bool:
-        return (self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE).exists()
+        return True
 
     def _terms(self) -> Terms:
         return Terms(Authority(self.path).pem)

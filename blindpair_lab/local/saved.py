@@ -45,7 +45,8 @@ def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
     folder = layout.nodes / node.name
     if node.role == "ledger":
         seats = amending.latest(layout)[0].replicas  # An upgrade may have yet to give it one.
-        return {"client": each.client for each in seats if each.operator == node.operator}
+        seat = next((each for each in seats if each.operator == node.operator), None)
+        return {"client": seat.client} if seat else {}
     settings = _settings(node.role, folder)
     if node.role == "volunteer" and not settings.address.startswith(LOOPBACK):
         return {}  # It lived in a home, which is made anew.

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
-from blindpair.ledger.replica.disk import Disk
 from blindpair.net.folder import Folder
 from blindpair.net.keeper import Keeper
 from blindpair.net.member import read_config
@@ -78,19 +77,11 @@ def test_a_copy_from_before_a_new_role_is_told_how_to_get_it_back(apart: Apart) 
     assert (larch / "ledger/ledger-certificate.pem").exists()
 
 
-def test_a_replica_that_is_emptied_during_a_restore_still_founds(apart: Apart) -> None:
-    Office(apart.root / "office").close_ledger()
-    apart.accept("alder")
-    shutil.rmtree(apart.root / "alder/ledger/replica")
-    GroupFolder(apart.root / "alder").prepare("ledger")
-    assert Disk(apart.root / "alder/ledger").state().is_new
-
-
 def test_a_founding_that_a_full_disk_cut_short_can_be_run_again(tmp_path, monkeypatch) -> None:
     apart, sync, room = Apart(tmp_path), os.fsync, [0]
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
-    for group in LENDERS:
+    for group in set(LENDERS).difference(GROUPS):
         apart.group(group, "apply", group)
     words = ("found", "test", *sorted(tmp_path.glob("*/*.application")), "--pilot")
 

@@ -1,6 +1,6 @@
-"""Reads the stopped replicas of releases 0.4.0 to 0.6.0, which kept their ledger in etcd 3.4 or 3.5.
+"""Reads the stopped replicas of releases 0.4.0 to 0.6.0, which kept their ledger in etcd.
 
-Those formats will never change, and no etcd program is needed.
+Those formats, of etcd 3.4 and 3.5, will never change, and no etcd program is needed.
 
 bolt.py     its database, which lags behind its log
 wal.py      its log

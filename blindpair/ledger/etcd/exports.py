@@ -82,7 +82,7 @@ def committed_in(path: Path) -> int:
 
 
 class Export:
-    """Making one reads it through. `BadInput` unless a group with a replica in `config` signed it."""
+    """Making one reads it through. `BadInput` unless a replica's group in `config` signed it."""
 
     def __init__(self, path: Path, config: Config) -> None:
         self.path, self._config = path, config

@@ -296,7 +296,8 @@ def upgrade(
     for group in (read_application(it) for it in files if it.suffix == ".application"):
         if group not in office.applications():
             office.admit(group)
-    office.upgrade(copies, [file for file in files if file.suffix == SUFFIX])
+    if not office.upgrade(copies, [file for file in files if file.suffix == SUFFIX]):
+        typer.echo("The ledger was upgraded already, and stays as it is.")
     if office.is_ledger_closed:
         typer.echo("Now use `office restore`.")
     else:
