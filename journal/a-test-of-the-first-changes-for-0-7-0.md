@@ -1,7 +1,7 @@
 # A test of the first changes for 0.7.0
 
 An independent test read the first changes after 0.6.0, supposing that any one machine, group or client runs changed code. It then went through every test that had been changed or removed. It left the new ledger's seats to another.
-It worked by reading, by ledgers without processes and by the simulator. It founded no federation.
+It worked by reading, by ledgers without processes and by the simulator. It ran one federation, for the lab's restart.
 
 ## What broke
 
@@ -10,8 +10,9 @@ It worked by reading, by ledgers without processes and by the simulator. It foun
 | Nobody | **Have a group pay twice for each question on the page.** The returns went to cover | Cover bears a key's charges first, up to its draws. The groups share what is left |
 | A volunteer | Have a registry dial the registry's own machine or private network, as it could in 0.6.0. The new guard read the address as text, so `localhost`, `127.1` or a link over IPv6 passed it: 11 of 12 tries | The address is judged once it has been resolved |
 | An office with an issuer | Stop every fold for good. A grant and a draw of 2⁶² took the totals past what can be read. Only the caller had a limit | The ledger refuses a transfer of over 2⁴⁰ |
+| Nobody | Start a stopped local network again. The lab waited for a roster with its volunteers' plain addresses, which are now veiled. `lab/test_restart.py` had been seen to fail | It compares the veils |
 
-The tests are at the end of `ledger/test_returns.py`, in `registry/test_probes_stay_outdoors.py` and in `ledger/books/test_huge_sums.py`. Each failed before its fix.
+The other tests are at the end of `ledger/test_returns.py`, in `registry/test_probes_stay_outdoors.py` and in `ledger/books/test_huge_sums.py`. Each failed before its fix.
 
 ### The returns went to cover
 

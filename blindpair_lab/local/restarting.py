@@ -20,11 +20,13 @@ from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.founding import equip_replica
 from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.ledger.store import Store, StoreSettings
-from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.member import State, read_config, read_status
 from blindpair.ops import old_launchers, page, sites
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE
 from blindpair.protocol.config import PROTOCOLS, Config, Replica
+from blindpair.protocol.enrolment import decode_credential
+from blindpair.protocol.veils import veil
 from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, Node, empty_network
 from blindpair_lab.local.office import group_signer
@@ -154,12 +156,21 @@ async def _until_served(network: Network) -> None:
 
 async def _has_new_ports(network: Network) -> bool:
     """The registries come back with the last roster, which may name a port that a node has lost."""
-    ours = {"", *(port.address for node in network.nodes for port in node.site.ports.values())}
+    ours = {"", *(each for node in network.nodes for each in _as_listed(node))}
     with contextlib.suppress(Unavailable):
         roster = await network.office.roster()
         serving = (each for each in roster.listing.machines if roster.is_serving(each.key))
         return all({each.address, each.url.removeprefix("http://")} <= ours for each in serving)
     return False
+
+
+def _as_listed(node: Node) -> list[str]:
+    """Its addresses. A roster veils a volunteer's."""
+    addresses = [port.address for port in node.site.ports.values()]
+    if node.role != "volunteer":
+        return addresses
+    invitation = decode_credential(read_file(node.site.folder / sites.CREDENTIAL_FILE)).invitation
+    return [veil(invitation, each) for each in addresses]
 
 
 def _equip_client(network: Network) -> None:
