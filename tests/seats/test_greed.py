@@ -3,14 +3,17 @@
 import asyncio
 import re
 from pathlib import Path
+from unittest import mock
 
 from blindpair.base.codec import encode
 from blindpair.ledger import layout, wire
 from blindpair.ledger.calls import Batch, Call, Part
+from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.store import Store
 from tests.support.ledger import PATIENCE_S
 from tests.support.one_write import patiently
 from tests.support.seats import EVERYONE, LocalSeats
+from tests.support.waiting import eventually
 
 
 def peak_bytes(pid):
@@ -44,3 +47,17 @@ async def test_a_large_reply_is_not_copied_for_all_who_wait_for_it_at_once(tmp_p
             for each in waiting:
                 each.cancel()
             assert peak_bytes(ledger.pid(index)) - before < 200 << 20
+
+
+async def test_a_link_that_has_lost_its_place_keeps_no_frame():
+    """Or a caller in debt could leave a large one with each link that it opens."""
+    guest, serving = Guest(most_links=2, most_open=8), []
+    guest.allowance.owe(3600)
+    for _ in range(5):
+        link = mock.Mock(receive=mock.AsyncMock(return_value=bytes(1000)))
+        serving.append(asyncio.create_task(guest.serve(link, bytes, mock.Mock(), mock.AsyncMock())))
+        await eventually(lambda: link.receive.called)  # noqa: B023
+    await eventually(lambda: all(each.done() for each in serving[:3]), PATIENCE_S)
+    assert not any(each.done() for each in serving[3:])
+    for each in serving:
+        each.cancel()

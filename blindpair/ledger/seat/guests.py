@@ -5,9 +5,8 @@ However many links it opens, it has one allowance of time, so a flood starves on
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
@@ -30,14 +29,14 @@ class Guest:
     def __init__(self, most_links: int, most_open: int) -> None:
         self.allowance = Allowance()
         self._most_links, self._most_open = most_links, most_open
-        self._links: deque[Link] = deque()
+        self._links: dict[Link, asyncio.Task[Any]] = {}  # with the task that serves each
         self._open = self._open_bytes = 0  # requests
         self._sending_bytes = 0
         self._turn = asyncio.Lock()
 
     def dismiss(self) -> None:
         while self._links:
-            self._links.pop().close()
+            self._links.popitem()[1].cancel()
 
     async def work(self, worker: Worker, work: Callable[..., T], *arguments: Any) -> T:
         """One job at a time, so that a block waits for no more than one of each guest's."""
@@ -66,9 +65,10 @@ class Guest:
     ) -> None:
         """A message without a number is heard, and any other answered, if only with nothing."""
         link.break_if_unacknowledged(UNACKNOWLEDGED_S)
-        self._links.append(link)
-        if len(self._links) > self._most_links:  # The oldest is the likeliest to be dead.
-            self._links.popleft().close()
+        self._links[link] = cast("asyncio.Task[Any]", asyncio.current_task())
+        # The oldest is the likeliest to be dead. Merely closed, it could keep a frame for long.
+        if len(self._links) > self._most_links:
+            self._links.pop(next(iter(self._links))).cancel()
         replies: set[asyncio.Task[None]] = set()
         try:
             while True:
@@ -86,8 +86,7 @@ class Guest:
                 if make_room:
                     await make_room()
         finally:
-            with contextlib.suppress(ValueError):
-                self._links.remove(link)
+            self._links.pop(link, None)
             for each in replies:
                 each.cancel()
 
