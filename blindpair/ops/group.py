@@ -20,7 +20,7 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
 from blindpair.ledger.database import Damaged
-from blindpair.ledger.etcd import exports
+from blindpair.ledger.etcd import exports, replica
 from blindpair.ledger.seat.founding import seat_key
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
@@ -90,6 +90,7 @@ class GroupFolder(Anchored):
         """A replica of an earlier release had no key to vote with."""
         if "ledger" not in self.application.roles or not self.config.awaits_upgrade:
             raise BadInput("only a group with a replica of 0.6.0 or earlier has one to export")
+        replica.require_stopped(self.path / "ledger")  # Its service could not read the application.
         return self._apply_again(seat_key=seat_key(self.path / "ledger"))
 
     def export(self) -> Path:

@@ -22,11 +22,13 @@ from blindpair.ledger.etcd.exports import SUFFIX, Export, export, vouched
 from blindpair.ledger.founding import equip_seat, ledger_in, retire_replica
 from blindpair.ledger.seat.founding import found_seat, succession_from
 from blindpair.ledger.succession import SEATS_FILE
-from blindpair.net.folder import write_atomically
+from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import State, read_config, read_status
 from blindpair.ops import new_ledger, old_launchers, page, sites
 from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.config import FEWEST_SEATS, PROTOCOLS, Config
+from blindpair.protocol.enrolment import decode_credential
+from blindpair.protocol.veils import veil
 from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, empty_network
 from blindpair_lab.local.office import group_signer, seat_of
@@ -146,12 +148,21 @@ async def _until_served(network: Network) -> None:
 
 async def _has_new_ports(network: Network) -> bool:
     """The registries come back with the last roster, which may name a port that a node has lost."""
-    ours = {"", *(port.address for node in network.nodes for port in node.site.ports.values())}
+    ours = {"", *(each for node in network.nodes for each in _as_listed(node))}
     with contextlib.suppress(Unavailable):
         roster = await network.office.roster()
         serving = (each for each in roster.listing.machines if roster.is_serving(each.key))
         return all({each.address, each.url.removeprefix("http://")} <= ours for each in serving)
     return False
+
+
+def _as_listed(node: Node) -> list[str]:
+    """Its addresses. A roster veils a volunteer's."""
+    addresses = [port.address for port in node.site.ports.values()]
+    if node.role != "volunteer":
+        return addresses
+    invitation = decode_credential(read_file(node.site.folder / sites.CREDENTIAL_FILE)).invitation
+    return [veil(invitation, each) for each in addresses]
 
 
 def _equip_client(network: Network) -> None:
