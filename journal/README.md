@@ -113,6 +113,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The books](the-books.md): the ledger's rules as a function of blocks.
 - [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
 - [The switch](the-switch.md): the product on seven seats, the tests that went with etcd, and what is left.
+- [The upgrade and restores on seats](the-upgrade-and-restores-on-seats.md): reading etcd's folders without etcd, and what a seat checks before it founds a ledger.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).

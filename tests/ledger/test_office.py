@@ -48,15 +48,14 @@ def apart(tmp_path: Path) -> Iterator[Apart]:
 
 
 def start_replicas(apart: Apart, keepers: Sequence[str] = KEEPERS) -> None:
-    def answers() -> bool:
-        with contextlib.suppress(Unavailable):
-            return bool(apart.office("balances"))
-        return False
+    def all_serve() -> bool:
+        own = (own_standing(GroupFolder(apart.root / group)) for group in keepers)
+        return all(serves(asyncio.run(each)) for each in own)
 
     for group in keepers:
         apart.accept(group)
     apart.start(*(f"{group}/ledger" for group in keepers))
-    wait_until(answers)
+    wait_until(all_serve)
 
 
 def begin_restoring(apart: Apart) -> None:
@@ -257,7 +256,6 @@ def test_a_backup_can_be_restored_while_two_groups_are_away(apart: Apart) -> Non
     start_replicas(apart, KEEPERS[2:])
     assert left(apart) == 1000
     start_replicas(apart, KEEPERS[:1])
-    wait_until(lambda: serves(asyncio.run(own_standing(GroupFolder(apart.root / KEEPERS[0])))))
     apart.stop(REPLICAS[-1])
     apart.office("grant", "alder", 1)
     assert left(apart) == 1001
