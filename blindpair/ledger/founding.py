@@ -1,7 +1,7 @@
 """What the founder of a federation, and later its operators, put in the ledger's folders."""
 
 import contextlib
-import tempfile
+import shutil
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -24,9 +24,10 @@ from blindpair.ledger.etcd import replica
 from blindpair.ledger.seat.disk import Disk, alone_in
 from blindpair.ledger.seat.founding import found_seat, succession_from
 from blindpair.ledger.succession import SEATS_FILE, Succession
-from blindpair.net.folder import read_file, sync_folder, write_atomically
+from blindpair.net.folder import read_file, scratch_folder, sync_folder, write_atomically
 from blindpair.protocol.config import Config, Replica
 
+SCRATCH = ".first-checkpoint"
 _FORMER = "former-"  # then "disk-", or "replica-" for one of an earlier release
 _BEFORE_UPGRADE = "replica-before-upgrade"
 _SUPERSEDED_FILE = "superseded"
@@ -36,8 +37,8 @@ _SUPERSEDED_FILE = "superseded"
 def empty_ledger(scratch: Path, genesis: Config, terms: Terms) -> Iterator[Path]:
     """The file of its first checkpoint. That follows from the arguments alone, so each founder
     makes it for itself, and the office can put nothing in it."""
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        first_checkpoint(first := Path(folder, "first"), genesis, terms, revision=1)
+    with scratch_folder(scratch / SCRATCH) as folder:
+        first_checkpoint(first := folder / "first", genesis, terms, revision=1)
         yield first
 
 
@@ -106,6 +107,14 @@ def retire_replica(folder: Path) -> None:
     if (folder / replica.ROOT).exists():
         (folder / replica.ROOT).rename(folder / _BEFORE_UPGRADE)
         sync_folder(folder)
+
+
+def found_next(folder: Path, first: Path) -> None:
+    """For a seat that has no ledger. Any disk of its own is then of a founding that was killed."""
+    retire_replica(folder)
+    if not (folder / SEATS_FILE).exists():
+        shutil.rmtree(Disk(folder).root, ignore_errors=True)
+    found_seat(folder, first)
 
 
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:

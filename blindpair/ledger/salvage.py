@@ -21,6 +21,7 @@ from blindpair.ledger.etcd import replica
 from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.seat.journal import Journal
 from blindpair.ledger.succession import Checkpoint
+from blindpair.net.folder import scratch_folder
 
 Rows = Callable[[], Iterable[tuple[str, int, bytes]]]
 """Reads them afresh, in order: each key, with its version and stored value."""
@@ -45,8 +46,7 @@ def salvage(
     With `aside`, a restored ledger that only the office has used counts as unused too, and the
     office's changes go there.
     """
-    fault = ""
-    with _emptied(scratch), contextlib.ExitStack() as files:
+    with scratch_folder(scratch), contextlib.ExitStack() as files:
         if first:
             sources, fault = _seats_sources(root, first, scratch, files)
         else:
@@ -181,13 +181,3 @@ class _Checked:
         if accounts.contradictions():
             raise Damaged("its accounts do not add up")
         return bool(accounts.groups)
-
-
-@contextlib.contextmanager
-def _emptied(scratch: Path) -> Iterator[None]:
-    shutil.rmtree(scratch, ignore_errors=True)  # of a run that was killed
-    scratch.mkdir(mode=0o700)
-    try:
-        yield
-    finally:
-        shutil.rmtree(scratch, ignore_errors=True)

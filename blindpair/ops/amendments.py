@@ -166,7 +166,7 @@ def _remarks(present: Config, config: Config) -> Iterator[str]:
         is_ours = config.page == hashlib.sha256(_own_page()).digest()
         yield f"The page is {'' if is_ours else 'NOT '}the one in your release of Blindpair."
     if present.awaits_upgrade:
-        yield "Once it is published, no node of the earlier release can serve again."
+        yield "Once it is in force, no node of the earlier release can serve again."
     if config.retires_launchers and not present.retires_launchers:
         yield "No launcher that members have saved will work again. Hand out the new ones."
     if config.rules.is_pilot and not present.rules.is_pilot:

@@ -1,7 +1,6 @@
 """The office's daily backups: where they go, which are kept, and how old the last good one is."""
 
 import contextlib
-import tempfile
 from collections.abc import Iterator
 from datetime import UTC, date, datetime
 from itertools import islice
@@ -14,7 +13,7 @@ from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import payload
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.salvage import read_checkpoint
-from blindpair.net.folder import Folder, read_file, write_if_room
+from blindpair.net.folder import Folder, read_file, scratch_folder, write_if_room
 from blindpair.ops import new_ledger
 from blindpair.ops.backups import Backup, writing
 from blindpair.protocol.config import Config
@@ -34,10 +33,10 @@ def todays_file(office: Path) -> Path:
 def check(file: Path, config: Config) -> Backup:
     """Reads it back from the disk, and restores it into books that are then thrown away."""
     backup, terms = Backup(file), Terms(b"")
-    with tempfile.TemporaryDirectory(dir=file.parent, prefix=".") as folder:
-        with writing(rows := Path(folder, new_ledger.RESTORED_FILE)) as draft:
+    with scratch_folder(file.with_name(".check")) as folder:
+        with writing(rows := folder / new_ledger.RESTORED_FILE) as draft:
             Restore([backup]).write(draft)
-        with new_ledger.restored(rows, Path(folder), config, terms) as first:
+        with new_ledger.restored(rows, folder, config, terms) as first:
             flaws = _flaws(read_checkpoint(first, hash_of(first)))
     if flaws:
         raise Unavailable(

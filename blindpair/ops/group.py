@@ -213,26 +213,16 @@ class GroupFolder(Anchored):
         raise BadInput("a group that runs a registry must propose the upgrade")
 
     def publish(self, copies: Sequence[amendments.Amendment]) -> Config:
-        """A registry that the amendment brings in starts at once: the others may need its vote.
-
-        So does every role under an upgrade, which any group publishes for itself: until it is in
-        force, nothing runs that could pass it on.
-        """
+        """A registry that the amendment brings in starts at once: the others may need its vote."""
         known = self.config
-        is_upgrade = amendments.is_upgrade(known, copies[0])
+        if amendments.is_upgrade(known, copies[0]):
+            raise BadInput("give an upgrade to the office, for `blindpair office upgrade`")
         registries = (*known.registries, *copies[0].config.registries)
-        if any(each.key == self.application.registry_key for each in registries):
-            config = amendments.publish(copies, known, self.path / "registry")
-        elif is_upgrade:
-            config, _ = amendments.ratify(copies, known)
-        else:
+        if not any(each.key == self.application.registry_key for each in registries):
             raise BadInput("only a group that runs a registry can publish an amendment")
-        if is_upgrade or "registry" not in self.duties():
+        config = amendments.publish(copies, known, self.path / "registry")
+        if "registry" not in self.duties():
             write_atomically(self.path / CONFIG_FILE, encode(config))
-        if is_upgrade:
-            self.renew_handouts()
-            for role in self.duties():
-                self.prepare(role)
         return config
 
     def follow_cover(self) -> None:
@@ -321,7 +311,7 @@ class GroupFolder(Anchored):
         return {self.path / name: content for name, content in made.items()}
 
     def _take_upgrade(self, chain: Chain, enclosure: Enclosure) -> None:
-        """As `publish` does, so that no group needs to."""
+        """Every group does so for itself: until it is in force, nothing runs to pass it on."""
         config = open_chain(self.config, chain)
         if "registry" in self.application.roles:
             amendments.hand_to(self.path / "registry", chain, enclosure.files)

@@ -17,7 +17,6 @@ from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.etcd import exports
 from blindpair.ledger.founding import ledger_in
-from blindpair.ledger.seat.founding import found_seat
 from blindpair.ledger.succession import Succession, keys_of
 from blindpair.net.folder import Folder
 from blindpair.ops import new_ledger
@@ -102,8 +101,7 @@ class LedgerChange:
                 with making as file:
                     if hash_of(file) != succession.ledger:
                         raise BadInput(_OTHER_LEDGER)
-                    founding.retire_replica(seat)
-                    found_seat(seat, file)
+                    founding.found_next(seat, file)
             founding.retire_replica(seat)
         for role in self.ours.ledger_keys:
             founding.follow(Folder(self.group / role).path, succession)

@@ -8,7 +8,6 @@ and no token key, and in an upgrade no row either.
 import contextlib
 import os
 import shutil
-import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -18,7 +17,8 @@ from blindpair.ledger.calls import ATTEMPT_ID_BYTES, MAX_KEY_BYTES
 from blindpair.ledger.etcd import exports
 from blindpair.ledger.etcd.exports import Export
 from blindpair.ledger.etcd.replica import rows_at
-from blindpair.net.folder import Folder, sync_folder
+from blindpair.ledger.founding import SCRATCH
+from blindpair.net.folder import Folder, scratch_folder, sync_folder
 from blindpair.ops import amendments, review
 from blindpair.ops.amendments import Amendment
 from blindpair.ops.backups import Backup
@@ -41,8 +41,8 @@ def restored(file: Path, scratch: Path, config: Config, terms: Terms) -> Iterato
     backup = Backup(file)
     held = (it for it in backup.items() if it[0].isascii() and len(it[0]) <= MAX_KEY_BYTES)
     rows = ((key, 1, bytes(ATTEMPT_ID_BYTES) + value) for key, value in held)
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        first_checkpoint(first := Path(folder, "first"), config, terms, rows, 1, backup.taken_at_s)
+    with scratch_folder(scratch / SCRATCH) as folder:
+        first_checkpoint(first := folder / "first", config, terms, rows, 1, backup.taken_at_s)
         yield first
 
 
@@ -77,7 +77,7 @@ def upgraded(folder: Path, scratch: Path, config: Config, terms: Terms) -> Itera
     given = [Export(file, earlier) for file in sorted(folder.glob(f"*{exports.SUFFIX}"))]
     found, revision = exports.vouched(given, len(earlier.replicas))
     rows, proposed_at_s = rows_at(found.writes(), revision), config.expires_at_s - review.LIFETIME_S
-    with tempfile.TemporaryDirectory(dir=scratch) as draft:
-        first = Path(draft, "first")
+    with scratch_folder(scratch / SCRATCH) as draft:
+        first = draft / "first"
         first_checkpoint(first, config, terms, rows, revision, max(0, proposed_at_s))
         yield first

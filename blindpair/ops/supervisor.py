@@ -56,7 +56,7 @@ class RoleExited(Event):
 
 
 class AwaitingUpgrade(Event):
-    """No role starts until this group has published the upgrade, or has heard of it."""
+    """No role starts until this group has accepted the upgrade, or has heard of it."""
 
     advice: str
 

@@ -19,8 +19,8 @@ from blindpair.ledger.books import Terms
 from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd.exports import SUFFIX, Export, export, vouched
-from blindpair.ledger.founding import equip_seat, ledger_in, retire_replica
-from blindpair.ledger.seat.founding import found_seat, succession_from
+from blindpair.ledger.founding import equip_seat, found_next, ledger_in
+from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import State, read_config, read_status
@@ -111,8 +111,7 @@ def _found_seats(network: Network, config: Config) -> None:
                 signer = group_signer(office, site.operator)
                 equip_seat(authority, site.folder, seats[site.operator], config, signer)
                 sites.write_settings(site.folder / sites.SETTINGS_FILE, sites.node_settings(site))
-                retire_replica(site.folder)
-                found_seat(site.folder, it)
+                found_next(site.folder, it)
     succession.save(office)
 
 

@@ -83,6 +83,7 @@ def run_here(apart: Apart, words: list[str]) -> str:
 BACKUP, EXPORT, APPLY, PROPOSE, SIGN, UPGRADE, ACCEPT, RUN, REJOIN, STATUS = commands_in(
     GUIDE, "## From", "## Grow"
 )
+GROW = commands_in(GUIDE, "## Grow", "## Retire")
 (RENEW,) = commands_in(GUIDE, "## Retire", "## On a local")
 
 
@@ -264,6 +265,7 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     step(apart, ACCEPT, (*SERVERS[:-1], *LENDERS), killed=["cedar", "gorse"])
     for group in (*SERVERS[:-1], "reeds"):
         apart.spawn(group, *RUN[:-1], apart.root / group)
+    assert not [*apart.root.glob("*/ledger/former-*"), *apart.root.glob("*/.*/")]
     assert list(apart.root.glob("cedar/ledger/replica-before-upgrade/*/member/wal/*.wal"))
 
     for person in ("ana", "ben", "cy"):
@@ -338,6 +340,8 @@ async def test_it_grows_under_load(apart: Apart, before: Before) -> None:
         async with background(arrive()):
             for group in ("sedge", "pines"):
                 so_far = len(answers)
+                apply_for_seat(apart, GROW[0], group)
+                apart.supervise(group)
                 await asyncio.to_thread(add_seat, apart, group)
                 await eventually(lambda: len(answers) > so_far + 3)  # noqa: B023
     found = await audit(apart)
@@ -348,13 +352,10 @@ async def test_it_grows_under_load(apart: Apart, before: Before) -> None:
 
 
 def add_seat(apart: Apart, group: str) -> None:
-    apply, *lines = commands_in(GUIDE, "## Grow", "## Retire")
-    apply_for_seat(apart, apply, group)
-    for words in ([word.replace("sedge", group) for word in line] for line in lines):
+    for words in ([word.replace("sedge", group) for word in line] for line in GROW[1:]):
         signers = dict.fromkeys((group, *LENDERS, "alder", "birch", "cedar"))
         for each in signers if words[1] == "sign" else ("alder",):
             run_here(apart, for_group(words, each))
-    apart.supervise(group)
     # The office dials and believes a seat only once it has heard of it, as by `status`.
     wait_until(lambda: apart.status() and asyncio.run(commits(apart, group)))
 

@@ -11,7 +11,6 @@ import contextlib
 import hashlib
 import heapq
 import os
-import tempfile
 from collections.abc import Iterator, Sequence
 from itertools import chain, combinations, groupby, islice, zip_longest
 from operator import itemgetter
@@ -24,7 +23,7 @@ from blindpair.ledger.calls import MAX_KEY_BYTES
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd import replica
 from blindpair.ledger.etcd.replica import Extent, Replica, Write, rows_at
-from blindpair.net.folder import sync_folder
+from blindpair.net.folder import scratch_folder, sync_folder
 from blindpair.protocol.amendments import lineage
 from blindpair.protocol.config import Config
 
@@ -53,10 +52,10 @@ def export(folder: Path, path: Path, config: Config, group: str, signer: Signer)
     if not members:
         raise Damaged(fault or "it holds no data")
     with (
-        tempfile.TemporaryDirectory(dir=path.parent) as scratch,
-        contextlib.closing(Replica(members[0], Path(scratch, "writes"))) as found,
+        scratch_folder(path.with_name(f".{path.name}.scratch")) as scratch,
+        contextlib.closing(Replica(members[0], scratch / "writes")) as found,
     ):
-        write(draft := Path(scratch, "draft"), config, group, signer, found.extent, found.writes())
+        write(draft := scratch / "draft", config, group, signer, found.extent, found.writes())
         draft.replace(path)
     sync_folder(path.parent)
 
