@@ -65,7 +65,7 @@ RUN
 
 ## What is left
 
-- **U-restores-1 is still open.** The office now keeps the rows that a restored ledger began with, which is the common copy that [its entry](bug-u-restores-1-a-late-salvage-drops-live-pay.md) asks for. The merge does not use it yet.
+- **U-restores-1 is narrowed, and still open:** see [its entry](bug-u-restores-1-a-late-salvage-drops-live-pay.md).
 - `office backup` still lists the ledger range by range, with a quorum for each page, and holds no block. To fetch a signed checkpoint would delete `spans.py` and half of `backup.py`, and needs seats to serve pieces to the office.
 - A restore seats the configuration in force. If three groups have lost their keys too, and not only their disks, it cannot start. It would have to seat a signed amendment that is not yet in force.
 - The reader passes over etcd's alarm for a full disk, under which 0.4.0 and 0.5.0 refused logged writes. It would apply those that are not in the database yet. It was run against etcd 3.4.23 only.

@@ -8,7 +8,8 @@ import hashlib
 import heapq
 import os
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import groupby, islice, permutations
 from operator import itemgetter
 from typing import Protocol
@@ -17,7 +18,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.ledger import codes, layout, outvoting, records
+from blindpair.ledger import codes, layout, outvoting, records, stubs
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import Sink, excess_after
 from blindpair.ledger.records import Group
@@ -65,7 +66,8 @@ class _Contents:
         # Release 0.4.0 did not note how many of the charges had been folded.
         self.values.setdefault(records.EXCESS, encode(excess_after(accounts) + accounts.charged))
         self.excess = read_audit(0, {records.EXCESS: self.values[records.EXCESS]}).excess
-        self._first_epoch = 0  # of those whose records are wanted
+        self.start: _Contents | None = None  # the rows that its ledger was restored with, if known
+        self._is_left_out: Callable[[str], bool] = lambda _: False
         self._sums_below: dict[int, tuple[int, int, int]] = {}
 
     def meets(self, other: "_Contents") -> int | None:
@@ -89,9 +91,35 @@ class _Contents:
             self._sums_below[epoch] = drawn, charged, paid
         return self._sums_below[epoch]
 
-    def leave_out_below(self, epoch: int) -> None:
-        self._first_epoch = epoch
-        self.values = {key: it for key, it in self.values.items() if not _is_below(key, epoch)}
+    def leave_out(self, is_left_out: Callable[[str], bool]) -> None:
+        self._is_left_out = is_left_out
+        self.values = {key: it for key, it in self.values.items() if not is_left_out(key)}
+
+    def began_with_totals_of(self, other: "_Contents") -> bool:
+        """Then `has_folded` tells which of the other's draws and records it has counted."""
+        return self.start is not None and self.start.folded == other.folded
+
+    def has_folded(self) -> Callable[[str], bool]:
+        """Of a key in a copy that it `began_with_totals_of`. That copy's sheets are its own too."""
+        gone = {key for key, _ in self.start.copy.items()} if self.start else set()
+        sheets = {}
+        for key, value in self.copy.items():
+            gone.discard(key)
+            if key.startswith(records.STUBS):
+                sheets[key] = value
+
+        def is_counted(key: str) -> bool:
+            with contextlib.suppress(PeerFault, ValueError):
+                token = records.TokenId.from_key(key)
+                if key.startswith(records.TOKENS) and stubs.find(
+                    sheets.get(stubs.sheet_key(token)), token
+                ):
+                    return True
+            return key.startswith(records.STUBS) or (
+                key in gone and key.startswith(records.BY_EPOCH)
+            )
+
+        return is_counted
 
     def spells_out(self, later: "_Contents") -> bool:
         """Whether this has all that the later ledger's totals stand for.
@@ -121,7 +149,7 @@ class _Contents:
 
     def tokens(self) -> Iterator[tuple[str, bytes]]:
         many = (each for each in self.copy.items() if each[0].startswith(_MANY))
-        return (each for each in many if not _is_below(each[0], self._first_epoch))
+        return (each for each in many if not self._is_left_out(each[0]))
 
 
 def _is_below(key: str, epoch: int, kinds: tuple[str, ...] = records.BY_EPOCH) -> bool:
@@ -129,13 +157,19 @@ def _is_below(key: str, epoch: int, kinds: tuple[str, ...] = records.BY_EPOCH) -
 
 
 class Restore:
-    """`members` are the codes that are known apart from the copies.
+    """`members` are the codes that are known apart from the copies. `last_start` has the rows that
+    the last restore made.
 
     `values` are all the rows but the tokens' records and stubs. Its caller may add to them.
     """
 
-    def __init__(self, copies: Sequence[Copy], members: Mapping[str, str] | None = None) -> None:
-        found = list(map(_Contents, copies))
+    def __init__(
+        self,
+        copies: Sequence[Copy],
+        members: Mapping[str, str] | None = None,
+        last_start: Copy | None = None,
+    ) -> None:
+        found = _with_their_start(list(map(_Contents, copies)), last_start)
         if not any(each.has_accounts for each in found):
             raise BadInput("none of those files holds the accounts: name the last backup too")
         self.name = hashlib.sha256(b"".join(sorted({each.name for each in found}))).digest()
@@ -194,7 +228,15 @@ class Restore:
                 unspent[epoch_of(key)] += records.decode_transfer(value).count
         unspent.subtract(self._alike[0].records)
         retired = (count for at, count in (+unspent).items() if at is not None and at < floor)
-        return accounts.excess + sum(retired)
+        # The furthest may have returned the credit of tokens that only a late copy knows as spent.
+        furthest, *others = self._alike
+        late = (
+            it
+            for it in others
+            if furthest.folded != it.folded and furthest.began_with_totals_of(it)
+        )
+        spent = {key for it in late for key, _ in it.tokens() if _is_below(key, floor)}
+        return accounts.excess + sum(retired) + len(spent)
 
     def floor(self, known: int) -> int:
         """No key that is `known` to be retired comes back."""
@@ -228,12 +270,15 @@ def _mergeable(furthest: _Contents, others: Sequence[_Contents]) -> list[_Conten
         if other.folded == furthest.folded or furthest.spells_out(other):
             found.append(other)
         elif other.has_records and other.ledger != furthest.ledger:
-            if (epoch := furthest.meets(other)) is None:
+            if (epoch := furthest.meets(other)) is not None:
+                other.leave_out(partial(_is_below, epoch=epoch))
+            elif furthest.began_with_totals_of(other):
+                other.leave_out(furthest.has_folded())
+            else:
                 raise BadInput(
                     "those files are of two ledgers that have added up different records, so their "
                     "draws and pay cannot be merged. Name the files of only one of them"
                 )
-            other.leave_out_below(epoch)
             found.append(other)
     return found
 
@@ -246,7 +291,17 @@ def _with_the_most_folded_last(ranked: list[_Contents]) -> list[_Contents]:
     for other in reversed([it for it in ahead if it.folded.drawn > furthest.folded.drawn]):
         if not furthest.spells_out(other) and furthest.meets(other) is not None:
             return [*(it for it in ranked if it is not other), other]
+    for other in reversed([it for it in ahead if it.folded != furthest.folded]):
+        if other.began_with_totals_of(furthest):
+            return [*(it for it in ranked if it is not other), other]
     return ranked
+
+
+def _with_their_start(copies: list[_Contents], rows: Copy | None) -> list[_Contents]:
+    start = _Contents(rows) if rows is not None else None
+    for each in copies:
+        each.start = start if start and each.ledger == start.ledger != b"" else None
+    return copies
 
 
 def _mend_counts(copies: Sequence[_Contents]) -> None:

@@ -197,7 +197,10 @@ async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
     grants = {records.GRANTS + each.name: each.read_bytes() for each in kept}
     sent = (copy.enclosed[_CHANGES] for copy in copies if _CHANGES in copy.enclosed)
     changes = [each for stored in sent for each in _decode_changes(stored)]
-    merged = Restore([*copies, grants, *changes], read_members(office.path))
+    last_start = None
+    with contextlib.suppress(BadInput):  # There is none before the second restore.
+        last_start = Backup(office.path / new_ledger.LAST_RESTORED_FILE)
+    merged = Restore([*copies, grants, *changes], read_members(office.path), last_start)
     file = office.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
     if not office.is_ledger_closed:
         rows = Backup(file).items() if file.exists() else ()

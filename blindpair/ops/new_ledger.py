@@ -27,6 +27,7 @@ from blindpair.protocol.config import Config
 
 FOLDER = "new-ledger"
 RESTORED_FILE = "restored"
+LAST_RESTORED_FILE = "last-restored"  # in the office's folder, for merging a late salvage
 _AMENDMENT_FILE = "amendment"
 
 

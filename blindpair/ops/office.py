@@ -164,6 +164,10 @@ class Office(Anchored):
         """Give the ledger up. No certificate is good for the next one until it has been restored,
         and a group that has left gets none again."""
         before, authority = self.bundle(), Authority(self.path)
+        if (
+            rows := self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
+        ).exists() and not before.is_ledger_closed:
+            rows.replace(self.path / new_ledger.LAST_RESTORED_FILE)
         authority.renew()
         authority.admit_client(self.path, OFFICE)
         names = {group.name for config in self._configs() for group in config.groups}
