@@ -243,10 +243,10 @@ def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -
 
 def test_a_replica_without_its_certificate_stops_no_other_role(apart: Apart) -> None:
     """As when an amendment gives a group a seat, and the group has forgotten `group accept`."""
-    judge = apart.pid("hazel/judge")
+    judge, seat = apart.pid("hazel/judge"), apart.pid("hazel/ledger")
     (apart.root / "hazel/ledger/ledger-certificate.pem").unlink()
     assert "group accept" in apart.status("hazel").problems["certificate"]
-    wait_until(lambda: "the ledger stopped" in apart.said("hazel"))
+    wait_until(lambda: apart.pid("hazel/ledger") != seat)  # It votes without one.
     time.sleep(4)  # The supervisor looks at its replica every three seconds.
     assert (apart.running["hazel"].poll(), apart.pid("hazel/judge")) == (None, judge)
     apart.accept("hazel")
