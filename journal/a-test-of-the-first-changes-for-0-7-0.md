@@ -90,3 +90,7 @@ Gateways and judges also learn volunteers' addresses, which SECURITY.md now says
 | The odds, and hosts that cannot be dialled | Stricter. The simulator has one new excuse, which applies only where a machine is closed |
 | The page's `done` | Six assertions had come to take either `done` or `cut`. Each names one again |
 | The suite's schedule, the simulator's etcd, names and arguments | Gone with their code, or unchanged in what they assert |
+| The page's sign-in | Changed with D5. It used to be tested for drawing nothing, and now draws two tokens |
+| Tests that were new since 0.6.0: two of four groups, `make quick`, the seats' disks | The first counts 39 epochs for 4, with the same bounds. The second follows a smaller budget. The seats' waits were not judged here |
+
+This test changed two checks itself, so another should judge them. The third group in `test_returns.py` is no longer cover, with every figure unchanged. And the outside check now expects cover to come first, with a planted fault for that.
