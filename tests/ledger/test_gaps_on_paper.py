@@ -22,7 +22,12 @@ from blindpair.ledger.replica.peers import Peers
 from blindpair.ledger.replica.recovery import Flaw, Report
 from blindpair.ledger.seals import Sealer
 from blindpair.ledger.store import Entry, Store
+from blindpair.protocol import amendments
+from blindpair.protocol.roster import decode_signed_roster
 from blindpair_lab.bench.books import Book
+from tests.ledger.test_vetting import Gate, charge
+from tests.support.amending import amended
+from tests.support.charges import issued, signed_roster
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
@@ -123,6 +128,19 @@ def test_a_rewound_replica_admits_no_former_member(tmp_path: Path) -> None:
         ledger.replace(2)
         assert not Membership(folder).admits(former)
         assert not Membership(rewound).admits(former), "the rewound replica admits a former one"
+
+
+@known_bug("L9", "the gate takes a former registry's token key")
+async def test_a_replaced_registry_publishes_no_token_key(tmp_path: Path) -> None:
+    with LocalLedger(tmp_path) as ledger:
+        gate, genesis = Gate(ledger), ledger.config
+        old = decode_signed_roster(signed_roster(ledger, 1, 2))
+        old = replace(old, chain=amendments.extend(None, genesis, {}))
+        successor = replace(genesis.registries[0], key=Signer.generate().public)
+        ledger.config, _ = amended(genesis, ledger.signers.values(), registries=(successor,))
+        gate.leave("first", encode(old))
+        (is_charged,) = await gate.passes(charge(issued(2)))
+        assert not is_charged, "the gate takes a former registry's token key"
 
 
 async def test_a_former_replica_cannot_answer_calls_that_are_diverted_to_it(
