@@ -10,7 +10,7 @@ An independent test read all of [the agreement](the-agreement.md), [the books](t
 | Find | Shown | Cure |
 |---|---|---|
 | **A change of seats reached the file of seats, but not the journal.** The seats dropped the leaver, and needed its vote to decide that block again. A power cut does it, with two seats away afterwards. So could a liar that passed on the change and withheld the block | On real seats: no write in 60 s, and the seats logged that a restore might be needed | The change is itself a decided block, so the agreement is given it |
-| **A vote on a change went by which seats said that they served.** Two liars tell the proposer one thing and a voter another, so every proposal fails | On the pool alone | Only proposing goes by it |
+| **A vote on a change went by which seats said that they served.** Two liars tell the proposer one thing and a voter another, so each proposal fails | On real seats, with the cure taken out: one of four changes took 54 s | Only proposing goes by it |
 | **A checkpoint that only the liars had seen certified.** A new or late seat asked for it for ever, since honest seats serve only their own | On the fetcher, with scripted sources | Each checkpoint has its turn |
 | **A change could be left out,** since one quorum's keys fit several terms. A new seat then trusted no checkpoint of the missing term, and liars can keep a later one from being signed | On the succession alone | The seats' version rises by one, and no other step is believed |
 | **Former registries could publish token keys, and raise the floor.** A roster was checked against its own configuration, however old. A pilot's only registry kept that power for ever, while it stayed a member | In the books: its own token was charged, and a true one was void | An earlier configuration's roster counts only if its registries are still those in force |
@@ -28,6 +28,7 @@ The first four are where the three parts meet, and each needs two faults *among 
 ## What held
 
 - **Power cuts.** All seats were killed at once, 48 times, under writes that each read and raised one counter. Each journal then lost all that it had not synced, while the books kept theirs. Pauses after the saving of seats, checkpoints and journals widened the gaps. In most rounds two seats stayed away, and 15 cuts came within half a second of an amendment that replaced a seat. No read was below a confirmed count, no disk was set aside, and each start had made three writes within 13 s. This was one seed, after the first cure.
+- **Liars during a change.** After the cures, ten honest seats were replaced in turn beside two liars that stayed. They told each of the authors' seven lies, and three times a new one: no votes, blocks, pieces or signatures, only the last change, and a different state for each listener. Each new seat served within 7 s.
 - **Certificates.** The books parse one before they know who signed it. 190,839 changed ones raised nothing that would escape a call.
 - **Lengths that claim billions of items** are refused before any memory is taken, by msgspec 0.23. That matters, since a lack of memory counts as one seat's fault, and is not refused. No least version is required.
 
@@ -49,7 +50,7 @@ These held by reading alone:
 
 ## Not reached
 
-- Real liars during a change of seats. Three of the first four finds were shown on one part, and not on seven processes.
+- The third and fourth finds on seven processes. They were shown on one part each.
 - How slow several members can make the books with costly calls that are within their shares.
 - Whether strangers' greetings, which share one queue, can keep members from linking.
 - Large ledgers, narrow links, restores and the upgrade.
