@@ -1,7 +1,7 @@
 # A test of the first changes for 0.7.0
 
 An independent test read the first changes after 0.6.0, supposing that any one machine, group or client runs changed code. It then went through every test that had been changed or removed. It left the new ledger's seats to another.
-It worked by reading, by ledgers without processes and by the simulator. It founded no federation.
+It worked by reading, by ledgers without processes and by the simulator. It ran one federation, for the lab's restart.
 
 ## What broke
 
@@ -10,8 +10,9 @@ It worked by reading, by ledgers without processes and by the simulator. It foun
 | Nobody | **Have a group pay twice for each question on the page.** The returns went to cover | Cover bears a key's charges first, up to its draws. The groups share what is left |
 | A volunteer | Have a registry dial the registry's own machine or private network, as it could in 0.6.0. The new guard read the address as text, so `localhost`, `127.1` or a link over IPv6 passed it: 11 of 12 tries | The address is judged once it has been resolved |
 | An office with an issuer | Stop every fold for good. A grant and a draw of 2⁶² took the totals past what can be read. Only the caller had a limit | The ledger refuses a transfer of over 2⁴⁰ |
+| Nobody | Start a stopped local network again. The lab waited for a roster with its volunteers' plain addresses, which are now veiled. `lab/test_restart.py` had been seen to fail | It compares the veils |
 
-The tests are at the end of `ledger/test_returns.py`, in `registry/test_probes_stay_outdoors.py` and in `ledger/books/test_huge_sums.py`. Each failed before its fix.
+The other tests are at the end of `ledger/test_returns.py`, in `registry/test_probes_stay_outdoors.py` and in `ledger/books/test_huge_sums.py`. Each failed before its fix.
 
 ### The returns went to cover
 
@@ -89,3 +90,7 @@ Gateways and judges also learn volunteers' addresses, which SECURITY.md now says
 | The odds, and hosts that cannot be dialled | Stricter. The simulator has one new excuse, which applies only where a machine is closed |
 | The page's `done` | Six assertions had come to take either `done` or `cut`. Each names one again |
 | The suite's schedule, the simulator's etcd, names and arguments | Gone with their code, or unchanged in what they assert |
+| The page's sign-in | Changed with D5. It used to be tested for drawing nothing, and now draws two tokens |
+| Tests that were new since 0.6.0: two of four groups, `make quick`, the seats' disks | The first counts 39 epochs for 4, with the same bounds. The second follows a smaller budget. The seats' waits were not judged here |
+
+This test changed two checks itself, so another should judge them. The third group in `test_returns.py` is no longer cover, with every figure unchanged. And the outside check now expects cover to come first, with a planted fault for that.
