@@ -25,7 +25,7 @@ from blindpair.protocol.config import PROTOCOLS, Config
 from blindpair.protocol.enrolment import decode_credential
 from blindpair.protocol.veils import veil
 from blindpair_lab.local import amending
-from blindpair_lab.local.network import Network, empty_network
+from blindpair_lab.local.network import Network, Node, empty_network
 from blindpair_lab.local.office import group_signer
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.turns import turn_to_start
