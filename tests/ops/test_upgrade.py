@@ -258,7 +258,11 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     with pytest.raises(BadInput, match="groups must sign"):
         apart.office("upgrade", apart.root / "upgrade.amendment")
     step(apart, SIGN, (*SERVERS, *LENDERS)[-7:])
-    files = ("upgrade.amendment", "alder/alder.export", *apart.root.glob("*/*.application"))
+    files = (
+        Path("upgrade.amendment"),
+        Path("alder/alder.export"),
+        *apart.root.glob("*/*.application"),
+    )
     with pytest.raises(BadInput, match="2 of the 3 old replicas must agree"):
         apart.office("upgrade", *(apart.root / each for each in files))
     upgrade_at_the_office(apart)
