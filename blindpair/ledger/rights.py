@@ -37,7 +37,6 @@ _SCANS = {
 class Caller(NamedTuple):
     holder: Holder
     name: str  # of its certificate
-    is_ledger_new: bool = False  # No registry has used it, so it can have charged nobody.
 
 
 def check_listing(caller: Caller, listing: Listing) -> None:
@@ -70,8 +69,6 @@ def check_batch(caller: Caller, parts: Sequence[Part], now_s: float) -> bool:
     if role == "ledger":  # The books let it write nothing, but in tests.
         return False
     check_size(parts)
-    if role == "office" and caller.is_ledger_new:  # It may be restoring a backup.
-        return False
     for part in parts:
         _check_part(caller, part, now_s)
     return True

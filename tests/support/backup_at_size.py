@@ -23,7 +23,7 @@ from blindpair.ledger.store import Change, Store, StoreSettings
 from blindpair.net.member import background
 from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, loaded
-from tests.support.backups import copy_of
+from tests.support.backups import copy_of, first_rows
 from tests.support.ledger import LocalLedger, held_bytes
 
 _SLICE = 500
@@ -96,11 +96,10 @@ async def _main(folder: Path, count: int) -> None:
         await ledger.serving(*ledger.everyone)
         values = await _copy_under_load(ledger, count)
         await _restart(ledger, 0, 1, 2)
-    with LocalLedger(folder / "new") as ledger:
+    with LocalLedger(folder / "new", rows=first_rows(Restore([values]))) as ledger:
         ledger.start(*ledger.everyone)
         await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
-            await Restore([values]).run(store)
             audit = await take_audit(store)
     assert audit.violations() == []
     assert [audit.payouts[each] for each in MEMBERS] == [count * LENGTH] * len(MEMBERS)
