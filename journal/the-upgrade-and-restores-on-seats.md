@@ -36,6 +36,8 @@ The first design sent the checkpoint, with a check of the books' own rows. Every
 
 A restore's rows are the office's word, as before. So an office might send a restore in place of the upgrade. A seat therefore founds a restored ledger only if its group has accepted the bundle that gave the last one up, which says so. Any other seat starts empty and copies. That one rule also serves a group that was away.
 
+At first a restore seated the configuration in force. With three groups gone for good it could then never start, and no amendment takes effect without a ledger. So if signed amendments change the seats, the first checkpoint has the latest.
+
 A restore no longer writes through a ledger. So the office's right to write anything until a registry had used the ledger is gone, with the marker that held folds off. That right would have undone the check: it also let the office fill a newly founded ledger.
 
 ## Salvages
@@ -67,6 +69,5 @@ RUN
 
 - **U-restores-1 is narrowed, and still open:** see [its entry](bug-u-restores-1-a-late-salvage-drops-live-pay.md).
 - `office backup` still lists the ledger range by range, with a quorum for each page, and holds no block. To fetch a signed checkpoint would delete `spans.py` and half of `backup.py`, and needs seats to serve pieces to the office.
-- A restore seats the configuration in force. If three groups have lost their keys too, and not only their disks, it cannot start. It would have to seat a signed amendment that is not yet in force.
 - The reader passes over etcd's alarm for a full disk, under which 0.4.0 and 0.5.0 refused logged writes. It would apply those that are not in the database yet. It was run against etcd 3.4.23 only.
 - Nothing was measured on a large ledger. Comparing five exports reads each about ten times, at the office and at every seat.

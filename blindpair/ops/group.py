@@ -156,8 +156,8 @@ class GroupFolder(Anchored):
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
         for path, content in for_members.items():
             write_atomically(path, content)
-        if bundle.ledger_chain and self.config.awaits_upgrade:
-            self._take_upgrade(bundle.ledger_chain, enclosure)
+        if bundle.ledger_chain:
+            self._take_first_config(bundle.ledger_chain, enclosure)
         self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
         for role in self.application.roles:
             self._equip(role, bundle)
@@ -310,9 +310,14 @@ class GroupFolder(Anchored):
         made = handouts.make(config, self.application.name, self.record.helpline)
         return {self.path / name: content for name, content in made.items()}
 
-    def _take_upgrade(self, chain: Chain, enclosure: Enclosure) -> None:
-        """Every group does so for itself: until it is in force, nothing runs to pass it on."""
-        config = open_chain(self.config, chain)
+    def _take_first_config(self, chain: Chain, enclosure: Enclosure) -> None:
+        """The ledger's, if it is the upgrade or gives us a seat. It takes effect only once the
+        ledger runs, so no roster could tell us of it."""
+        known, config = self.config, open_chain(self.config, chain)
+        seats = {each.key for each in config.replicas} - {each.key for each in known.replicas}
+        is_needed = known.awaits_upgrade or self.application.seat_key in seats
+        if config.version <= known.version or not is_needed:
+            return
         if "registry" in self.application.roles:
             amendments.hand_to(self.path / "registry", chain, enclosure.files)
         write_atomically(self.path / CONFIG_FILE, encode(config))

@@ -164,9 +164,8 @@ class Office(Anchored):
         """Give the ledger up. No certificate is good for the next one until it has been restored,
         and a group that has left gets none again."""
         before, authority = self.bundle(), Authority(self.path)
-        if (
-            rows := self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
-        ).exists() and not before.is_ledger_closed:
+        rows = self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
+        if rows.exists() and not before.is_ledger_closed:
             rows.replace(self.path / new_ledger.LAST_RESTORED_FILE)
         authority.renew()
         authority.admit_client(self.path, OFFICE)
@@ -178,7 +177,7 @@ class Office(Anchored):
     def open_ledger(self, token_key_floor: int) -> None:
         """From the rows that have been restored into its folder `new_ledger.FOLDER`."""
         before, newest = self.bundle(), self.keeper().progress.newest
-        chain = self._chain_in_force()
+        chain = self._chain_to_start_from()
         config = open_chain(before.genesis, chain) if chain else before.genesis
         rows = self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
         with new_ledger.restored(rows, self.path, config, self._terms()) as first:
@@ -214,9 +213,13 @@ class Office(Anchored):
     def _terms(self) -> Terms:
         return Terms(Authority(self.path).pem)
 
-    def _chain_in_force(self) -> Chain | None:
-        """None while that is the genesis."""
-        config, progress = self.config, self.keeper().progress
+    def _chain_to_start_from(self) -> Chain | None:
+        """That of the configuration in force, or None for the genesis. But without a ledger no
+        amendment takes effect, so signed ones that replace lost seats count already."""
+        progress = self.keeper().progress
+        config = (
+            self.config if progress.latest.replicas == self.config.replicas else progress.latest
+        )
         if config.awaits_upgrade:
             raise BadInput("first give the signed upgrade to `office upgrade`")
         in_force = progress.newest and progress.newest.signed.chain

@@ -23,11 +23,12 @@ from blindpair.ledger.credentials import Authority
 from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.store import ABSENT
 from blindpair.ledger.survey import serves
-from blindpair.ops import new_ledger
+from blindpair.ops import amendments, new_ledger
 from blindpair.ops.backups import Backup, writing
 from blindpair.ops.group import GroupFolder, _cover_code
 from blindpair.ops.office import Office
 from blindpair.ops.status import own_standing
+from blindpair.protocol.amendments import extend
 from tests.support.apart import GROUPS, Apart
 from tests.support.kills import despite_kills
 from tests.support.waiting import wait_until
@@ -259,6 +260,28 @@ def test_a_backup_can_be_restored_while_two_groups_are_away(apart: Apart) -> Non
     apart.stop(REPLICAS[-1])
     apart.office("grant", "alder", 1)
     assert left(apart) == 1001
+
+
+def test_a_restore_seats_the_successors_of_three_that_are_gone_for_good(apart: Apart) -> None:
+    apart.office("backup", file := apart.root / "accounts.backup")
+    apart.stop(*REPLICAS)
+    genesis = Office(apart.root / "office").config
+    amendments.hand_to(apart.root / "alder/registry", extend(None, genesis, {}), ())  # as if it ran
+    successors = {"hazel": "maple", "reeds": "nettle", "sedge": "osier"}
+    for gone, new in successors.items():
+        apart.apply(new, GROUPS[gone])
+        apart.office("admit", application := apart.root / new / f"{new}.application")
+        apart.accept(new)
+        shutil.rmtree(apart.root / gone)
+        apart.amend(f"leave={gone}", f"join={application}")
+    apart.group("alder", "salvage", salvage := apart.root / "alder.salvage")
+    apart.office("new-ledger", "--yes")
+    keepers = [successors.get(group, group) for group in KEEPERS]
+    for group in keepers:
+        apart.accept(group)
+    apart.office("restore", file, salvage)
+    start_replicas(apart, keepers)
+    assert left(apart) == 1000
 
 
 def test_a_restore_that_is_killed_at_any_write_can_be_repeated(apart: Apart) -> None:
