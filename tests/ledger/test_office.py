@@ -265,6 +265,8 @@ def test_a_backup_can_be_restored_while_two_groups_are_away(apart: Apart) -> Non
 def test_a_restore_seats_the_successors_of_three_that_are_gone_for_good(apart: Apart) -> None:
     apart.office("backup", file := apart.root / "accounts.backup")
     apart.stop(*REPLICAS)
+    for group in GROUPS:
+        apart.accept(group)
     genesis = Office(apart.root / "office").config
     amendments.hand_to(apart.root / "alder/registry", extend(None, genesis, {}), ())  # as if it ran
     successors = {"hazel": "maple", "reeds": "nettle", "sedge": "osier"}

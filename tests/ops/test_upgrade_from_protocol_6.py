@@ -151,10 +151,10 @@ class Life:
 
     def upgrade(self):
         apart, punctual = self.apart, [group for group in GROUPS if group != LATE]
-        self.run(*BACKUP)
         apart.stop(LATE, "cedar")
         self.insist("office", "grant", "birch", 7, "--reference=last", "--dir=office")
         self.accounts[0] = self.run("office", "balances", "--dir=office")
+        self.run(*BACKUP)
         apart.stop("alder")
         apart.stop(*(group for group in GROUPS if group in apart.running))
         apart.program = COMMAND
