@@ -38,6 +38,7 @@ class Ledger:
         self.mute_until_s = 0.0  # it commits, and loses half of its replies
         self.around_tickets: Callable[[], object] = lambda: None  # before and after each write
         self.token_writes = 0
+        self.changes: list[set[str]] = []  # the keys of each block
 
     def found(self, config: Config, folder: Path) -> None:
         self._holders = {NAME: OFFICE} | {each.group: each for each in holders(config)}
@@ -102,6 +103,7 @@ class Ledger:
         observe()
         applied = self._books.apply(encode(block))
         observe()
+        self.changes.append(applied.changed)
         self.token_writes += sum(key.startswith(records.TOKENS) for key in applied.changed)
         for _, complaint in applied.complaints:
             self._complain(process, complaint)
@@ -149,11 +151,14 @@ class Line:
         return reply, False
 
     async def _watch(self, watch: calls.Watch, timeout_s: float) -> Reply:
-        look = self._ledger.work_for(self._process.name, watch)
+        ledger, seen = self._ledger, len(self._ledger.changes)
+        has_changed = ledger.work_for(self._process.name, watch)() != calls.Watched(False)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                while self._ledger.is_down or look() == calls.Watched(False):  # noqa: ASYNC110
+                while ledger.is_down or not has_changed:
                     await asyncio.sleep(_WATCH_EVERY_S)
+                    has_changed |= any(map(watch.covers, ledger.changes[seen:]))
+                    seen = len(ledger.changes)
                 return calls.Watched(True)
         return calls.Watched(False)
 
