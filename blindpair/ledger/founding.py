@@ -1,7 +1,8 @@
 """What the founder of a federation, and later its operators, put in the ledger's folders."""
 
 import contextlib
-import tempfile
+import shutil
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -19,12 +20,16 @@ from blindpair.ledger.credentials import (
     consent,
     holder_in,
 )
+from blindpair.ledger.etcd import replica
+from blindpair.ledger.seat.disk import Disk, alone_in
 from blindpair.ledger.seat.founding import found_seat, succession_from
-from blindpair.ledger.succession import Succession
-from blindpair.net.folder import write_atomically
+from blindpair.ledger.succession import SEATS_FILE, Succession
+from blindpair.net.folder import read_file, scratch_folder, sync_folder, write_atomically
 from blindpair.protocol.config import Config, Replica
 
-_FORMER = "former-replica-"
+SCRATCH = ".first-checkpoint"
+_FORMER = "former-"  # then "disk-", or "replica-" for one of an earlier release
+_BEFORE_UPGRADE = "replica-before-upgrade"
 _SUPERSEDED_FILE = "superseded"
 
 
@@ -32,8 +37,8 @@ _SUPERSEDED_FILE = "superseded"
 def empty_ledger(scratch: Path, genesis: Config, terms: Terms) -> Iterator[Path]:
     """The file of its first checkpoint. That follows from the arguments alone, so each founder
     makes it for itself, and the office can put nothing in it."""
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        first_checkpoint(first := Path(folder, "first"), genesis, terms, revision=1)
+    with scratch_folder(scratch / SCRATCH) as folder:
+        first_checkpoint(first := folder / "first", genesis, terms, revision=1)
         yield first
 
 
@@ -81,6 +86,35 @@ def equip_seat(
     signature = consent(group, "ledger", key)
     Credentials(folder).install(authority.certify_replica(key, holder, signature))
     write_atomically(folder / CONFIG_FILE, encode(config))
+
+
+def give_up_ledger(folder: Path) -> None:
+    """A stopped seat's disk is kept beside the next, for a salvage. A repeat changes nothing."""
+    replica.require_stopped(folder)
+    with alone_in(folder):
+        disk, old, seats = Disk(folder).root, folder / replica.ROOT, folder / SEATS_FILE
+        if disk.exists() and seats.exists():
+            write_atomically(disk / SEATS_FILE, read_file(seats))
+        for root in filter(Path.exists, (disk, old)):
+            root.rename(folder / f"{_FORMER}{root.name}-{time.time_ns()}")
+        seats.unlink(missing_ok=True)
+        sync_folder(folder)
+
+
+def retire_replica(folder: Path) -> None:
+    """At the upgrade. Its data stays, for its operator to delete once all is well."""
+    replica.require_stopped(folder)
+    if (folder / replica.ROOT).exists():
+        (folder / replica.ROOT).rename(folder / _BEFORE_UPGRADE)
+        sync_folder(folder)
+
+
+def found_next(folder: Path, first: Path) -> None:
+    """For a seat that has no ledger. Any disk of its own is then of a founding that was killed."""
+    retire_replica(folder)
+    if not (folder / SEATS_FILE).exists():
+        shutil.rmtree(Disk(folder).root, ignore_errors=True)
+    found_seat(folder, first)
 
 
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:

@@ -16,14 +16,12 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.cover.phrases import PHRASES_FILE, read_phrases
-from blindpair.issuer.folder import forget_good_codes
 from blindpair.issuer.members import code_hash
-from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
-from blindpair.ledger.founding import empty_ledger, follow, ledger_in
-from blindpair.ledger.seat.founding import found_seat, seat_key
-from blindpair.ledger.succession import Succession
+from blindpair.ledger.database import Damaged
+from blindpair.ledger.etcd import exports, replica
+from blindpair.ledger.seat.founding import seat_key
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
@@ -31,15 +29,16 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, handouts, old_launchers, review, sites
+from blindpair.ops import amendments, founding, handouts, new_ledger, old_launchers, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
+from blindpair.ops.ledger_change import LedgerChange, export_file
 from blindpair.ops.office import Anchored
 from blindpair.ops.roles import is_running
 from blindpair.ops.sign_in import CARD_FILE
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat, rotation
-from blindpair.protocol.amendments import Chain, lineage
+from blindpair.protocol.amendments import Chain, lineage, open_chain
 from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
 from blindpair.protocol.drawing import warranted
@@ -52,10 +51,6 @@ RECORD_FILE = "group.json"
 WITHDRAWN_FOLDER = "withdrawn"
 _ACCEPTED_FILE = "accepted-bundle"
 _OF_ANOTHER = "that bundle is from another federation than this group joined"
-_OTHER_LEDGER = (
-    "the ledger in that bundle is not the empty one that its founders' seats would start with. "
-    "Do not use it, and tell the other groups"
-)
 _METERED = ("supervisor", *ROLES[1:], "ledger")
 METRICS_PORTS = {role: 7420 + at for at, role in enumerate(_METERED)}
 _REPORT_TIMEOUT_S = 10.0
@@ -89,7 +84,30 @@ class GroupFolder(Anchored):
         if is_running(folder):
             raise BadInput("stop this group's `blindpair run` first")
         key = old_launchers.renew_key(folder, self.config)
-        self.application = msgspec.structs.replace(self.application, registry_key=key)
+        return self._apply_again(registry_key=key)
+
+    def apply_for_seat(self) -> Application:
+        """A replica of an earlier release had no key to vote with."""
+        if "ledger" not in self.application.roles or not self.config.awaits_upgrade:
+            raise BadInput("only a group with a replica of 0.6.0 or earlier has one to export")
+        replica.require_stopped(self.path / "ledger")  # Its service could not read the application.
+        return self._apply_again(seat_key=seat_key(self.path / "ledger"))
+
+    def export(self) -> Path:
+        name, signer = self.application.name, Folder(self.path).signer()
+        file = export_file(self.path, name)
+        try:
+            exports.export(self.path / "ledger", file, self.config, name, signer)
+        except Damaged as error:
+            file.unlink(missing_ok=True)
+            raise BadInput(
+                f"this replica cannot be exported: {error}. Send only the application, since the "
+                "other replicas' exports may do"
+            ) from None
+        return file
+
+    def _apply_again(self, **changes: bytes) -> Application:
+        self.application = msgspec.structs.replace(self.application, **changes)
         self.record.application = self.application
         write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
         return self.application
@@ -122,17 +140,24 @@ class GroupFolder(Anchored):
         bundle, enclosure = founding.read_with_enclosure(file)
         earlier = self.bundle() if self.bundle_file.exists() else None
         self._check(bundle, earlier)
+        known = self.config if earlier else bundle.genesis
         if not (self.path / "cover" / SETTINGS_FILE).exists():  # A restore must not wait for them.
-            self.require_phrases(self.config if earlier else bundle.genesis)
+            self.require_phrases(known)
         if helpline is not None:
             self.record.helpline = helpline
-        for_members = self._handouts(self.config if earlier else bundle.genesis)
-        self._change_ledger(bundle, earlier)
+        for_members = self._handouts(known)
+        sent, is_founder = file.parent / new_ledger.FOLDER, self._is_founder(bundle.genesis)
+        change = LedgerChange(self.path, self.application, known, bundle, earlier, sent, is_founder)
+        change.carry_out()
+        if bundle.ledger_seats and _is_of_etcd(settings := self.path / "ledger" / SETTINGS_FILE):
+            sites.write_settings(settings, self._settings("ledger", known))
         if not earlier:
             write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
         for path, content in for_members.items():
             write_atomically(path, content)
+        if bundle.ledger_chain and self.config.awaits_upgrade:
+            self._take_upgrade(bundle.ledger_chain, enclosure)
         self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
         for role in self.application.roles:
             self._equip(role, bundle)
@@ -188,26 +213,16 @@ class GroupFolder(Anchored):
         raise BadInput("a group that runs a registry must propose the upgrade")
 
     def publish(self, copies: Sequence[amendments.Amendment]) -> Config:
-        """A registry that the amendment brings in starts at once: the others may need its vote.
-
-        So does every role under an upgrade, which any group publishes for itself: until it is in
-        force, nothing runs that could pass it on.
-        """
+        """A registry that the amendment brings in starts at once: the others may need its vote."""
         known = self.config
-        is_upgrade = amendments.is_upgrade(known, copies[0])
+        if amendments.is_upgrade(known, copies[0]):
+            raise BadInput("give an upgrade to the office, for `blindpair office upgrade`")
         registries = (*known.registries, *copies[0].config.registries)
-        if any(each.key == self.application.registry_key for each in registries):
-            config = amendments.publish(copies, known, self.path / "registry")
-        elif is_upgrade:
-            config, _ = amendments.ratify(copies, known)
-        else:
+        if not any(each.key == self.application.registry_key for each in registries):
             raise BadInput("only a group that runs a registry can publish an amendment")
-        if is_upgrade or "registry" not in self.duties():
+        config = amendments.publish(copies, known, self.path / "registry")
+        if "registry" not in self.duties():
             write_atomically(self.path / CONFIG_FILE, encode(config))
-        if is_upgrade:
-            self.renew_handouts()
-            for role in self.duties():
-                self.prepare(role)
         return config
 
     def follow_cover(self) -> None:
@@ -295,43 +310,12 @@ class GroupFolder(Anchored):
         made = handouts.make(config, self.application.name, self.record.helpline)
         return {self.path / name: content for name, content in made.items()}
 
-    def _change_ledger(self, bundle: Bundle, earlier: Bundle | None) -> None:
-        is_new_ledger = self._is_new_ledger(bundle, earlier)
-        if bundle.ledger_seats:
-            self._join_ledger(bundle, is_founder=is_new_ledger and not earlier)
-        if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
-            forget_good_codes(self.path / "issuer", bundle.office_key)
-
-    def _join_ledger(self, bundle: Bundle, *, is_founder: bool) -> None:
-        """Only a founder's seat starts with the books. Any other copies them from the rest."""
-        succession = Succession.decode(bundle.ledger_seats, "the bundle's list of seats")
-        first_seats = succession.first.head.seats
-        if (is_founder or first_seats.version == 1) and first_seats != Seats.of(bundle.genesis):
-            raise BadInput(_OTHER_LEDGER)
-        for role in self.application.ledger_keys:
-            is_new = ledger_in(folder := Folder(self.path / role).path) != succession.ledger
-            if role == "ledger" and is_new and is_founder and not bundle.ledger_number:
-                self._found_seat(bundle, succession.ledger)
-            follow(folder, succession)
-
-    def _found_seat(self, bundle: Bundle, ledger: bytes) -> None:
-        admission = bundle.certificates.get(f"{self.application.name}/ledger")
-        terms = Terms(admission.trusted_callers if admission else b"")
-        with empty_ledger(self.path, bundle.genesis, terms) as first:
-            if hash_of(first) != ledger:
-                raise BadInput(_OTHER_LEDGER)
-            found_seat(self.path / "ledger", first)
-
-    def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
-        """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
-        if not earlier:
-            return self._is_founder(bundle.genesis)
-        ours = Credentials(self.path / "ledger").trusted_replicas
-        theirs = bundle.certificates.get(f"{self.application.name}/ledger")
-        is_other = theirs and ours.exists() and theirs.trusted_replicas != ours.read_bytes()
-        return bundle.ledger_number > earlier.ledger_number or bool(
-            is_other and bundle.is_ledger_closed
-        )
+    def _take_upgrade(self, chain: Chain, enclosure: Enclosure) -> None:
+        """Every group does so for itself: until it is in force, nothing runs to pass it on."""
+        config = open_chain(self.config, chain)
+        if "registry" in self.application.roles:
+            amendments.hand_to(self.path / "registry", chain, enclosure.files)
+        write_atomically(self.path / CONFIG_FILE, encode(config))
 
     def _is_founder(self, genesis: Config) -> bool:
         ours = self.application
@@ -520,6 +504,10 @@ def describe(bundle: Bundle) -> Iterator[str]:
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, and honours no token key numbered below {floor}"
+
+
+def _is_of_etcd(settings: Path) -> bool:
+    return settings.exists() and "replicas" in sites.read_settings(settings, dict)
 
 
 def _cover_code(path: Path) -> str:

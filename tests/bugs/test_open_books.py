@@ -5,7 +5,7 @@ from blindpair.ledger.audit import take_audit
 from blindpair.ledger.backup import add_up
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
-from tests.support.backups import copy_of
+from tests.support.backups import copy_of, put_back
 from tests.support.charges import enter, issued, publish_keys
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger
@@ -20,7 +20,7 @@ async def test_tokens_from_a_grant_that_is_repeated_by_hand_are_not_called_unpai
         await Accounts(store).grant("alder", 5, b"june")
         await Accounts(store).draw("alder", 1, b"", 0)
     async with await ledger.empty_store() as store:
-        await Restore([backup]).run(store)
+        await put_back(store, Restore([backup]))
         await Accounts(store).grant("alder", 5, b"june")
         await enter(store, issued())
         sums = await add_up(store)

@@ -50,5 +50,5 @@ def test_a_restore_keeps_a_payout_that_only_a_lesser_copy_has_opened():
     paid, opened = map(records.payout_key, PRESENT[:2])
     furthest = {records.TOTALS: encode(records.Totals(charged=1)), paid: encode(7)}
     lesser = {records.TOTALS: encode(records.Totals()), paid: encode(0), opened: encode(0)}
-    values = Restore([furthest, lesser])._values
+    values = Restore([furthest, lesser]).values
     assert (values[paid], values[opened]) == (encode(7), encode(0))

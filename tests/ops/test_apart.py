@@ -330,15 +330,15 @@ def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apar
         apart.office("restore", copy)
 
     _replace_ledger(apart)
-    wait_until(lambda: _is_reachable(apart, "office"))
     assert not _is_reachable(apart, "alder/gateway")  # although its group has the latest bundle
     apart.office("restore", copy)
+    for group in GROUPS:
+        apart.accept(group)
+    wait_until(lambda: _is_reachable(apart, "office"))
     after = _audit(apart)
     assert (after.charged, after.payouts) == (before.charged, before.payouts)
     assert (after.violations(), _credit(after)) == ([], _credit(before))
 
-    for group in GROUPS:
-        apart.accept(group)
     wait_until(lambda: not apart.status().problems)
     assert _ask(apart, member).epoch == spent.epoch
     assert _publication(apart).token_keys == keys
