@@ -49,7 +49,7 @@ The rest was by reading alone.
 |---|---|
 | A late charge or draw, or one filed under `007` for key 7 | The ledger compares the floor, and takes one spelling of a number |
 | Learning a balance from the smaller draws, or marking a wallet by them | A member could already find it by the same refusals. A wallet keeps less only on the word of all issuers |
-| Trying every IPv4 address against a veil | The salt needs the invitation's signature. Verdicts carry such signatures, but only those of groups' own machines, which are never volunteers |
+| Trying every IPv4 address against a veil | The salt needs the invitation's signature. A verdict carries its judges', but goes only to machines that are or were enrolled |
 | A registry that names an address, a port, a summons or a copy of the folder | An address must match its veil, a port is at the registry's own address, and the others need a second registry or a majority |
 | A forwarder that swallows a dealer's first chunks, and then lets it link again | The dealer ends its deals with the link, so no chunk comes out of turn |
 | A gateway that uses an old epoch, in which a host that has moved could still be dialled | Stalls of past epochs are void |
