@@ -54,3 +54,5 @@ These held by reading alone:
 - How slow several members can make the books with costly calls that are within their shares.
 - Whether strangers' greetings, which share one queue, can keep members from linking.
 - Large ledgers, narrow links, restores and the upgrade.
+
+**Afterwards.** The same kind was in the upgrade: `token_keys_in` took any epoch from any former registries, and the upgrade begins from the latest. It now takes only an epoch of their own configuration, and `tests/registry/test_handover.py` shows that.

@@ -8,8 +8,8 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import is_signed
-from blindpair.protocol.amendments import Chain, Root, last_root
-from blindpair.protocol.config import UPGRADABLE_PROTOCOLS, Config
+from blindpair.protocol.amendments import Chain, Root, last_root, roots_of
+from blindpair.protocol.config import EPOCHS_PER_CONFIG, UPGRADABLE_PROTOCOLS, Config
 from blindpair.protocol.roster import Publication
 
 
@@ -74,6 +74,9 @@ def token_keys_in(known: Config, data: bytes) -> TokenKeys:
     version = _decode_version(bytes(signed.certificate.version))
     if version.listing_digest != digest("listing", signed.listing):
         raise PeerFault("the signatures are for another listing")
+    # The latest wins, so former registries must not date theirs after their successors'.
+    if version.epoch // EPOCHS_PER_CONFIG != len(roots_of(signed.chain)) - 1:
+        raise PeerFault("the roster's epoch belongs to another configuration")
     old = _decode_listing(signed.listing).publication
     publication = Publication(
         token_keys=old.token_keys,

@@ -95,6 +95,12 @@ async def test_the_newest_keys_go_on_and_a_liars_junk_is_logged(
     assert capsys.readouterr().err.count('"HandoverUnreadable"') == len(ALL)
 
 
+async def test_registries_cannot_claim_an_epoch_of_their_successors(stopped: Stopped) -> None:
+    beyond = stopped.registries.federation.config.epochs.stop + 1
+    await stopped.leave(stopped.old_roster(9, last := keys(4)), stopped.old_roster(beyond, keys(3)))
+    assert await stopped.first_keys(stopped.start()) == last
+
+
 async def test_a_liars_junk_alone_holds_nobody_up(stopped: Stopped) -> None:
     await stopped.leave(b"?")
     assert await stopped.first_keys(stopped.start()) == Publication()
