@@ -41,8 +41,6 @@ def _table_step(do: Action, role: Target) -> Step:
 def _table_roles(do: Action) -> list[Target]:
     """One replica must have caught up before another loses its disk, or the ledger is gone."""
     roles: list[Target] = [role for role in get_args(Target) if role != "node" or do == "starve"]
-    if do == "cheat":  # A liar stays one, and would add to the later faults of the ledger.
-        return [role for role in roles if not role.startswith("ledger")]
     if do in _COST_A_DISK:
         roles.remove("ledger")
         roles.insert(len(roles) // 2, "ledger")

@@ -33,9 +33,9 @@ GROUPS = {
     "gorse": "ledger,registry,judge",
     "hazel": "ledger,judge",
     "larch": "judge",
+    "holly": "mirror",
     "reeds": "ledger",
     "sedge": "ledger",
-    "holly": "mirror",
 }
 LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no judge, so they may invite.
 PHRASES = [f"I have rented flat {number} for years. May they evict me?" for number in range(40)]
