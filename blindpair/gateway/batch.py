@@ -175,7 +175,7 @@ class Writer:
     def take_back(self, save: Save, *, is_answered: bool) -> list[Attempt]:
         """Those of its attempts that are still to be decided."""
         if is_answered:
-            # Gates refuse a wrong clock's charges, and take its empty batches. One empty batch may
+            # Seats refuse a wrong clock's charges, and take its empty batches. One empty batch may
             # pass the tickets by chance, as when an outage ends.
             owed = chain(self.waiting, *self._under_way.values())
             has_passed = not save.uses and any(each.state is State.WRITING for each in owed)
