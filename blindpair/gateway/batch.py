@@ -27,7 +27,7 @@ _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each hav
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Save:
-    """Take these tickets to the ledger, and then call `Core.saved`, whether or not it answers."""
+    """Take these to the ledger, and call `Core.read`. Then call `Core.saved` in any case."""
 
     uses: dict[TokenId, Use]
     at_s: int  # the boundary, in Unix time

@@ -14,6 +14,8 @@ def note_end(health: Health, attempt: Attempt, seat: Seat, ended: Ended, now_s: 
     member = attempt.committee.members[seat]
     if ended.outcome is Outcome.FULL:
         attempt.members[seat].said_full = True
+    elif ended.outcome is Outcome.UNPAID and attempt.was_paid_late:
+        return
     elif ended.outcome is Outcome.DECLINED:
         health.note_decline(member, attempt.epoch, now_s)
     elif ended.outcome is Outcome.DISPUTED:

@@ -46,6 +46,8 @@ from blindpair.ledger.calls import (
 from blindpair.ledger.calls import payload as payload
 from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.room import needs_room
+from blindpair.protocol import tickets
+from blindpair.protocol.receipts import LedgerReceipt
 
 T = TypeVar("T")
 
@@ -120,6 +122,9 @@ class Store:
     async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]:
         outcome, _ = await self._batcher.submit(Part(reads=[*keys]))
         return [entry_of(row) if row else None for row in outcome.rows]
+
+    def receipt(self, entry: tickets.Entry) -> LedgerReceipt | None:
+        return self._line.receipt(entry)
 
     async def revision(self) -> int:
         """A point in history that includes every write acknowledged so far."""

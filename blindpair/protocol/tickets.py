@@ -98,7 +98,7 @@ def own_mark(credit: Credit, drawn: bytes) -> bytes:
 
 
 class Entry(Message):
-    """A used ticket. The gateway draws `nonce`, so that two gateways cannot both run one."""
+    """A used ticket. `nonce` names the gateway and the attempt, so that two cannot both run one."""
 
     ticket: Ticket
     nonce: Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]

@@ -16,6 +16,7 @@ from typing import cast
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer
 from blindpair.ledger import calls, records
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.books import Books, Terms, first_checkpoint
@@ -23,12 +24,18 @@ from blindpair.ledger.calls import Batch, Block, Call, Listing, Page, Refusal, R
 from blindpair.ledger.credentials import OFFICE, holders
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.store import span_of
-from blindpair.protocol.config import Config
+from blindpair.protocol import receipts
+from blindpair.protocol.config import Config, Replica
+from blindpair.protocol.tickets import Entry
 from blindpair_lab.simulation.loops import Process
 from blindpair_lab.simulation.wires import Wires
 
 _WATCH_EVERY_S = 0.25
 NAME = "ledger"  # Its process acts as the office.
+_SIGNERS = [Signer(digest("simulated seat", bytes([at]))) for at in range(7)]
+SEATS = tuple(
+    Replica(f"seat-{at}", f"seat-{at}:1", key=each.public) for at, each in enumerate(_SIGNERS)
+)
 
 
 class Ledger:
@@ -118,6 +125,14 @@ class Line:
     def __init__(self, ledger: Ledger, *_settings: object) -> None:
         self._ledger, self._process = ledger, cast(Process, asyncio.get_running_loop())
         self.name = _certificate_name(self._process.name)
+        self._trees: dict[bytes, receipts.Tree] = {}  # by each stamp's work
+
+    def receipt(self, entry: Entry) -> receipts.LedgerReceipt | None:
+        if not (tree := self._trees.get(receipts.stamp(entry, 0).work)):
+            return None
+        said, seats = bytes(32), _SIGNERS[: receipts.quorum(len(_SIGNERS))]
+        signatures = {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
+        return tree.receipt(entry, said, signatures)
 
     async def close(self) -> None:
         pass
@@ -146,6 +161,9 @@ class Line:
             raise Unavailable("the ledger has no quorum")
         if isinstance(reply := first.result(), Refusal):
             raise reply.error()
+        if isinstance(reply, calls.Outcomes) and reply.stamps:
+            tree = receipts.Tree(reply.stamps, self.name.encode())
+            self._trees |= {each.work: tree for each in reply.stamps}
         return reply, False
 
     async def _watch(self, watch: calls.Watch, timeout_s: float) -> Reply:

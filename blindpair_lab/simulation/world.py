@@ -221,7 +221,7 @@ class World:
                 groups.append(self._found_group(name, site))
         model = catalogue.load(MODEL)
         rules = with_model(Rules("", bytes(32), epoch_s=self.schedule.epoch_s), model)
-        config = Config("simulation", tuple(registries), tuple(groups), rules)
+        config = Config("simulation", tuple(registries), tuple(groups), rules, ledger.SEATS)
         (self._folder / "config").write_bytes(encode(config))
         return config
 

@@ -66,7 +66,6 @@ NOT_FUZZED = {
     ),
     "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
     "is asked for only after an amendment": ("ledger.calls.Versions",),
-    "is sent to no member yet": ("protocol.receipts.LedgerReceipt",),
     FOR_SEATS: (
         *(f"ledger.agreement.messages.{each}" for each in ("Certificate", "Packet", "Progress")),
         *(f"ledger.agreement.messages.{each}" for each in ("Proposal", "Status", "Vote")),

@@ -80,6 +80,7 @@ from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
 from blindpair_lab.local.processes import die_with
 from tests.support import census
+from tests.support.asking import paid_run
 from tests.support.changed_calls import in_a_block
 from tests.support.forgery import Forger, Turncoat, type_of
 from tests.support.network import COMMAND, LocalNetwork
@@ -491,11 +492,17 @@ class Fuzzer:
             for seat, link in links.items():
                 forger.take_as_example(question.part(seat))
                 with contextlib.suppress(Unavailable):
-                    link.post(encode(dispatch.Run(question.part(seat))))
+                    link.post(encode(self._run_of(question, seat)))
                     self._tell(link, dispatch.Run | dispatch.Dispute)
                     self._tell(link, dispatch.FromGateway)
             await asyncio.gather(*meddle())
             await asyncio.sleep(0.1)
+
+    def _run_of(self, question: Question, seat: Seat) -> dispatch.Run:
+        seats, gateway = [it.signer for it in self._of("ledger")], self._of("gateway")[-1].signer
+        run = paid_run(question.part(seat), gateway.public, signers=seats)
+        self._forger.take_as_example(run.receipt)
+        return run
 
     def _question(self, *, is_sound: bool) -> tuple[Question, dict[Seat, Link]]:
         adverts = [self._adverts.get(key, (None, bytes(8))) for key in self._committee.members]
@@ -777,7 +784,7 @@ class Fuzzer:
             for seat, link in links.items():
                 with contextlib.suppress(Unavailable):
                     if not seat.is_host:
-                        link.post(encode(dispatch.Run(question.part(seat))))
+                        link.post(encode(self._run_of(question, seat)))
             await asyncio.sleep(1)
 
         async with self._impostor(host, answer):
