@@ -112,6 +112,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [The books](the-books.md): the ledger's rules as a function of blocks.
 - [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
+- [Working on trust](working-on-trust.md): a committee starts before the write, and its output waits for the ledger's receipt.
 - [The switch](the-switch.md): the product on seven seats, the tests that went with etcd, and what is left.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
@@ -170,7 +171,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 87 | 2 | 1 | 6 |
 | New | 132 | 110 | 4 | 4 | 14 |
-| Of 0.5.0 | 237 | 179 | 4 | 2 | 52 |
+| Of 0.5.0 | 237 | 180 | 4 | 1 | 52 |
 
 ### Wrong answers, and who can read
 
@@ -316,7 +317,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
 - [N-parts-2](bug-n-parts-2-committees-outlive-their-epoch.md): a late part, or a second try, finds its committees' epoch forgotten. Fixed.
-- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** *Unfixable:* a write of 2 s or more. *Not reached:* shorter ones.
+- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** No write holds a start up. *Not reached:* a slow reading.
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
@@ -467,7 +468,7 @@ The decisions, reviews and runs that go with them:
 - [K-7](bug-k-7-three-bad-disks-of-five.md): with five seats, three bad disks can lose a confirmed write without warning, if one was rewound only a little. **Partly fixed.** *Unfixable:* three rewound disks of seven, with no witness.
 - [K-8](bug-k-8-a-restore-dropped-what-survived.md): a restore lost the grants, draws and pay since the backup, though they lay on old replicas' disks. Fixed.
 - [K-9](bug-k-9-the-newest-key-was-lost.md): a restore lost the newest key's tokens if most registries lost their disks too. Fixed.
-- [K-10](bug-k-10-a-committee-without-a-ticket.md): a lying gateway can run a committee and write no ticket, so that it goes unpaid. **Open.** *Tried and failed.*
+- [K-10](bug-k-10-a-committee-without-a-ticket.md): a lying gateway can run a committee and write no ticket, so that it goes unpaid. Fixed.
 - [K-11](bug-k-11-an-upgrade-cuts-an-answer.md): a paid answer that the upgrade from 0.4.0 cuts short is lost. Fixed.
 - [K-12](bug-k-12-a-relay-with-a-gateway.md): a relay that colludes with a gateway knows who holds which token. **Open.** *Not reached.*
 - [K-13](bug-k-13-two-read-a-question.md): two colluders in one committee read its question, at the odds in SECURITY. **Open.** *Not reached.*

@@ -11,8 +11,6 @@ up is a cancellation. A gateway can bring either about at will, so neither can b
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Ended, Outcome, Paid, Run, Tokens
 from blindpair.protocol.envelopes import Manifest, Part
@@ -74,9 +72,6 @@ class Trust:
     def holds_back(self, gateway: Channel, message: Tokens | Ended) -> bool:
         """If so, it leaves with the receipt, or never."""
         if awaited := self._awaited.get(gateway, {}).get(message.manifest):
-            # Whoever seemed silent may only have been waiting for its own receipt.
-            if isinstance(message, Ended) and message.outcome is Outcome.SILENT:
-                message = replace(message, outcome=Outcome.UNPAID, suspect=None)
             awaited.held.append(message)
         return awaited is not None
 

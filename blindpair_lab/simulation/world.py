@@ -34,7 +34,7 @@ from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
-from blindpair_lab.local.taps import noting_deals
+from blindpair_lab.local.taps import noting_deals, watch_receipts
 from blindpair_lab.local.waits import watch_waits
 from blindpair_lab.simulation import ledger, routers, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
@@ -73,6 +73,7 @@ class Machine:
     corruptions: list[Corruption] = field(default_factory=list)
     forgeries: list[Corruption] = field(default_factory=list)
     dealings: list[tuple[float, str]] = field(default_factory=list)
+    receipts: list[tuple[float, str]] = field(default_factory=list)
     stopped_at_s: float | None = None  # for good
 
 
@@ -188,7 +189,11 @@ class World:
         def note_wait(*times_s: float) -> None:
             self.waits.append(Wait(self.scheduler.current.name, *times_s))
 
+        def note_receipt(manifest: bytes) -> None:
+            self.machines[self.scheduler.current.name].receipts.append((self.now_s, manifest.hex()))
+
         watch_waits(note_wait)
+        watch_receipts(note_receipt)
         choose = Shortlist.choose
         seams.substitute(Shortlist, choose=note_choice)
         seams.replace_chance(self.schedule.seed)

@@ -96,7 +96,8 @@ def test_the_others_are_told_if_a_member_is_lost_during_the_write():
 
 
 @pytest.mark.parametrize(("write_s", "is_blamed"), [(0.25, True), (9, False)])
-def test_a_member_may_plead_the_receipt_only_if_it_was_late(write_s, is_blamed):
+@pytest.mark.parametrize("outcome", [Outcome.UNPAID, Outcome.SILENT, Outcome.ABANDONED])
+def test_an_ending_is_excused_only_if_the_receipt_was_late(write_s, is_blamed, outcome):
     world = Slow()
     world.ask()
     world.run_until(lambda: world.unwritten)
@@ -104,6 +105,6 @@ def test_a_member_may_plead_the_receipt_only_if_it_was_late(write_s, is_blamed):
     world.write()
     [attempt] = world.core.attempts.values()
     member = world.volunteers[attempt.committee.hosts[0]]
-    world.tell(world.core, member, Ended(attempt.manifest, Outcome.UNPAID))
+    world.tell(world.core, member, Ended(attempt.manifest, outcome))
     assert attempt.ending is Ending.MEMBER_QUIT
     assert bool(world.core.health._circuits) is is_blamed

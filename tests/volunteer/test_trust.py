@@ -130,12 +130,12 @@ def test_an_entry_runs_once_though_a_gateway_finds_two_attempts_with_one_nonce(r
 
 def test_a_gateway_in_debt_gets_paid_work_only_and_another_keeps_its_trust(rig):
     run_into_debt(rig)
-    asking = on_trust(rig)
+    asking = on_trust(rig, length=32)
     rig.wait(0.25)
     assert at_work(rig) == [0] * 4
     pay(rig, asking)
     rig.until(asking.is_answered)
-    on_trust(rig, gateway=1)
+    on_trust(rig, length=32, gateway=1)
     rig.wait(0.25)
     assert at_work(rig) == [1] * 4
 
@@ -170,6 +170,6 @@ def test_a_member_that_waits_for_its_receipt_is_not_blamed(rig, wary, after_s):
     pay(rig, asking)
     rig.wait(20)
     assert asking.is_answered() or after_s > 4
-    said = {each.outcome for each in asking.ended.values()}
-    assert said <= {Outcome.FINISHED, Outcome.UNPAID, Outcome.ABANDONED}
+    said = {each.outcome for each in asking.ended.values()}  # The gateway excuses these.
+    assert said <= {Outcome.FINISHED, Outcome.UNPAID, Outcome.ABANDONED, Outcome.SILENT}
     assert blames_nobody(rig)
