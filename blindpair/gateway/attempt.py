@@ -216,7 +216,7 @@ class Attempt:
 
     @property
     def was_paid_late(self) -> bool:
-        """Only then can a member have given up on its receipt, or on one that waited for its own."""
+        """Only then can a member have given up on its receipt, or on one that awaited its own."""
         return self.started_at_s - self.sent_at_s > _PROMPT_RECEIPT_S
 
     @property

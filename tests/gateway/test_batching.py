@@ -184,7 +184,7 @@ def with_a_slow_ledger(write_s: float, is_read_at_once: bool = False) -> Rehears
         if is_read_at_once:
             world.read(core, batch)
 
-    world._save = begin
+    world._save = begin  # type: ignore[method-assign]
     for step in range(200):
         if step % 5 == 0 and step < 150:
             world.ask(16)

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Mapping
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -13,7 +14,7 @@ from blindpair.protocol import receipts
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Replica, Role
 from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Run, Tokens
-from blindpair.protocol.envelopes import Seat, Terms, open_tokens, seal_question
+from blindpair.protocol.envelopes import Part, Seat, Terms, open_tokens, seal_question
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import Entry, Ticket
 
@@ -34,7 +35,7 @@ def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
     return tree.receipt(entry, bytes(32), signatures)
 
 
-def paid_run(part, gateway, **receipt):
+def paid_run(part: Part, gateway: bytes, **receipt: Any) -> Run:
     terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id())
     length = receipt.pop("length", terms.job.answer_length)
     return Run(part, receipt_for(terms.committee.members, length, nonce, **receipt))

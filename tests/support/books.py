@@ -57,6 +57,9 @@ class Member:
             raise reply.error()
         return reply, False
 
+    def receipt(self, entry: object) -> None:
+        """No seat signs here."""
+
     async def close(self) -> None:
         pass
 
