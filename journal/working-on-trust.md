@@ -27,7 +27,7 @@ All of it is in `volunteer/trust.py`.
 
 ## Wrong guesses
 
-- **The receipt as the books first made it let one gateway fail another's answers.** It named a committee and a length. A gateway that was once shown a token can read its record, and a reading gets a receipt too. It could then use the entry up at the committee, with a question of its own, before the honest gateway's receipt came. An entry's nonce is now a hash of its gateway and manifest, and the member checks that. Eight bytes leave a liar collisions among its own attempts, so members still remember each entry.
+- **The receipt as the books first made it let one gateway fail another's answers.** It named a committee and a length. A gateway that was once shown a token can read its record, and a reading gets a receipt too. It could then use the entry up at the committee, with a question of its own, before the honest gateway's receipt came. An entry's nonce is now a hash of its gateway, its manifest and a salt, and the member checks that. Eight bytes leave a liar collisions among its own attempts, so members still remember each entry.
 - **A receipt's age was to go by the member's clock.** But volunteers' clocks need agree with nobody's, and one that was three minutes out would have refused all work. It goes by the start of the newest roster. A member forgets its entries when it restarts, so a gateway that has found a collision can use it then.
 - **Members were to excuse each other,** by calling any silence before their receipt `UNPAID`. But one that starts late finds its colleagues gone, and reports that after its receipt. Only the gateway knows that it was late.
 - **The first test of the debt expected nine cancelled starts in a row to end the trust.** The ninth was not trusted, so it added nothing, and the debt fell below 8 s at once. Trust comes back a request at a time.

@@ -87,6 +87,7 @@ class Attempt:
         submit: Submit,
         token: TokenId,
         use: Use,
+        salt: bytes,
         members: list[Volunteer],
         now_s: float,
     ) -> None:
@@ -101,6 +102,7 @@ class Attempt:
         self.number = submit.ticket.number
         self.token = token
         self.use = use
+        self.salt = salt  # of its entry's nonce
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
 

@@ -288,7 +288,8 @@ class Core:
             return self._refusal(token)
         if (earlier := self._latest.get(holder)) and earlier.is_underpaid_by(submit.ticket):
             return self._refusal(Reason.MALFORMED)
-        nonce = nonce_for(self._signer.public, _manifest_of(submit))
+        salt = self._random.randbytes(tickets.NONCE_BYTES)
+        nonce = nonce_for(self._signer.public, _manifest_of(submit), salt)
         use = Use(submit.token, holder, Entry(submit.ticket, nonce))
         likely = self._records.refusal(token, use, self._next_boundary_s)
         likely = likely or self._refusal_by_full_ledger(submit.ticket.number, now_s)
@@ -308,7 +309,7 @@ class Core:
             return members
         if not all(map(Volunteer.honours, members, terms.nonces)):
             return self._refusal(Reason.STALE)
-        attempt = Attempt(submit, token, use, members, now_s)
+        attempt = Attempt(submit, token, use, salt, members, now_s)
         if not likely:
             self._seat(attempt)
         self._enqueue(attempt)
@@ -553,6 +554,7 @@ class Core:
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
             return
         self.queue.count_start()
+        receipt = replace(receipt, salt=attempt.salt)
         if attempt.is_sent:
             self._effects += (Send(key, Paid(attempt.manifest, receipt)) for key in attempt.seats)
         else:

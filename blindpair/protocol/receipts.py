@@ -43,6 +43,7 @@ class LedgerReceipt(Message):
     path: Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
     said: Bytes32  # the hash of all else that the seats signed with the root
     signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
+    salt: Annotated[bytes, Meta(max_length=NONCE_BYTES)] = b""  # of the nonce. The gateway adds it.
 
 
 def quorum(seats: int) -> int:
@@ -55,10 +56,10 @@ def stamp(entry: Entry, saved_at_s: int) -> Stamp:
     return Stamp(_work(_name(entry), entry.nonce, ticket.members, ticket.length), saved_at_s)
 
 
-def nonce_for(gateway: bytes, manifest: bytes) -> bytes:
+def nonce_for(gateway: bytes, manifest: bytes, salt: bytes) -> bytes:
     """It ties an entry to one attempt. Any gateway that knows a token can get the receipt for its
     last entry, and could otherwise use that up before the gateway that wrote it."""
-    return digest("entry nonce", gateway, manifest)[:NONCE_BYTES]
+    return digest("entry nonce", gateway, manifest, salt)[:NONCE_BYTES]
 
 
 class Tree:

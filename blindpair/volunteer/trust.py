@@ -119,7 +119,7 @@ class Trust:
     def _use(self, receipt: LedgerReceipt, gateway: Channel, manifest: Manifest) -> bool:
         """True at most once for an entry. Around an amendment, the former seats count too."""
         terms, rosters = manifest.terms, self._directory.rosters.values()
-        is_ours = receipt.nonce == nonce_for(gateway.key, manifest.id())
+        is_ours = receipt.nonce == nonce_for(gateway.key, manifest.id(), receipt.salt)
         is_enough = receipt.length >= terms.job.answer_length
         if receipt.entry in self._used or not (is_ours and is_enough and rosters):
             return False

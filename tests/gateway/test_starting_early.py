@@ -45,7 +45,8 @@ def test_the_receipt_follows_the_envelopes_and_is_for_this_gateway_and_attempt()
     world.finish()
     assert person.is_answered
     [entry] = record_of(world).entries
-    assert entry.nonce == nonce_for(world.gateways[0].key, person.attempts[0].manifest)
+    salt = world.sent[-1][1].message.receipt.salt
+    assert entry.nonce == nonce_for(world.gateways[0].key, person.attempts[0].manifest, salt)
 
 
 @pytest.mark.parametrize("number", [0, 3, 4, 5], ids=["spent", "used", "not open", "not next"])

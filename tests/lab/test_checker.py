@@ -570,6 +570,18 @@ def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
     assert is_allowed or key in {each.subject for each in found}
 
 
+@pytest.mark.parametrize(
+    ("lie", "is_allowed"),
+    [(Corruption(5, "m0"), True), (Corruption(7, "m0"), False), (Corruption(5, "m1"), False)],
+)
+def test_two_hosts_that_both_call_a_check_failed_may_hold_two_dealers(lie, is_allowed) -> None:
+    rests = rest(6, "xbcd")
+    partner = replace(ACCUSER, name="b", keys=frozenset("b"), corruptions=[lie], rests=rests)
+    volunteers = among(replace(ACCUSER, rests=rests), partner, resting("c", rests))
+    found = check(replace(clean(), volunteers=volunteers))
+    assert ("c" not in {each.subject for each in found}) == is_allowed
+
+
 @pytest.mark.parametrize(("victim", "at"), [("c", 10.0), ("c", 26.0), ("e", 10.0)])
 def test_no_fault_excuses_a_rest_that_outlasts_the_verdict(victim: str, at: float) -> None:
     volunteers = among(JUDGED, resting("b", rest(6, "bxcd")))

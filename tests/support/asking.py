@@ -36,7 +36,7 @@ def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
 
 
 def paid_run(part: Part, gateway: bytes, **receipt: Any) -> Run:
-    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id())
+    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), b"")
     length = receipt.pop("length", terms.job.answer_length)
     return Run(part, receipt_for(terms.committee.members, length, nonce, **receipt))
 
