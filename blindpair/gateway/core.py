@@ -32,7 +32,7 @@ from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import check_job
-from blindpair.protocol import polls
+from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
