@@ -20,7 +20,6 @@ from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.records import Group, Transfer
-from blindpair.ledger.restoring import Restore
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.seat.disk import Disk
 from blindpair.ledger.seat.disk import Part as Kept
@@ -157,22 +156,15 @@ def test_the_office_only_grants(steps: dict[str, tuple[object, object]], may: bo
     assert is_allowed("office", step(steps)) == may
 
 
-async def test_the_office_restores_only_into_a_ledger_that_no_registry_has_used(
+async def test_the_office_only_grants_even_in_a_ledger_that_no_registry_has_used(
     unshared: LocalLedger,
 ) -> None:
-    async with (
-        Store(unshared.settings_of("office")) as office,
-        Store(unshared.settings_of("registry")) as registry,
-    ):
-        copy = {records.TOTALS: encode(records.Totals()), records.payout_key(bytes(32)): encode(9)}
-        await Restore([copy]).run(office)
-        await registry.put(f"{layout.STATEMENTS}registry:1", b"")
-        await unshared.serving(*unshared.everyone)
+    async with Store(unshared.settings_of("office")) as office:
         with pytest.raises(Unavailable):
-            await office.put(records.payout_key(bytes(32)), encode(0))
+            await office.put(records.payout_key(bytes(32)), encode(9))
         await Accounts(office).grant("alder", 5, b"june")
         await Codes(office).put({"ab": "alder"})
-        assert (await take_audit(office)).payouts == {bytes(32): 9}
+        assert (await take_audit(office)).payouts == {}
 
 
 def test_a_small_call_cannot_ask_for_a_huge_reply() -> None:

@@ -8,13 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.base.codec import encode
 from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.books import books
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.net.links import split_address
 from blindpair.protocol.tickets import OPENS_AFTER_S, Members
@@ -91,15 +89,6 @@ async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -
     async with office_behind(ledger, 10) as office:
         await office.revision()
         await copy_of(office)
-
-
-async def test_an_office_on_a_slow_line_can_restore_a_full_page(ledger: LocalLedger) -> None:
-    """It takes two seconds at 1 Mbit/s."""
-    key, page = f"{layout.NOTICES}{0:064}/0", os.urandom(layout.PAGE_BYTES)
-    async with office_behind(ledger, 1) as office:
-        await Restore([{records.TOTALS: encode(records.Totals()), key: page}]).run(office)
-    async with Store(ledger.settings) as store:
-        assert (await backup.read(store, layout.NOTICES)) == {key: page}
 
 
 @pytest.mark.parametrize("prefix", [layout.NOTICES, layout.UPHELD, records.TOKENS])
