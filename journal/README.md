@@ -113,6 +113,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The books](the-books.md): the ledger's rules as a function of blocks.
 - [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
 - [Working on trust](working-on-trust.md): a committee starts before the write, and its output waits for the ledger's receipt.
+- [Pay by the hosts' counts](pay-by-the-hosts-counts.md): a design for K-4, not yet built.
 - [The switch](the-switch.md): the product on seven seats, the tests that went with etcd, and what is left.
 - [The upgrade and restores on seats](the-upgrade-and-restores-on-seats.md): reading etcd's folders without etcd, and what a seat checks before it founds a ledger.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
