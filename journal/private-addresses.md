@@ -73,3 +73,7 @@ We read a published checklist of the requirements of RFC 4787 and RFC 5382, and 
 | Must keep an idle connection for two hours (REQ-5). The list sets no time for a port that has none | Keeps one link alive on each hole |
 | Must send a packet for its own address back in (REQ-8) | Does not count on it between two punchable machines. It does if one of the two is open |
 | With several addresses, only should keep a machine on one (4787, REQ-2) | Lists a machine as punchable only if both holes, and two registries, show the same |
+
+## A find of the first whole run
+
+`test_a_laptop_that_wakes_at_another_address_is_listed_there[OPEN]` failed once, and the fault was the product's. A registry's dial to the laptop's old address took 5 s to fail. Meanwhile a punch worked, and a listing named the laptop by its holes. Then the dial to its new address worked, and every registry forgot the holes. So nobody could be told the address behind the veil until the next listing. A registry now keeps them. The test is unchanged, and a new one forces that order.

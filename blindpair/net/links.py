@@ -188,6 +188,7 @@ class Link:
                 pause.set_result(pause_s)
             except Exception as error:
                 pause.set_exception(error)
+                pause.exception()  # Or asyncio logs it, if our caller is cancelled just now.
             self._wake()
 
         self._max_bytes = max_bytes

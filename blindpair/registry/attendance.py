@@ -57,6 +57,7 @@ class Presence:
     sealing_keys: tuple[bytes, ...] = ()  # all that it holds, once it has told us
     mapped: str = ""  # where we have dialled it, if not at the address that it enrolled
     outside: str = ""  # its address at its router, if that can be punched through
+    holes: str = ""  # the same, kept once it can be dialled too, since a roster may still list it
     source: str = ""  # the IP address that its link comes from
     home: str = ""  # the same, when we last dialled it
     summoned_at_s: dict[bytes, float] = field(default_factory=dict)  # lately, by each host
@@ -70,7 +71,8 @@ class Presence:
         Our failure to dial the one that it enrolled counts only once it has left that place.
         """
         has_left = self.mapped or (not self.reachable and self.home not in ("", self.source))
-        known = self.mapped, self.outside, "" if has_left else self.enrolment.machine.address
+        enrolled = "" if has_left else self.enrolment.machine.address
+        known = self.mapped, self.outside, self.holes, enrolled
         invitation = self.enrolment.invitation
         return next((each for each in known if stands_for(listed, invitation, each)), "")
 

@@ -128,6 +128,8 @@ class Prober:
         self._presence.reachable = bool(door)
         if door:
             self._presence.home = self._presence.source
+        else:
+            self._presence.holes = self._punched
         self._presence.mapped = "" if door == self._machine.address else door
         self._presence.outside = "" if door else self._punched
         self._tell()

@@ -22,9 +22,10 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.heartbeat import Found
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.routes import Reach, outside_address
-from blindpair.protocol.veils import Unveiled
+from blindpair.protocol.veils import Unveiled, veil
 from blindpair.registry import locating
 from blindpair.registry.attendance import Attendance, Presence
+from blindpair.registry.probing import Prober, Turnstile
 from blindpair.volunteer import port_mapping, whereabouts
 from blindpair.volunteer.channels import PARTNERS, Channel, Peer
 from blindpair.volunteer.node import Node, Settings
@@ -34,6 +35,7 @@ from tests.support.federation import Federation, operator_of
 from tests.support.homes import PORT, inside, needs_root, own_internet
 from tests.support.ledger import LocalLedger
 from tests.support.registries import Registries
+from tests.support.waiting import eventually
 
 pytestmark = needs_root
 
@@ -294,6 +296,24 @@ def test_a_volunteer_has_moved_once_its_listed_address_leads_nowhere(
     attendance = Attendance(directory, 0.0)
     attendance.presences[machine.key] = Presence(federation.enrolment(machine), 0.0, **found)
     assert attendance.has_moved(directory.newest, machine.key) is has_moved
+
+
+async def test_holes_are_still_told_once_a_slow_dial_has_found_a_door(monkeypatch) -> None:
+    """A listing may have been drawn between the two, and it stays in force."""
+    federation = Federation()
+    machine = federation.add(Role.VOLUNTEER, operator_of(0), address=f"{MACHINE_ADDRESS}:{PORT}")
+    presence = Presence(federation.enrolment(machine), 0.0, None)
+    prober = Prober(Mock(), Turnstile(), Mock(far_end=("a", 1)), presence)
+
+    async def find_door() -> str:
+        await eventually(lambda: presence.outside)
+        return "a:5"
+
+    monkeypatch.setattr(prober, "_find_door", find_door)
+    monkeypatch.setattr(prober, "_punch_all", AsyncMock(return_value="a:1+2"))
+    await prober._probe()
+    assert (presence.reachable, presence.outside) == (True, "")
+    assert presence.address_for("0:" + veil(presence.enrolment.invitation, "a:1+2")) == "a:1+2"
 
 
 async def test_a_restarted_volunteer_is_told_its_class_at_once(street: Street) -> None:
