@@ -36,6 +36,7 @@ All of etcd's faults passed at the first try. What failed was found by reading, 
 | *Independent:* liars could show a checkpoint that only they knew to be certified, and withhold it | Each checkpoint has its turn |
 | *Independent:* a hundred requests for one reply of 8 MB took 810 MB | Replies that wait count against their guest |
 | *Independent:* a liar could leave one change out of those that it passed on, since one quorum fits two terms | The seats' version rises by one each time |
+| *Independent:* a link that was dropped for a newer one kept its frame while it waited to pay, so one gateway took 1.9 GB | Its task ends with it |
 | *Independent:* the office could make up any number of holders, each with a share | All that are no members have one share |
 
 We guessed that three bad disks would stop it. Three *empty* ones do not, since four whole disks are enough to catch up with. It stops, and each seat's log names all seven states, if three are full, if a fourth is away too, or if a caller or a seat's books know of a block that all others have lost. With three rewound disks and no witness it goes on, and stops for good when a holder returns (K-7).
@@ -46,12 +47,12 @@ We guessed that three bad disks would stop it. Three *empty* ones do not, since 
 
 | Trial | Outcome |
 |---|---|
-| Each pair of five disk faults, while the others run and after a total stop | 30 of 30. It served again within 4.3 s, and was whole within 8 s |
+| Each pair of five disk faults, while the others run and after a total stop | 30 of 30, before the cures above and after. It served again within 6.5 s, and was whole within 12 s |
 | Three bad disks and a seat away; three full disks; rot in all seven books | It stopped and named them, twice, and repaired all seven |
-| The nine kinds of kill, pause, cut and wipe, in turn | Passed |
-| The storm | 150 rounds of 150 |
-| Two liars that forge, forget, replay, equivocate, flood, dawdle or whisper; and beside paused pairs | 8 of 8, with no fork and no disk set aside |
-| Seats replaced one by one under load, alive or dead | Passed for two |
+| The nine kinds of kill, pause, cut and wipe, in turn | Passed, before the cures. The suite has five of them |
+| The storm | 200 rounds of 200. The first 40 ran before most of the cures, and none after the last two |
+| Two liars that forge, forget, replay, equivocate, flood, dawdle or whisper; and beside paused pairs | 8 of 8, twice, with no fork and no disk set aside. With all on three crowded cores, two that flooded held one batch for 3.5 s |
+| Seats replaced one by one under load, alive or dead | Six, and then a total stop. The slowest batch took 1.0 s |
 
 Two things differ. A seat has no join, so "a join dies" kills it at its first fetched block or its first sync. And "a bit of the log" falls in the journal's last records, half of the time in SQLite's own log, where it only rewinds the seat.
 
@@ -72,10 +73,11 @@ By `tests/support/seat_speed.py`, on eight cores of a virtual AMD EPYC that othe
 | All seven, idle | 0.02 cores |
 | 1,000 real tokens a second, from two gateways, for 21 s | median 0.40 s, slowest 0.61 s; 2.3 ms a charge in all seven |
 | 1,000 unchecked tokens a second for ten minutes, on four crowded cores | none refused; median 0.94 s, **slowest 2.87 s** |
+| The same for four minutes, on eight less crowded cores | median 0.37 s, slowest 0.90 s |
 | 2 GiB, or 3.1 million records: the first start; all killed and started | 57 s; 1.5 s |
-| The same: a wiped seat refilled, under load | 70 s; the slowest batch 0.21 s |
+| 2 GiB: a wiped seat refilled, under load | 70 s; the slowest batch 0.21 s |
 
-The slowest batch of the long run is over the goal of 2 s. All seven write their checkpoints at the same moment, which four cores cannot hide, but we did not show that this was the cause. No checkpoint of 2 GiB was written under load.
+The slowest batch of the ten minutes is over the goal of 2 s. All seven write their checkpoints at the same moment, which four cores cannot hide, but we did not show that this was the cause. No checkpoint of 2 GiB was written under load.
 
 A block costs each seat about 20 ms of processor time on a crowded machine, however small it is, for some 29 statuses. That is the next thing to make cheaper.
 
