@@ -6,6 +6,7 @@ repeated after a kill, since the bundle counts as accepted only afterwards.
 """
 
 import contextlib
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -95,6 +96,7 @@ class LedgerChange:
     def _join(self, succession: Succession, first: Config) -> None:
         """Only a founder's seat starts with the books. Any other copies them from the rest."""
         seat = self.group / "ledger"
+        shutil.rmtree(self.group / founding.SCRATCH, ignore_errors=True)  # of a run that was killed
         if "ledger" in self.ours.roles and ledger_in(seat) != succession.ledger:
             is_seated = self.ours.seat_key in keys_of(succession.first.head.seats)
             if is_seated and (making := self._first_checkpoint(first)):
