@@ -38,3 +38,30 @@ All of it is in `volunteer/trust.py`.
 - If the ledger falls silent between the reading and the write for over 8 s, the ticket is saved for a committee that has given up, and the client uses its next.
 - A gateway drops a ticket whose write failed if its client has gone, and the committee then gets a `Cancel`. That is at a boundary, and only after a failed write.
 - The gateway sends the first five signatures that came. Around a change of seats, a member that has yet to get the roster with the new seat may count only four, and the attempt then fails. This has no test.
+- After such a silence the gateway is also in debt, by 8 s for each request that a member had begun. Four of them cost it 40 minutes of that member's trust, and for so long the write holds those starts up again.
+
+## What was run
+
+All on eight cores that were shared, so no time here is a benchmark.
+
+| | Result |
+|---|---|
+| A receipt | 939 bytes, and 0.44 ms of a core to check |
+| A rehearsal whose writes take 0.75, 1.75 and 2.75 s, and whose readings take none | The longest wait for a start is 1.5 s. It was 2.25, 3.25 and 4.25 s |
+| The simulator, seeds 1 to 60 | No broken promise in 305 attempts |
+| Four of its seeds, with every write 1.5 s late | No long wait. With the early start taken out, the checker finds one |
+| A real dealer's core, whose gateway never pays, for ten minutes of a made-up clock | It worked for at most 22 s |
+| Five faults planted in `trust.py`, a line each | Each failed a test |
+| Real processes: `tests/lab/test_main_job.py`, `tests/lab/test_port_fuzz.py`, `tests/anonymity/test_curious.py`, and the control of `tests/registry/test_escapes.py` | Pass. The first failed at first, since the lab's tap on gateways knew only saved attempts |
+
+**Not run:** real seats that are paused or slow, a change of seats under load, the simulator's other 140 seeds, and the linking attacker's long tests. A host now sees a second message for each attempt, at the time of its batch's write, and the attacker does not use that.
+
+**Two of the lab's checks changed.**
+
+- The check of tickets took a dealer's start as needing a saved ticket. It now asks that of each receipt that a member takes, and of a start that its ticket was the next.
+- The simulator's configuration now has seats, which changed its draws. Seed 15 then paired two hosts that each falsely called one check failed, so that neither denied it and both dealers rested. The checker meant to allow that, as two cheaters for two, but counted only the first as a cheater. It now counts both. Nobody independent has checked this.
+
+**Two things seen on the way,** both also without this change.
+
+- With other draws, the test of random faults in `tests/gateway/test_failover.py` fails about once in 40: an accepted ask is paused before any ticket of its is saved.
+- With the planted bug `an_attempt_is_refused_after_its_ticket_has_left`, clients go on asking for over 500 simulated seconds. Its test had not ended after five minutes here, and was stopped.
