@@ -21,7 +21,7 @@ from blindpair.ledger.credentials import (
     holder_in,
 )
 from blindpair.ledger.etcd import replica
-from blindpair.ledger.seat.disk import Disk, alone_in
+from blindpair.ledger.seat.disk import Disk, Part, alone_in
 from blindpair.ledger.seat.founding import found_seat, succession_from
 from blindpair.ledger.succession import SEATS_FILE, Succession
 from blindpair.net.folder import read_file, scratch_folder, sync_folder, write_atomically
@@ -117,8 +117,13 @@ def found_next(folder: Path, first: Path) -> None:
     found_seat(folder, first)
 
 
+def has_checkpoint(folder: Path) -> bool:
+    """Then a salvage can tell for itself whether the seat's ledger was ever used."""
+    return any(Disk(folder).path(Part.CHECKPOINTS).glob("*.pieces"))
+
+
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:
-    """Call it before a ledger that was in use is given up. Its own restore took all that was wanted
+    """Call it before giving up a ledger whose disk is lost. Its own restore took all that was wanted
     of the earlier ones, and may have left out a thief's work. A repeat changes nothing."""
     names = [each.name for each in folder.glob(f"{_FORMER}*")]
     if folder.is_dir() and _superseded(folder)[:1] != [str(by_ledger)]:

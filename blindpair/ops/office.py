@@ -170,7 +170,8 @@ class Office(Anchored):
         authority.renew()
         authority.admit_client(self.path, OFFICE)
         names = {group.name for config in self._configs() for group in config.groups}
-        members = tuple(each for each in before.applications if each.name in names)
+        gone = {group.name for group in self.config.former_groups} - names
+        members = tuple(each for each in before.applications if each.name not in gone)
         draft = replace(before, applications=members, certificates={}, is_ledger_closed=True)
         self.issue(replace(draft, ledger_number=before.ledger_number + 1))
 

@@ -52,7 +52,9 @@ async def test_every_token_counts_once_through_an_outage_and_a_fold(
     async def eventful(first: bytes, *rest: Any) -> dict[str, Entry]:
         if first.endswith(b"token/0/80") and not await store.get(records.FLOOR):
             await Accounts(store).raise_floor(1)
-            await fold_retired_epoch(store)
+            with monkeypatch.context() as patch:  # The fold's own listings are not the backup's.
+                patch.setattr(store, "between", between)
+                await fold_retired_epoch(store)
             raise Unavailable("the ledger has no majority")
         entries = await between(first, *rest)
         sizes.append(len(entries))

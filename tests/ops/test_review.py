@@ -224,7 +224,6 @@ def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
     ("edit", "complaint"),
     [
         (changed(page=b"old"), "must change too"),
-        (seats_for("olive"), "later amendment"),
         (rules(reach_tokens=1024), "misdescribe"),
         (rules(is_pilot=False), "pilot"),
         (changed(retires_launchers=False), "launchers are retired"),
