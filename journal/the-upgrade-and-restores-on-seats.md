@@ -54,6 +54,9 @@ So a seat's salvage holds no damaged value, and U-office-1 remains only for etcd
 | `test_backup.py`, `test_returns.py` and others that restore many times | They put `Restore`'s rows into a running test ledger. `test_old_accounts.py` and `test_office.py` found seats from them |
 | `test_large_ledger.py`: a restore over a slow line | Gone: nothing is sent over one |
 | `test_gate.py`: the office restores only into an unused ledger | It may not write even there |
+| `books/`: eight that planted rows as the office | They plant them as a test's replica. The fuzzer's ledger so lets a replica write, which `test_a_replica_writes_nothing_but_in_tests` covers |
+| `test_review.py`: an upgrade may not change the replicas | Gone: it must |
+| `test_backup.py`: short ranges through a fold | The listings of the test's own fold no longer count |
 | `test_office.py`: a retired key stays so | It reads the floor, through two restores. The office can no longer charge a token to try it |
 | `test_office.py`: one group is gone for good | Two are away, and one comes back |
 | `test_old_files.py`: a replica that is emptied during a restore still founds | Gone: a seat has no disk then |
@@ -63,7 +66,17 @@ So a seat's salvage holds no damaged value, and U-office-1 remains only for etcd
 
 ## What was run
 
-RUN
+Each once, on crowded cores, while the code still changed. No file was run again on the last commit as a whole.
+
+| Tests | Outcome |
+|---|---|
+| `ops/test_upgrade.py` (0.4.0), with `group export`, `renew-registry`, `office upgrade` and `group accept` killed at every write | 11 passed, in 272 s |
+| `ops/test_upgrade_from_protocol_6.py` | 0.6.0 passed. 0.5.0 passed once its backup was taken after its last grant. The unreleased "0.5.0+fixes" was not run |
+| `lab/test_restart.py`, its upgrade of 0.4.0 with three kills | Passed, in 167 s. No local network of 0.5.0 or 0.6.0 was tried |
+| `ledger/test_{office,backup,salvage,exports,old_accounts,restore_of_doubtful_copies,returns,gate,rights}.py`, `ledger/books/` | Every test passed, in several runs, but for the known bugs |
+| `support/{restore_drill,credit_drill,backup_at_size}.py` | Ported, and **not run** |
+
+The tests found three faults of the first version. Killed commands left copies of the accounts behind. A second try at a restore hid the lost ledger from a salvage, since seats now accept each restore's last bundle: earlier disks are now passed over only if the last one is lost. And `new-ledger` dropped the applications of groups that an amendment was about to seat.
 
 ## What is left
 

@@ -123,8 +123,8 @@ def has_checkpoint(folder: Path) -> bool:
 
 
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:
-    """Call it before giving up a ledger whose disk is lost. Its own restore took all that was wanted
-    of the earlier ones, and may have left out a thief's work. A repeat changes nothing."""
+    """Call it before giving up a ledger whose disk is lost. Its own restore took all that was
+    wanted of the earlier ones, and may have left out a thief's work. A repeat changes nothing."""
     names = [each.name for each in folder.glob(f"{_FORMER}*")]
     if folder.is_dir() and _superseded(folder)[:1] != [str(by_ledger)]:
         write_atomically(folder / _SUPERSEDED_FILE, " ".join([str(by_ledger), *names]).encode())
