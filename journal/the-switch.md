@@ -27,9 +27,14 @@ Each of these passed on etcd and failed on the seats. All four were mended in th
 
 ## An idle federation
 
-`up --volunteers 4`, the seven seats' processor time over two spans of 15 s, on a machine with three times as many runnable processes as cores.
+`up --volunteers 4`, the seven seats' processor time over two spans of 15 s. The machine had up to three times as many runnable processes as cores.
 
-IDLE
+| | Cores, all seven |
+|---|---|
+| With registries that poll | 0.324, 0.333 |
+| With registries that watch, and later changes of the seats, on a machine a third as crowded | 0.269, 0.269 |
+
+The goal is 0.3. The two rows differ in more than the watch, so its own gain is not known.
 
 Two gateways make 1.33 blocks a second even when nobody asks, since an empty batch must look like any other. Registries now watch their table while it stands still (`ledger/lookout.py`). The other polls stay: each registry lists the amendments once a second, and each issuer reads the codes and the ballots every 2 s. They are also how those roles know that they have a ledger.
 
@@ -50,7 +55,7 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 | File in `tests/ledger` | It tested | Its faults are now in |
 |---|---|---|
 | `test_supervisor.py` (21) | etcd's recoveries, write-offs, alarms and log | `seats/test_disks.py` (rewound disks), `seats/test_faults.py` and `test_membership.py` (replaced seats), `seats/test_calls.py` (one owner of a folder) |
-| `test_recovery.py` (13), `test_state.py` (14) | the supervisor's plan and records | `ledger/agreement/`, `seats/test_parts.py`. **Three tested `wal.py` and two `migration.py`,** which the upgrade may keep |
+| `test_recovery.py` (13), `test_state.py` (14) | the supervisor's plan and records | `ledger/agreement/`, `seats/test_parts.py`. Five tested the readers of etcd's folders, which are now the upgrade's |
 | `test_comparison.py` (31), `test_unchecked_copies.py` (2) | witnesses, and copies of a database that has no checksums | `seats/test_disks.py` (each damaged part; books that differ), `seats/test_old_faults.py` (rot beside two that are far behind), `ledger/books/test_copies.py` |
 | `test_bad_disks.py` (14), `test_repairs.py` (12) | bad disks under the supervisor | `seats/test_disks.py`, `seats/test_old_faults.py`, `test_faults.py`. **Two have no counterpart:** a log that gives read errors, and a ledger that takes over a minute to load |
 | `test_slow_disks.py` (3) | moving etcd's lead | `seats/test_disks.py` (two stalled disks), `seats/test_old_faults.py` (seven slow ones) |
@@ -78,4 +83,24 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 
 ## What is left
 
-LEFT
+[The upgrade and restores](the-upgrade-and-restores-on-seats.md) and [the receipts](working-on-trust.md) have entries of their own, with their own tests and gaps.
+
+1. **Run the whole suite,** which has never run on the seats, and record its costs. The table below says what has.
+2. **`blindpair/ledger/` has about 8,900 lines, where the goal was under 6,800.** The seats, the books, the agreement and their callers take about 5,000, where the earlier study expected 2,000. No dead code was found.
+3. **The outside check has not run.** Its schedule now has 20 machines, and no act has a lying replica. It has lost its last step, in which a replica retired the token keys so that the payouts could be checked: a replica can no longer write. That needs an amendment of `token_key_floor` and `token_key_s`.
+4. **No bench was run:** `registry`, `upgrade`, `federation` and `ledger` were only made to fit. Nor was the baseline, so "no start waits over 2 s" is not shown for a federation. RESULTS has etcd's figures outside its section on the ledger.
+5. **Two disk faults have no test:** a journal that gives read errors, and a ledger that takes over a minute to load.
+6. **Any caller can count blocks,** and a large batch may take one more. Nobody has measured what an issuer learns by that. The linking attacker watches only what a caller may list.
+7. In a fleet, each machine looks for `ledger-leader` by itself. A block between their looks gives two victims, or none.
+8. An office on a home line gets each page of a listing from all seven seats. The test gives each seat a line of its own.
+9. `Accounts.raise_floor` serves only tests. The office's two authorities could be one.
+
+| Files under `tests/`, less `test_` | Which |
+|---|---|
+| Passed, with receipts and the new restore merged (8) | `gateway`: bad_machines, deaths, failover; `ledger/books`: huge_sums; `seats`: disks, faults; `.`: audit_path, documents |
+| Passed before those were merged, or between them (77) | `anonymity`: curious; `bugs/federation`: amended_while_down, lying_office, stale_handover, stuck_amendment; `bugs/ledger`: issuers_and_wallet, one_bad_disk_too_many; `bugs`: found_in_operators, found_in_seals, open_books, open_operators, open_promises; `client`: blindness, wallet; `gateway`: network; `issuer`: damaged_codes, issuer, new_codes, rotation, signed_draws, signed_revocations; `lab`: audit, audit_search, changing_keys, checker, demo, fleet_parts, life_cycle, lying_ledger, main_job, port_fuzz, simulation, trial_faults; `ledger/books`: calls, copies, stamps; `ledger`: clock, faults, federation, full_ledger, gaps_on_paper, membership, model, one_bad_write, payroll, retired_keys, returns, rights, stubs, taken_port, vetting; `mirror`: mirrors; `ops`: apart, deploy, founding, probes, repeats, review, rules, safe_defaults, status; `registry`: amended, catching_up, escapes, flood, handover, never_back, ordering, registries, registry_takes_over, seconding, shelf, upgraded; `seats`: calls; `tools`: attacks, record; `web`: launcher |
+| Had failures, which were mended and passed when run alone (7) | `lab`: fleet, workload; `ledger`: accounts, gate, large_ledger; `ops`: bundle, unapproved |
+| Only a part was run, and passed (3) | `bugs/ledger`: whole_federation; `lab`: restart, trial_recovery |
+| Failed (3) | `ledger/books`: members; `seats`: old_faults; `tools`: outside_check |
+| Not run for this entry: they start a ledger or a federation, or are new (56) | `anonymity`: clients, relay_view; `bugs/federation`: registry_port, upgrading_guide; `bugs/history`: trial_clock; `bugs/ledger`: missed_revocation; `client`: both_sides, colluders, credit, endpoint, hangs, library, library_cut, long_prompts, wallet_keeps_its_tokens; `cover`: node; `gateway`: killed_gateways, starting_early, stopping, workers; `interop`: network; `lab`: cheaters, collusion, cover, every_port, homes, sizing, trial_load, trial_model, upgrade; `ledger`: backup, exports, office, old_accounts, restore_of_doubtful_copies, salvage; `ops`: all_dealers, misdescribed_model, old_files, upgrade, upgrade_from_protocol_6; `registry`: probes_stay_outdoors, probing; `seats`: changes, fuzz, greed, lies; `volunteer`: trust, two_dealers; `web`: another_model, changed_page, faults, page, replay, screens, staged |
+| Not run: they start neither (269) | All the others. `lab/test_staged.py`, `lab/test_tickets.py` and `gateway/test_admission.py` matter most, since the simulator's schedules have changed |
