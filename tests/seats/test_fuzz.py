@@ -105,7 +105,7 @@ async def test_forged_messages_stop_no_seat_and_count_as_no_damage(tmp_path):
         forger = SeatForger(ledger)
         false_replies = itertools.cycle([*frames(wire.Word), *frames(list[Decision])][::-1])
         async with (
-            Links(forger.signer).serve(ledger.replicas[0].listen.client, reply_falsely),
+            Links(forger.signer).serve(ledger.replicas[0].listen, reply_falsely),
             Store(ledger.settings_of("gateway")) as gateway,
         ):
             key = REPORTS + gateway.name

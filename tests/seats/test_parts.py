@@ -243,7 +243,7 @@ def test_a_change_of_two_seats_or_one_that_leaves_no_quorum_waits(due, away):
 
 async def test_a_seat_that_is_alone_says_why_it_does_not_serve_and_stops_when_told(tmp_path):
     with LocalLedger(tmp_path) as ledger, mock.patch("sys.setswitchinterval"):
-        settings = node.Settings(str(folder := ledger.folder(0)), ledger.settings.replicas[0])
+        settings = node.Settings(str(folder := ledger.folder(0)), ledger.replicas[0].listen)
         for _ in range(2):
             (folder / "status.json").unlink(missing_ok=True)
             async with background(node.run(settings)):

@@ -71,7 +71,7 @@ async def scripted(folder, reply):
         ledger = stack.enter_context(LocalLedger(folder))
         script = Script(ledger, reply)
         for index, signer in enumerate(script.signers):
-            address = ledger.settings.replicas[index]
+            address = ledger.replicas[index].address
             serve = lambda link, index=index: script.serve(index, link)  # noqa: E731
             await stack.enter_async_context(Links(signer).serve(address, serve))
         yield await stack.enter_async_context(ledger.line()), script
