@@ -36,6 +36,8 @@ The first design sent the checkpoint, with a check of the books' own rows. Every
 
 A restore's rows are the office's word, as before. So an office might send a restore in place of the upgrade. A seat therefore founds a restored ledger only if its group has accepted the bundle that gave the last one up, which says so. Any other seat starts empty and copies. That one rule also serves a group that was away.
 
+At first a restore seated the configuration in force. With three groups gone for good it could then never start, and no amendment takes effect without a ledger. So if signed amendments change the seats, the first checkpoint has the latest.
+
 A restore no longer writes through a ledger. So the office's right to write anything until a registry had used the ledger is gone, with the marker that held folds off. That right would have undone the check: it also let the office fill a newly founded ledger.
 
 ## Salvages
@@ -52,6 +54,9 @@ So a seat's salvage holds no damaged value, and U-office-1 remains only for etcd
 | `test_backup.py`, `test_returns.py` and others that restore many times | They put `Restore`'s rows into a running test ledger. `test_old_accounts.py` and `test_office.py` found seats from them |
 | `test_large_ledger.py`: a restore over a slow line | Gone: nothing is sent over one |
 | `test_gate.py`: the office restores only into an unused ledger | It may not write even there |
+| `books/`: eight that planted rows as the office | They plant them as a test's replica. The fuzzer's ledger so lets a replica write, which `test_a_replica_writes_nothing_but_in_tests` covers |
+| `test_review.py`: an upgrade may not change the replicas | Gone: it must |
+| `test_backup.py`: short ranges through a fold | The listings of the test's own fold no longer count |
 | `test_office.py`: a retired key stays so | It reads the floor, through two restores. The office can no longer charge a token to try it |
 | `test_office.py`: one group is gone for good | Two are away, and one comes back |
 | `test_old_files.py`: a replica that is emptied during a restore still founds | Gone: a seat has no disk then |
@@ -61,12 +66,21 @@ So a seat's salvage holds no damaged value, and U-office-1 remains only for etcd
 
 ## What was run
 
-RUN
+Each once, on crowded cores, while the code still changed. No file was run again on the last commit as a whole.
+
+| Tests | Outcome |
+|---|---|
+| `ops/test_upgrade.py` (0.4.0), with `group export`, `renew-registry`, `office upgrade` and `group accept` killed at every write | 11 passed, in 272 s |
+| `ops/test_upgrade_from_protocol_6.py` | 0.6.0 passed. 0.5.0 passed once its backup was taken after its last grant. The unreleased "0.5.0+fixes" was not run |
+| `lab/test_restart.py`, its upgrade of 0.4.0 with three kills | Passed, in 167 s. No local network of 0.5.0 or 0.6.0 was tried |
+| `ledger/test_{office,backup,salvage,exports,old_accounts,restore_of_doubtful_copies,returns,gate,rights}.py`, `ledger/books/` | Every test passed, in several runs, but for the known bugs |
+| `support/{restore_drill,credit_drill,backup_at_size}.py` | Ported, and **not run** |
+
+The tests found three faults of the first version. Killed commands left copies of the accounts behind. A second try at a restore hid the lost ledger from a salvage, since seats now accept each restore's last bundle: earlier disks are now passed over only if the last one is lost. And `new-ledger` dropped the applications of groups that an amendment was about to seat.
 
 ## What is left
 
 - **U-restores-1 is narrowed, and still open:** see [its entry](bug-u-restores-1-a-late-salvage-drops-live-pay.md).
 - `office backup` still lists the ledger range by range, with a quorum for each page, and holds no block. To fetch a signed checkpoint would delete `spans.py` and half of `backup.py`, and needs seats to serve pieces to the office.
-- A restore seats the configuration in force. If three groups have lost their keys too, and not only their disks, it cannot start. It would have to seat a signed amendment that is not yet in force.
 - The reader passes over etcd's alarm for a full disk, under which 0.4.0 and 0.5.0 refused logged writes. It would apply those that are not in the database yet. It was run against etcd 3.4.23 only.
 - Nothing was measured on a large ledger. Comparing five exports reads each about ten times, at the office and at every seat.

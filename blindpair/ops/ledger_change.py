@@ -6,6 +6,7 @@ repeated after a kill, since the bundle counts as accepted only afterwards.
 """
 
 import contextlib
+import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -53,7 +54,7 @@ class LedgerChange:
             start and ledger_in(seat) == start[0].ledger
         )
         if earlier and has_other and self._is_new_ledger(earlier):
-            if not earlier.is_ledger_closed:
+            if not (earlier.is_ledger_closed or founding.has_checkpoint(seat)):
                 founding.supersede_former_ledgers(seat, earlier.ledger_number)
             founding.give_up_ledger(seat)
         if start:
@@ -95,6 +96,7 @@ class LedgerChange:
     def _join(self, succession: Succession, first: Config) -> None:
         """Only a founder's seat starts with the books. Any other copies them from the rest."""
         seat = self.group / "ledger"
+        shutil.rmtree(self.group / founding.SCRATCH, ignore_errors=True)  # of a run that was killed
         if "ledger" in self.ours.roles and ledger_in(seat) != succession.ledger:
             is_seated = self.ours.seat_key in keys_of(succession.first.head.seats)
             if is_seated and (making := self._first_checkpoint(first)):
