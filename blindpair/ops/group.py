@@ -512,7 +512,9 @@ def describe(bundle: Bundle) -> Iterator[str]:
 
 
 def _is_of_etcd(settings: Path) -> bool:
-    return settings.exists() and "replicas" in sites.read_settings(settings, dict)
+    with contextlib.suppress(BadInput):  # The role itself will say what is wrong.
+        return "replicas" in sites.read_settings(settings, dict)
+    return False
 
 
 def _cover_code(path: Path) -> str:

@@ -215,7 +215,7 @@ def test_a_founder_refuses_a_ledger_that_the_office_has_filled_or_seated(tmp_pat
         first_checkpoint(tmp_path / "first", *arguments, revision=1)
         succession_from(tmp_path / "first").save(office.path)
         office.issue(office.bundle())
-        with pytest.raises(BadInput, match="not the empty one"):
+        with pytest.raises(BadInput, match="not the one that the federation's seats"):
             apart.accept(group)
         assert not list((tmp_path / group).glob("*/ledger-seats"))
 
