@@ -117,15 +117,12 @@ def found_next(folder: Path, first: Path) -> None:
     found_seat(folder, first)
 
 
-def has_checkpoint(folder: Path) -> bool:
-    """Then a salvage can tell for itself whether the seat's ledger was ever used."""
-    return any(Disk(folder).path(Part.CHECKPOINTS).glob("*.pieces"))
-
-
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:
-    """Call it before giving up a ledger whose disk is lost. Its own restore took all that was
-    wanted of the earlier ones, and may have left out a thief's work. A repeat changes nothing."""
-    names = [each.name for each in folder.glob(f"{_FORMER}*")]
+    """Call it before a ledger is given up. Its own restore took all that was wanted of the earlier
+    ones, and may have left out a thief's work. So they count no more, unless its disk is there to
+    show that it was never used. A repeat changes nothing, even once that disk has been moved."""
+    has_disk = any(Disk(folder).path(Part.CHECKPOINTS).glob("*.pieces"))
+    names = _superseded(folder)[1:] if has_disk else [it.name for it in folder.glob(f"{_FORMER}*")]
     if folder.is_dir() and _superseded(folder)[:1] != [str(by_ledger)]:
         write_atomically(folder / _SUPERSEDED_FILE, " ".join([str(by_ledger), *names]).encode())
 

@@ -54,7 +54,7 @@ class LedgerChange:
             start and ledger_in(seat) == start[0].ledger
         )
         if earlier and has_other and self._is_new_ledger(earlier):
-            if not (earlier.is_ledger_closed or founding.has_checkpoint(seat)):
+            if not earlier.is_ledger_closed:
                 founding.supersede_former_ledgers(seat, earlier.ledger_number)
             founding.give_up_ledger(seat)
         if start:
