@@ -7,6 +7,7 @@ import os
 import re
 import shlex
 import shutil
+import stat
 import tomllib
 from pathlib import Path
 
@@ -86,13 +87,14 @@ def test_a_founding_that_a_full_disk_cut_short_can_be_run_again(tmp_path, monkey
     words = ("found", "test", *sorted(tmp_path.glob("*/*.application")), "--pilot")
 
     def fsync(descriptor: int) -> None:
-        room[0] -= 1
-        if room[0] == -1:
+        is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)  # A folder's sync needs no room.
+        room[0] -= is_file
+        if is_file and room[0] == -1:
             raise OSError(errno.ENOSPC, "No space left on device")
         sync(descriptor)
 
     monkeypatch.setattr(os, "fsync", fsync)
-    for syncs in itertools.count(0, 2):
+    for syncs in itertools.count():
         room[0] = syncs
         with contextlib.suppress(OSError):
             apart.office(*words)
