@@ -76,6 +76,7 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 **Tests that changed, for another to check.**
 
 - `tests/support/folds.py` gives the product's `fold_slice` and `leave_stubs` their keys, in place of the searches that were deleted. So the tests that call it no longer test how keys are found. `ledger/books/test_members.py` does.
+- The test of F2 makes a ledger for its forged genesis too, or founders would refuse it for that alone.
 - The ledger's fuzzer makes plain messages, ten at a time, with the same seed and count.
 - Where two replicas of three were killed or paused, three of seven are.
 - "The revision does not tell whether a batch was empty" now counts the batch's revisions, and not the blocks'.
@@ -85,7 +86,7 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 
 [The upgrade and restores](the-upgrade-and-restores-on-seats.md) and [the receipts](working-on-trust.md) have entries of their own, with their own tests and gaps.
 
-1. **Run the whole suite,** which has never run on the seats, and record its costs. The table below says what has.
+1. **Run the whole suite,** which has never run on the seats, and record its costs. The table below says what has. One test fails: `base/test_every_decoder.py` makes no input of the shape of `ledger.etcd.exports._decode_head`.
 2. **`blindpair/ledger/` has about 8,900 lines, where the goal was under 6,800.** The seats, the books, the agreement and their callers take about 5,000, where the earlier study expected 2,000. No dead code was found.
 3. **The outside check has not run.** Its schedule now has 20 machines, and no act has a lying replica. It has lost its last step, in which a replica retired the token keys so that the payouts could be checked: a replica can no longer write. That needs an amendment of `token_key_floor` and `token_key_s`.
 4. **No bench was run:** `registry`, `upgrade`, `federation` and `ledger` were only made to fit. Nor was the baseline, so "no start waits over 2 s" is not shown for a federation. RESULTS has etcd's figures outside its section on the ledger.
@@ -97,10 +98,10 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 
 | Files under `tests/`, less `test_` | Which |
 |---|---|
-| Passed, with receipts and the new restore merged (8) | `gateway`: bad_machines, deaths, failover; `ledger/books`: huge_sums; `seats`: disks, faults; `.`: audit_path, documents |
-| Passed before those were merged, or between them (77) | `anonymity`: curious; `bugs/federation`: amended_while_down, lying_office, stale_handover, stuck_amendment; `bugs/ledger`: issuers_and_wallet, one_bad_disk_too_many; `bugs`: found_in_operators, found_in_seals, open_books, open_operators, open_promises; `client`: blindness, wallet; `gateway`: network; `issuer`: damaged_codes, issuer, new_codes, rotation, signed_draws, signed_revocations; `lab`: audit, audit_search, changing_keys, checker, demo, fleet_parts, life_cycle, lying_ledger, main_job, port_fuzz, simulation, trial_faults; `ledger/books`: calls, copies, stamps; `ledger`: clock, faults, federation, full_ledger, gaps_on_paper, membership, model, one_bad_write, payroll, retired_keys, returns, rights, stubs, taken_port, vetting; `mirror`: mirrors; `ops`: apart, deploy, founding, probes, repeats, review, rules, safe_defaults, status; `registry`: amended, catching_up, escapes, flood, handover, never_back, ordering, registries, registry_takes_over, seconding, shelf, upgraded; `seats`: calls; `tools`: attacks, record; `web`: launcher |
+| Passed, with receipts and the new restore merged (245) | `anonymity`: days, large; `base`: base; `bugs/federation`: http_ports, lying_office, signing_on_a_full_disk, whose_keys; `bugs/history`: known_amendments; `bugs`: found_in_core, found_in_devices, found_in_office, found_in_operators, found_in_record, found_in_trials, open_asks, open_charges, open_committees, open_credit, open_federation, open_leaks, open_operators, open_page, open_sealing_keys, open_second_tries; `client`: admission_and_deadline, book, downloads, errors_between_processes, every_token_is_checked, exact_length, failures_without_a_hint, fragments, going_offline, hiding, keepsakes, lanes, leaving, lost_tokens, mirror_follows, models, new_code, one_relay, openai, parts, patience, paused_caller, paying_once, replay, serve_truly, serve_waits, session, shared_computer, shared_connection, small_groups, turns, unanswered, undone_model, version, whole_questions; `cover`: allowance, canaries, pacing, phrases, questions; `gateway`: acceptance, bad_machines, bad_record, batching, deaths, detections, disputes, failover, forwarders, fragments, free_flood, kept_verdict, lasting_cut, left, lossy_paths, lost_answers, lost_gateways, new_model, offers, one_token, open_bugs, partial_cuts, pipe, real_seats, rests, served, server, shut_out, slow_pairs, stranded_answers, tickets, volunteer_cost, what_a_job_needs; `issuer`: damaged_codes, signed_revocations; `judge`: canary, dropped_cases, late_conflict, own_judge, panels, rulings, second_conflict, slow_dealer_verdict, slow_verdicts, waiting; `lab`: audit_search, checker, demo, fleet_parts, import, internet, liars, lying_ledger, odds, overdue, real_federation, resting, service, thief, training, wire; `ledger/agreement`: catching_up, messages; `ledger/books`: calls, copies, huge_sums, members, stamps; `ledger`: gaps_on_paper, membership, rights, stubs, taken_port, vetting; `mirror`: editions, watcher; `net`: bursts, calls, files, follower, full_disk, http, letters, links, metrics, queueing, resets, sealing_keys, slots; `ops`: backup_files, broken_pipe, daily_backups, limits, old_age, power_cut, read_only, repeats, review, rules, second_commands, status; `protocol`: amendments, any_order, bhttp, changes, committees, directory, draw, groups, hidden_hosts, hpke, keyring, launching, life_of_a_request, log, ohttp, polls, progress, question, receipts, revocation, roster, standing, stored, tickets, tokens; `registry`: agreement, archive, caps, coming_back, hidden_verdict, liar, lying_registry_on_paper, one_group, ordering, pace_of_amendments, peers, removals, restarts, returning_services, timetable, upgraded, wrong_clocks; `relay`: batches, relay; `seats`: calls, changes, disks, faults, fetching, fuzz, greed, lies, old_faults, parts, quorum; `suite`: nearest, schedule; `.`: audit_path, documents, subnets; `tools`: attacks, outside_check, record; `volunteer`: change_of_model, core, dead_links, dealers_clock, denials, flood_costs, hidden, lent_cores, limits, means, node, own_delays, pace, quiet_cheaters, room, slow_dealer, threads |
+| Passed before those were merged, or between them (49) | `anonymity`: curious; `bugs/federation`: amended_while_down, stale_handover, stuck_amendment; `bugs/ledger`: issuers_and_wallet, one_bad_disk_too_many; `bugs`: found_in_seals, open_books, open_promises; `client`: blindness, wallet; `gateway`: network; `issuer`: issuer, new_codes, rotation, signed_draws; `lab`: audit, changing_keys, life_cycle, main_job, port_fuzz, simulation, trial_faults; `ledger`: clock, faults, federation, full_ledger, model, one_bad_write, payroll, retired_keys, returns; `mirror`: mirrors; `ops`: apart, deploy, founding, probes, safe_defaults; `registry`: amended, catching_up, escapes, flood, handover, never_back, registries, registry_takes_over, seconding, shelf; `web`: launcher |
 | Had failures, which were mended and passed when run alone (7) | `lab`: fleet, workload; `ledger`: accounts, gate, large_ledger; `ops`: bundle, unapproved |
 | Only a part was run, and passed (3) | `bugs/ledger`: whole_federation; `lab`: restart, trial_recovery |
-| Failed (3) | `ledger/books`: members; `seats`: old_faults; `tools`: outside_check |
-| Not run for this entry: they start a ledger or a federation, or are new (56) | `anonymity`: clients, relay_view; `bugs/federation`: registry_port, upgrading_guide; `bugs/history`: trial_clock; `bugs/ledger`: missed_revocation; `client`: both_sides, colluders, credit, endpoint, hangs, library, library_cut, long_prompts, wallet_keeps_its_tokens; `cover`: node; `gateway`: killed_gateways, starting_early, stopping, workers; `interop`: network; `lab`: cheaters, collusion, cover, every_port, homes, sizing, trial_load, trial_model, upgrade; `ledger`: backup, exports, office, old_accounts, restore_of_doubtful_copies, salvage; `ops`: all_dealers, misdescribed_model, old_files, upgrade, upgrade_from_protocol_6; `registry`: probes_stay_outdoors, probing; `seats`: changes, fuzz, greed, lies; `volunteer`: trust, two_dealers; `web`: another_model, changed_page, faults, page, replay, screens, staged |
-| Not run: they start neither (269) | All the others. `lab/test_staged.py`, `lab/test_tickets.py` and `gateway/test_admission.py` matter most, since the simulator's schedules have changed |
+| Failed (1) | `base`: every_decoder |
+| Not run for this entry: they start a ledger or a federation, or are new (52) | `anonymity`: clients, relay_view; `bugs/federation`: registry_port, upgrading_guide; `bugs/history`: trial_clock; `bugs/ledger`: missed_revocation; `client`: both_sides, colluders, credit, endpoint, hangs, library, library_cut, long_prompts, wallet_keeps_its_tokens; `cover`: node; `gateway`: killed_gateways, starting_early, stopping, workers; `interop`: network; `lab`: cheaters, collusion, cover, every_port, homes, sizing, trial_load, trial_model, upgrade; `ledger`: backup, exports, office, old_accounts, restore_of_doubtful_copies, salvage; `ops`: all_dealers, misdescribed_model, old_files, upgrade, upgrade_from_protocol_6; `registry`: probes_stay_outdoors, probing; `volunteer`: trust, two_dealers; `web`: another_model, changed_page, faults, page, replay, screens, staged |
+| Not run: they start neither (66) | All the others. `lab/test_staged.py`, `lab/test_tickets.py` and `gateway/test_admission.py` matter most, since the simulator's schedules have changed |
