@@ -10,11 +10,11 @@ Each entry pays for the lesser of the two counts that its hosts have signed, up 
 
 1. **A host signs** `("worked", the entry's hash, count)` with each lot of output, for the gateway and for its partner. [The ledger's receipt](working-on-trust.md) gives it that hash before any output leaves.
 2. **Output leaves only as far as both have signed.** The gateway delivers no more, and a host gives up when its partner's count falls two lots behind. Without that, one host could take the pay of the other three by signing nothing.
-3. **A *claim* is the two signed counts.** The books check them against the entry's hosts, and raise the entry's `paid`, which starts at 0 and never falls. So a claim can be repeated, and an early one does no harm. The signatures are not stored: they would add over half to each entry.
+3. **A *claim* is the two signed counts.** The books check them against the entry's hosts, and keep it in the entry if it raises the pay, `paid`, which starts at 0. So a claim can be repeated, and an early one does no harm. It adds about 140 bytes to an entry, and lets a restore check it.
 4. **The gateway files every claim at a fixed time:** on the first boundary 120 s after the ticket was saved, when the attempt must be over. It then shows the hosts the ledger's receipt, whose stamp must now cover `paid`.
 5. **A host that has no such receipt by 150 s hands the claim to the other gateways,** one at a time, until it has one. For that the first receipt must name the record, and the stamp must cover the name. A volunteer that leaves hands its claims in early.
 
-**Stored entries** have no `paid`, and keep the old rule and its cap among themselves. An old entry that a new one follows is then the last of its kind, and keeps its whole length, as it had at the upgrade.
+**Stored entries** take no claim, and keep the old rule and its cap among themselves. An old entry that a new one follows is then the last of its kind, and keeps its whole length, as it had at the upgrade.
 
 ## Options
 

@@ -53,7 +53,7 @@ def quorum(seats: int) -> int:
 
 def stamp(entry: Entry, saved_at_s: int) -> Stamp:
     ticket = entry.ticket
-    return Stamp(_work(_name(entry), entry.nonce, ticket.members, ticket.length), saved_at_s)
+    return Stamp(_work(name_of(entry), entry.nonce, ticket.members, ticket.length), saved_at_s)
 
 
 def nonce_for(gateway: bytes, manifest: bytes, salt: bytes) -> bytes:
@@ -85,7 +85,13 @@ class Tree:
         at, saved_at_s = place
         path = tuple(level[(at >> depth) ^ 1] for depth, level in enumerate(self._levels))
         return LedgerReceipt(
-            _name(entry), entry.nonce, entry.ticket.length, saved_at_s, path, said, dict(signatures)
+            name_of(entry),
+            entry.nonce,
+            entry.ticket.length,
+            saved_at_s,
+            path,
+            said,
+            dict(signatures),
         )
 
 
@@ -114,8 +120,8 @@ def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: flo
     return signed >= quorum(len(config.replicas))
 
 
-def _name(entry: Entry) -> bytes:
-    return digest("ledger entry", encode(entry))
+def name_of(entry: Entry) -> bytes:
+    return digest("ledger entry", encode(entry.unclaimed))
 
 
 def _work(entry: bytes, nonce: bytes, members: Members, length: int) -> bytes:

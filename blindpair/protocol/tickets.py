@@ -97,11 +97,32 @@ def own_mark(credit: Credit, drawn: bytes) -> bytes:
     return (half + digest("ticket mark", credit.holder_secret, half))[:MARK_BYTES]
 
 
+class Worked(Message):
+    """One host's word that it has given so many output tokens. See `claims.py`."""
+
+    count: Length
+    signature: Bytes64
+
+
+Claim = Annotated[tuple[Worked, ...], msgspec.Meta(max_length=2)]  # of hosts A and B
+
+
 class Entry(Message):
     """A used ticket. `nonce` names the gateway and the attempt, so that two cannot both run one."""
 
     ticket: Ticket
     nonce: Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
+    claim: Claim | None = None  # Empty at first. Entries that are paid by receipts have none.
+
+    @property
+    def unclaimed(self) -> "Entry":
+        """As it was first written."""
+        return Entry(self.ticket, self.nonce, None if self.claim is None else ())
+
+    @property
+    def claimed(self) -> int:
+        counts = [each.count for each in self.claim or ()]
+        return min(*counts, self.ticket.length) if len(counts) == 2 else 0
 
 
 class Stub(NamedTuple):
@@ -194,7 +215,7 @@ def enter(old: Record | Stub | None, use: Use, now_s: int) -> Record | NotNow:
     """What becomes of that write, if the gate's clock reads `now_s` too."""
     ticket = use.entry.ticket
     if isinstance(old, Record):
-        if old.entries[-1] == use.entry:
+        if old.entries[-1].unclaimed == use.entry:
             return old
         stub, earlier, first = old.stub, old.entries, old.entries[0].ticket
     else:
@@ -221,6 +242,7 @@ def follows(old: Record | Stub | None, new: Record, now_s: float) -> bool:
         is_next = not earlier and written == old
     else:
         is_next = not earlier and new.has_charge and new.is_dated(now_s)
+    is_next = is_next and not latest.claim
     return is_next and not written.wait_s(now_s) and latest.ticket.is_signed_by(new.holder)
 
 
@@ -233,10 +255,18 @@ def pay(record: Record) -> Counter[bytes]:
 
 
 def paid_output(record: Record) -> Iterator[int]:
-    """For each ticket: all that it was for, unless the next says that the holder took less."""
-    room, signed = MOST_PAID, [entry.ticket for entry in record.entries]
-    for at, ticket in enumerate(signed):
-        count = min(room, ticket.length, taken_on(ticket, signed[at + 1 :]))
+    """For each ticket: what both of its hosts have signed.
+
+    An entry that can take no claim pays all that it was for, unless the next of its kind says that
+    the holder took less.
+    """
+    room, entries = MOST_PAID, record.entries
+    for at, entry in enumerate(entries):
+        if entry.claim is not None:
+            yield entry.claimed
+            continue
+        later = [each.ticket for each in entries[at + 1 :] if each.claim is None]
+        count = min(room, entry.ticket.length, taken_on(entry.ticket, later))
         room -= count
         yield count
 
