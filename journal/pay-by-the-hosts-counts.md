@@ -2,7 +2,7 @@
 
 **The problem.** A committee's pay rests on its client's word: the next ticket says how much was taken ([receipts in tickets](receipts-in-tickets.md)). A changed client can say less at a gateway that never saw its fetches ([K-4](bug-k-4-an-understated-receipt.md)). And since a holder can say anything, a record pays for 2,046 tokens at most, which can short an honest asker's last committee.
 
-**The state.** The product still pays in that way. Everything below was judged on paper.
+**The state.** The product still pays in that way. The branch `pay-claims` has step 3 and the rule of pay, with five tests on the real books. In one, sixteen tickets that all say that nothing was taken pay 1,023 tokens each, and fit a record. No host or gateway makes a claim there, so it is not merged. All else below was judged on paper.
 
 ## The rule
 
