@@ -112,6 +112,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [The books](the-books.md): the ledger's rules as a function of blocks, and what the switch from etcd must still do.
 - [The seat](the-seat.md): the new ledger as seven processes, its trials and its speed.
+- [The switch that waits](the-switch-that-waits.md): the product on seven seats is in the history, and how to take it up.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [A witness for tickets](a-witness-for-tickets.md): why another gateway cannot make sure of a committee's pay.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).

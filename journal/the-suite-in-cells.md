@@ -109,3 +109,8 @@ None was whole. All but the last row had twelve cores that other work shared, an
 We also played the scheduler on paper, with the study's costs on 32 cores. It took 41 minutes at a timed share of 0.55, 35 at 0.65 and 30 at 0.75. But a fifth of the booked time
 was that of 20 new files, which had no record yet and mostly take seconds. So expect about 27 minutes at the study's speed, which it put a quarter below an idle machine's.
 The timed tests are the limit: computing ended after 19 minutes.
+
+## The first whole run
+
+From a fresh clone, on 24 cores at a timed share of 0.7, while other work kept the machine's load near 90: **32.5 minutes.** 6,315 tests passed, 108 failed as expected, 2 that are marked as races passed, 18 were skipped, and **one failed.**
+That was `test_a_laptop_that_wakes_at_another_address_is_listed_there`, by [a race in the registries](private-addresses.md#a-find-of-the-first-whole-run), which is mended. The timed tests took 27,000 core-seconds, where the table books 33,000.
