@@ -114,3 +114,15 @@ The timed tests are the limit: computing ended after 19 minutes.
 
 From a fresh clone, on 24 cores at a timed share of 0.7, while other work kept the machine's load near 90: **32.5 minutes.** 6,315 tests passed, 108 failed as expected, 2 that are marked as races passed, 18 were skipped, and **one failed.**
 That was `test_a_laptop_that_wakes_at_another_address_is_listed_there`, by [a race in the registries](private-addresses.md#a-find-of-the-first-whole-run), which is mended. The timed tests took 27,000 core-seconds, where the table books 33,000.
+
+## The second, which the machine's host interrupted
+
+On 32 cores with no other work, and the default share. We stopped it after 17 minutes, with three quarters of the timed work done and **four failures.** In its tenth minute the host paused the virtual machine. The kernel's log shows that, and the wall clock came back 105 s ahead of the steady one.
+
+| Test | Cause |
+|---|---|
+| `test_fifty_askers_at_once_…` | It ran across the pause. Nodes open tickets by the wall clock, and the checker ages them by the lab's, which never steps |
+| `test_polls_of_every_kind_look_alike`, twice | It began later. But the lab's clock is set once for the whole run, so it stayed 105 s behind the clients', and no poll matched a packet |
+| `test_a_gateway_whose_clock_is_wrong_…[3600]` | A read of the ledger timed out, while the host was still at work on the machine. That this was the cause is not proved |
+
+Nothing was changed for them. Setting the lab's clock anew in each cell would limit a step to the cells that it strikes.
