@@ -19,7 +19,7 @@ unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 
 .PHONY: install wheel demo develop peers bytecode test suite light quick thorough lint quiet-lint format page pin
 
-install: .venv/.package .tools/etcd
+install: .venv/.package
 
 # What volunteers and groups install. It holds the compiled kernel, for this kind of processor.
 # It is built from a source archive, which leaves out whatever an earlier build left in the tree.
@@ -39,7 +39,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json .tools/etcd
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -127,7 +127,7 @@ $(BIN)/uv: requirements/uv.txt | $(BIN)/pip
 	@touch $@
 
 # Prints the path of an etcd whose release is sound, or fails.
-FIND_ETCD := $(BIN)/python -c 'from blindpair.ledger.replica.etcd import find_etcd; print(find_etcd())'
+FIND_ETCD := $(BIN)/python -c 'from tests.support.etcd import find_etcd; print(find_etcd())'
 .tools/etcd: | .venv/.package
 	mkdir -p .tools
 	$(FIND_ETCD) >/dev/null 2>&1 \

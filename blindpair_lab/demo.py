@@ -164,7 +164,7 @@ def holders_of(layout: Layout, texts: list[str]) -> Iterator[str]:
 def _holdings(layout: Layout, node: str) -> Iterator[bytes]:
     yield b"".join(sighting.data for sighting in sightings(Notes(layout, node)))
     for path in (layout.nodes / node).rglob("*"):
-        # etcd pads its log with zeros, and a running node renames files.
+        # A running node renames files.
         with contextlib.suppress(FileNotFoundError):
             if path.is_file():
                 yield path.read_bytes().rstrip(b"\0")

@@ -29,3 +29,5 @@ No work may start before its debit is saved, and whoever reads the ledger sees w
 | Refuse newcomers while writes take over 0.5 s | Nobody would be answered sooner |
 
 **In 0.5.0,** the two waits are reported apart. Their sum can still pass 2 s, and its test is still expected to fail.
+
+**In 0.7.0,** a committee [starts after the ledger is read](working-on-trust.md), so no write holds it up. The expected failure is now that of a reading of 0.75 s.

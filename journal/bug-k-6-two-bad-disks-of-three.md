@@ -11,3 +11,5 @@
 **If only A's log is lost,** the ledger could stop. With [books beside etcd](a-lying-replica.md) it did, in one trial: A's books opposed the second charge, which etcd alone confirmed. With A's books gone too, the token was charged twice.
 
 **Open.** The books are not part of the system, and the draft was not run. `bugs/ledger/test_one_bad_disk_too_many.py` shows the case that has a fix.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

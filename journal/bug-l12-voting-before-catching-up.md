@@ -24,3 +24,5 @@ The copy is [a witness for its original](bug-l11-one-bad-disk.md). Keeping the h
 - Force a new cluster. Until a learner caught up, one disk would hold everything.
 
 [The supervisor's note](ledger-supervisor.md) argues why the early vote loses nothing.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

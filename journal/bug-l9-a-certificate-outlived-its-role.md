@@ -51,3 +51,5 @@ A later independent review read the groups' signatures on their keys, and the re
 - etcd dials its peers itself, and checks only the office's signature. It reads Raft's messages from the peer that it dialled. So the office, if it can divert the traffic *between replicas*, can do what a lying replica can. No test shows it. [The cure for that replica](a-lying-replica.md) trusts etcd with nothing but order.
 - An impostor still reads the request that it cannot answer.
 - The rewound replica. Its test cannot pass as it stands: the folder is, byte for byte, one from before the amendment, which had to admit that peer. A fix must bring the amendment from another machine, and be tested with one running.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

@@ -17,3 +17,5 @@ Its own calls to etcd then timed out, so it never asked for the seat.
 With the fix and without, about one recovery in ten by a stand-in began again, because its etcd ended with "discovery failed". That paused the ledger for 26 s at most, and lost nothing. Its cause is not known.
 
 **No test shows that.** It is a failure inside etcd whose trigger is unknown, so a test could only wait for it by chance.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

@@ -41,3 +41,5 @@ To let any two outvote one would be simpler, but two disks that rot alike would 
 **Cost.** In that state only, each copy reads two whole databases at each comparison, and the one that differs reads its own.
 
 **Still open:** damage to a newer record, damage that changes the number of records, and a ledger of three seats.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

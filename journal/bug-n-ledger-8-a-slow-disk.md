@@ -50,3 +50,5 @@ One caller wrote a key again and again for 25 s, while every sync of all five re
 **What remains.** A write takes up to about seven times one sync, so syncs of a second still confirm next to nothing. A gateway refuses questions sooner, once a batch has gone unanswered for 3 s.
 We did not lengthen those waits. An election needs a voter's sync within its timeout, and a longer timeout would delay a batch by over 2 s whenever the leader dies.
 The test that is expected to fail now asks for ten writes and then one after the leader's death, since a first write alone may be in time.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

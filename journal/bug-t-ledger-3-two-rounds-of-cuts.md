@@ -25,3 +25,5 @@
 |---|---|
 | Check the old records by the kept databases, and the new ones by the leader's log | It would not show a new record that is missing, so it trades a stop for a wrong answer |
 | Resume from etcd's snapshot before last, so that the log reaches further back | It replays changes of members, and there was no time for the trials that this needs |
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

@@ -19,3 +19,5 @@ One replica that still runs 0.5.0 hides the fault (`rolling_upgrade.py 4 0`, one
 **What remains.** Its etcd still takes part in Raft, and its gate proposes a write before it asks for witnesses. An honest gateway never gets that far, since its read fails first. A lying one could write a kept ticket 0 over a stub through it, until that group upgrades.
 
 **Its expected failure** is in `tests/bugs/test_open_books.py`. It plays the old gate, at one replica's etcd, and the token is charged twice.
+
+**Since 0.7.0** etcd is gone, and this with it. [The switch](the-switch.md#the-known-bugs) names the test that now passes.

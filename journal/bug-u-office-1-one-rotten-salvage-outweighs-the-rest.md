@@ -22,3 +22,5 @@ The tests are `test_sound_copies_outvote_the_furthest` and `test_older_copies_do
 **What remains,** as the first test's expected failure. One sound copy against one damaged one is a tie, and the furthest wins it. A name with several bad bits is not mended, nor is the key's number in a record's name. Only rows that check themselves would end that.
 
 **Looked at again for 0.7.0.** One sound copy and one damaged one are alike in all that a restore can see, unless a row carries its own check, which etcd's do not. Nothing was built. But a draw that is debited twice for this reason now [comes back](returning-unspent-credit.md) with its key's unspent credit.
+
+**Narrowed by the seats.** Their rows do check themselves, so [their salvages](the-upgrade-and-restores-on-seats.md#salvages) hold no damaged value (`test_no_flipped_bit_reaches_a_salvage`). It remains for the replicas of 0.6.0 and earlier.

@@ -21,3 +21,7 @@ What only the late disk holds is still lost then, since the two cannot be merged
 **Narrowed again in 0.7.0.** The usual case needs no list of records. A key takes no draw or charge for a month before its fold, so two ledgers that parted in that month hold the same under it. A restore now adds up the unfolded one's records on paper. If the sums meet the other's totals, it keeps one version of that key, and merges all the later ones. The ledger that has folded leads, since its groups may have drawn what came back. `tests/ledger/test_returns.py` has either ledger stop at each write of its fold.
 
 **What remains** is two ledgers that differ under a folded key, as in the expected failure. From those two files no exact merge exists. Say that the late disk has records `a` and `b`, of one committee, and the totals hold two of that committee's. They may be `a` and `b`, or `a` and a later `c`. Both histories leave the same files, and the right counts are two and three. A merge that was also given the common backup could do better, and was not built.
+
+**That merge is now built.** The office keeps the rows that it last restored. If the late disk has folded just what those had, then its records that they lack are in nobody's totals. They are added, and their key is folded again. The live ledger may already have returned their credit, so they also count towards `excess`. `test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_folded` stops the live ledger's fold after each write. A later ticket of a token that the live ledger has folded is still lost.
+
+**What remains** is a late disk that has itself folded since the backup, and the expected failure's case, where the live ledger began from mere totals.

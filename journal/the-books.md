@@ -1,7 +1,7 @@
 # The books: the ledger's rules as a function of blocks
 
 **The problem.** One replica that runs changed code can rewrite the accounts (L3), because etcd applies whatever a member puts in its log. The rules are checked by a gate in front of it, against each gate's own clock and files.
-An earlier study chose seven seats that agree on blocks of signed calls, and each carry them out on their own copy. This entry is about that copy, `ledger/books/`. etcd still serves `up`. The simulator already runs on the books.
+An earlier study chose seven seats that agree on blocks of signed calls, and each carry them out on their own copy. This entry is about that copy, `ledger/books/`. [The switch](the-switch.md) put the product on it.
 
 Seven copies are useful only if they stay equal to the byte. Most decisions below come from asking what two honest seats could see differently.
 
@@ -49,7 +49,7 @@ By `python -m tests.support.books_cost FOLDER 2048`, once, on one core of a crow
 
 So 1,000 charges a second take 0.3 of a core at each seat, and the books alone could take 3,300. The slowest block names more keys than a batch may, and its time goes into decoding them.
 
-## What the switch must still do
+## What was left to the switch
 
 - **Give each seat a key.** `Replica.key` is in the configuration, and founding leaves it empty. The amendment to protocol 8 must set all seven, and the first checkpoint is made from that configuration.
 - **Delete** `etcd_line.py`, `shapes.py`, `payroll.py`, `Shares`, `Membership`, the searches in `folding.py`, and the supervisor's raising of the floor. `Store.size_bytes` and `Store.leader` ask etcd. `Books.used_bytes` is the counterpart of the first.

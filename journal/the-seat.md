@@ -81,9 +81,9 @@ The slowest batch of the ten minutes is over the goal of 2 s. All seven write th
 
 A block costs each seat about 20 ms of processor time on a crowded machine, however small it is, for some 29 statuses. That is the next thing to make cheaper.
 
-## What the switch must still do
+## What was left to the switch
 
-[The books' entry](the-books.md#what-the-switch-must-still-do) has the rest.
+[The books' entry](the-books.md#what-was-left-to-the-switch) has the rest.
 
 - **Found.** Each group puts `seat_key` in its application. The office writes the first checkpoint, each group checks it and calls `found_seat`, and every caller's folder gets `ledger-seats`. A `Store` whose folder has that file already talks to the seats.
 - **Hand out today's `ledger-seats`,** and not the founders', to a new seat or caller. It must know one seat that still runs, and five former seats' keys could mislead one that knows no later ones.

@@ -16,8 +16,8 @@ from random import Random
 from typing import Any
 from unittest import mock
 
+import msgspec
 import typer
-from aetcd import rpc
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -25,9 +25,10 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.wallet import Wallet
 from blindpair.ledger import layout, records
-from blindpair.ledger.connection import Replica, call_once, through_log
+from blindpair.ledger.calls import Batch, Part, Refusal
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.dated import dated
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.store import ABSENT, Entry, Store, StoreSettings
 from blindpair.mpc import seeds
 from blindpair.net.calls import Caller
@@ -48,6 +49,7 @@ from tools.notes import note
 _GATEWAY, _ISSUER, _REGISTRY = "gorse/gateway", "dunes/issuer", "hazel/registry"
 _MADE_UP_NAMES = {INVITERS[0]: 20, "dunes": 6}  # a group that lends, and one that runs a relay
 _WRITE_ID = bytes(8)  # what every stored value begins with
+_NOT_TEXT = "<not text>"
 _LEAKED_GROUP = "cedar"
 
 app = typer.Typer(help=__doc__)
@@ -86,15 +88,14 @@ def bad_writes(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
 
 
 def _poisons(registry: str) -> Iterator[tuple[str, str, Any]]:
-    read = rpc.RequestOp(request_range=rpc.RangeRequest(key=b"/", sort_target=99))
-    yield _REGISTRY, "an unknown sort", rpc.TxnRequest(success=[read])
+    yield _REGISTRY, "an unknown field", ["listing", b"/", b"0", 0, 1, 0, False, 99]
     for node, prefix in (
         (_GATEWAY, records.BATCHES),
         (_GATEWAY, layout.REPORTS),
         (_ISSUER, "token-keys/"),
         (_REGISTRY, layout.NOTICES),
     ):
-        yield node, "a key that is not text", _write(prefix.encode() + b"\xfe", None, b"")
+        yield node, "a key that is not text", _write(prefix + _NOT_TEXT, None, b"")
     name = os.urandom(32).hex()
     for node, key in (
         (_GATEWAY, f"{records.TOKENS}0/{name}"),
@@ -104,7 +105,7 @@ def _poisons(registry: str) -> Iterator[tuple[str, str, Any]]:
         (_REGISTRY, f"{layout.UPHELD}{registry}/0"),
         (_REGISTRY, f"{layout.ORDER}{_REGISTRY.partition('/')[0]}:0"),
     ):
-        yield node, f"junk in {key.removesuffix(name)}", _write(key.encode(), None, b"junk")
+        yield node, f"junk in {key.removesuffix(name)}", _write(key, None, b"junk")
 
 
 def _undoings(
@@ -123,40 +124,37 @@ def _undoings(
             ("a ticket altered", encode(replace(old, entries=(*old.entries[:-1], diverted)))),
             ("a ticket made up", encode(replace(old, entries=(*old.entries, unsigned)))),
         ):
-            # Without the floor, the gate would refuse it for its shape, and never read the record.
-            part = _write(key.encode(), entry, value)
-            part.compare.extend(_comparisons(records.FLOOR.encode(), floor))
+            # Without the floor, the books would refuse it for its shape, and never read the record.
+            part = _write(key, entry, value)
+            _compare(part, records.FLOOR, floor)
             yield _GATEWAY, tried, part
     for key, entry in groups.items():
-        yield _ISSUER, "a grant taken back", _write(key.encode(), entry, encode(records.Group()))
+        yield _ISSUER, "a grant taken back", _write(key, entry, encode(records.Group()))
 
 
-def _comparisons(key: bytes, before: Entry | None) -> list[Any]:
-    """Those that an honest writer would make."""
-    version = before.version if before else 0
-    compares = [rpc.Compare(key=key, target=rpc.Compare.MOD, mod_revision=version)]
+def _compare(part: Part, key: str, before: Entry | None) -> None:
+    """As an honest writer would."""
+    part.versions[key] = before.version if before else ABSENT
     if before:
-        compares.append(rpc.Compare(key=key, target=rpc.Compare.VALUE, value=before.stored))
-    return compares
+        part.values[key] = before.stored
 
 
-def _write(key: bytes, before: Entry | None, value: bytes | None) -> Any:
-    if value is None:
-        step = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
-    else:
-        step = rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=_WRITE_ID + value))
-    return rpc.TxnRequest(compare=_comparisons(key, before), success=[step])
+def _write(key: str, before: Entry | None, value: bytes | None) -> Part:
+    part = Part(writes={key: value if value is None else _WRITE_ID + value})
+    _compare(part, key, before)
+    return part
 
 
 async def _send(founded: Path, node: str, part: Any) -> str:
-    """A gate may answer a write that it has disarmed. The ledger's readings show which it took."""
-    address = Random().choice(Office(founded / "office").config.replicas).client
-    replica, outcome = Replica(address, Credentials(founded / node)), "answered"
-    try:
-        await call_once(replica.keys.Txn, through_log([part]))
-    except Unavailable as error:
-        outcome = str(error).split()[-1]
-    await replica.close()
+    """The books may answer a write that they have disarmed. Their readings show which they took."""
+    request = encode(Batch([part]) if isinstance(part, Part) else part)
+    raw: Any = msgspec.Raw(request.replace(_NOT_TEXT.encode(), b"\xfe" * len(_NOT_TEXT)))
+    line, outcome = Quorum(founded / node), "unanswered"
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(5):
+            reply, _ = await line._order(raw)
+        outcome = reply.reason.name if isinstance(reply, Refusal) else "answered"
+    await line.close()
     return outcome
 
 
@@ -186,8 +184,7 @@ def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
             with contextlib.suppress(Unavailable):
                 roster = await Office(founded / "office").roster()
                 entries = [entry(roster, it.key) for it in 3 * roster.listed(Role.VOLUNTEER)]
-                replicas = tuple(each.client for each in roster.config.replicas)
-                async with Store(StoreSettings(replicas, str(founded / _REGISTRY))) as store:
+                async with Store(StoreSettings(str(founded / _REGISTRY))) as store:
                     await write(store, entries)
                 for _ in entries:
                     note("attack", name="complaints", tried="a complaint: taken")

@@ -333,9 +333,8 @@ class Player:
         is_first = self._machine == ASKERS[0]
         if is_first:
             hosts, lasting = self._setup.hosts, ("--seconds", self._end_s - self._now_s())
-            replicas = [f"{hosts[machine]}:{LEDGER_PORT}" for machine in plan.LEDGER_MACHINES]
             relays = [f"http://{hosts[machine]}:{RELAY_PORT}" for machine in (5, 6)]
-            self._spawn("ledger", [*RECORD, "ledger", office, *replicas, *lasting])
+            self._spawn("ledger", [*RECORD, "ledger", office, *lasting])
             self._spawn("roster", [*RECORD, "roster", *relays, *lasting])
         group = "alder" if is_first else "birch"
         for account in [group] if is_first else [group, "federation/cover"]:
@@ -355,14 +354,6 @@ class Player:
         for burst in (event for event in self._schedule.events if isinstance(event, Burst)):
             for seed in (4, 5):
                 self._start_asker(seed, burst, self._setup.burst / 2)
-        for after_s, below in plan.RETIREMENTS:
-            self._wait_until(self._schedule.length_s + after_s)
-            retiring = ["retire", office, below, *self._ledger_folders()]
-            subprocess.run([*RECORD, *map(str, retiring)], check=True)
-
-    def _ledger_folders(self) -> list[Path]:
-        """The replicas' own, with their certificates."""
-        return sorted(self._founded.glob("*/ledger"))
 
     def _start_asker(self, seed: int, span: Burst, rate: float, *options: str) -> None:
         self._wait_until(span.at_s)

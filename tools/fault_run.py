@@ -1,6 +1,6 @@
 """Runs the outside check's schedule. From the repository's root: python -m tools.fault_run
 
-On 18 machines:
+On 20 machines:
 1. `found` a federation for their addresses, and copy that folder to each. Colluders meet in its
    folder `ring`, so they must share that.
 2. Start `play` on all at one moment. Setting clocks and filling disks needs --disposable, and root.

@@ -9,12 +9,12 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
-MACHINES = 18
+MACHINES = 20
 EPOCH_S = 60
 TOKEN_KEY_S = 330  # so the issuers elect two more keys, both after the first act
 ASKERS = (14, 15)  # the first also holds the office, and reads the ledger and the roster
 VOLUNTEERS = range(7, 14)
-LEDGER_MACHINES = (0, 1, 2, 16, 17)
+LEDGER_MACHINES = (0, 1, 2, 16, 17, 18, 19)
 FEDERATION = tuple(machine for machine in range(MACHINES) if machine not in ASKERS)
 INVITERS = ("thorn", "aspen", "beech", "elder", "pines", "reeds", "sedge", "vetch")
 PUBLISHER = "alder"  # of amendments
@@ -35,21 +35,21 @@ GROUPS = {
     **dict.fromkeys(INVITERS, (7, ())),
     "lilac": (16, ("ledger",)),
     "sloes": (17, ("ledger",)),
+    "tansy": (18, ("ledger",)),
+    "umbel": (19, ("ledger",)),
 }
 GATEWAYS = ("gorse/gateway", "hazel/gateway")
 # Their faults are listed apart, so that the others' are the same as in runs with three replicas.
 LAST_REPLICAS = ("lilac/ledger", "sloes/ledger")
-REPLICAS = ("alder/ledger", "birch/ledger", "cedar/ledger", *LAST_REPLICAS)
+NEWEST_REPLICAS = ("tansy/ledger", "umbel/ledger")  # and likewise with five
+REPLICAS = ("alder/ledger", "birch/ledger", "cedar/ledger", *LAST_REPLICAS, *NEWEST_REPLICAS)
 COLLUDES = "colludes"
-LEADER = "leader"  # stands for whichever ledger replica leads at the time
+LEADER = "leader"  # stands for whichever ledger replica proposes next at the time
 MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
 FIRST_ASK_S = 22
 # In a restore, when the replicas accept the new ledger, the office fills it, and the rest accept.
 RESTORING_STEPS_S = (6, 25, 35)
 LAST_ANSWER_S = 180  # after the last act, by when its asks have ended
-# When the ledger retires the token keys below each number, counted from the end of the last act.
-# It takes up to 30 s to add up one key's records.
-RETIREMENTS = ((70, 1), (115, 2), (145, 3))
 
 
 def volunteer(machine: int, number: int) -> str:
@@ -159,7 +159,7 @@ def _replicas_apart() -> tuple[tuple[int, ...], ...]:
 
 def _first_nodes() -> list[str]:
     nodes = (f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles)
-    return [node for node in nodes if node not in LAST_REPLICAS]
+    return [node for node in nodes if node not in (*LAST_REPLICAS, *NEWEST_REPLICAS)]
 
 
 def _crashes() -> Schedule:
@@ -277,7 +277,7 @@ def _liars() -> Schedule:
 
 def _upgrade() -> Schedule:
     """The groups change a rule, the page and the model, while every node is restarted in turn."""
-    roles = [*sorted(_first_nodes(), key=lambda node: node.split("/")[::-1]), *LAST_REPLICAS]
+    roles = [*sorted(_first_nodes(), key=lambda node: node.split("/")[::-1]), *REPLICAS[3:]]
     volunteers = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
     restarts = [
         *(Fault(10 + 4 * turn, "restart", node) for turn, node in enumerate(roles)),
@@ -338,11 +338,12 @@ def _three_blows() -> Schedule:
 
 def _rewinds() -> Schedule:
     """All replicas restart, two with bad disks. Once, the only one with the last writes is late."""
-    a, b, c, d, e = REPLICAS
+    a, b, c, d, e, *others = REPLICAS
     events: list[Event] = [
+        *(Fault(at_s, "kill", each, 2) for at_s in (20, 56, 100) for each in others),
         *(Fault(20, "rewind", a, 2, 15), Fault(20, "kill", b, 2), Fault(20, "kill", c, 2)),
         *(Fault(20, "rewind", d, 2, 15), Fault(20, "kill", e, 2)),
-        Outage(50, "cut", ((2, 17), (0, 1, 16)), 7),
+        Outage(50, "cut", ((2, 17), (0, 1, 16, 18, 19)), 7),
         *(Fault(56, "kill", a, 12), Fault(56, "rewind", b, 2, 45), Fault(56, "kill", c, 2)),
         *(Fault(56, "wipe", d, 2), Fault(56, "kill", e, 2)),
         Span(57, "outage", 11),

@@ -341,7 +341,9 @@ class Ways:
         relays = {relay for asker in self._askers for relay in near("relay", asker)}
         return any(
             len(near("volunteer", gateway)) >= MEMBERS
-            and any(2 * len(near("ledger", each)) > replicas for each in near("ledger", gateway))
+            and any(
+                3 * len(near("ledger", each)) > 2 * replicas for each in near("ledger", gateway)
+            )
             for relay in relays
             for gateway in near("gateway", relay)
         )

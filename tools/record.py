@@ -1,7 +1,7 @@
 """Records for outside_check.py, as JSON Lines on standard output. See docs/PROMISES.md.
 
 record.py asks MEMBER_FOLDER --rate 1 --seconds 300     what real clients send and get back
-record.py ledger OFFICE_FOLDER HOST:7400 ...            what etcd itself holds, as it changes
+record.py ledger OFFICE_FOLDER                          what the ledger holds, as it changes
 record.py roster RELAY_URL  ...                         whom the roster strikes off, and when
 record.py cheat INVITATION ... --after UNIX_TIME        runs a volunteer that lies, and notes when
 record.py collude INVITATION RING ... --after UNIX_TIME one that forges with the others of RING
@@ -25,10 +25,8 @@ from random import Random
 from typing import Annotated, Any
 from unittest import mock
 
-import grpc
 import msgspec
 import typer
-from aetcd import rpc
 
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.client import replays, settings
@@ -49,14 +47,12 @@ from blindpair.client.question import Question
 from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
-from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.credentials import Credentials, replica_name
-from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.succession import Succession
+from blindpair.ledger.survey import next_proposer, survey
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.ops import volunteering
-from blindpair.ops.office import Office
 from blindpair.ops.roles import run_node
 from blindpair.protocol.assignment import Committee, View
 from blindpair.protocol.config import decode_config
@@ -322,13 +318,13 @@ def browse(folder: Path, launcher: Path, seconds: float = 60.0) -> None:
 
 
 @app.command()
-def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
+def ledger(office: Path, seconds: float = 60.0) -> None:
     known: dict[str, Any] = {}
     ends_at_s = time.monotonic() + seconds
     while time.monotonic() < ends_at_s:
         time.sleep(_LOOK_EVERY_S)
         began = clock.unix_s()
-        if (now := _read_accounts(Random().choice(replicas), office)) is not None:
+        if (now := asyncio.run(_read_accounts(office))) is not None:
             keys = known.keys() | now.keys()
             changed = {key: now.get(key) for key in keys if now.get(key) != known.get(key)}
             note("ledger", began=began, changed=changed)
@@ -337,60 +333,24 @@ def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
 
 @app.command()
 def leads(office: Path, replica: str, at: float = 0.0) -> None:
-    """Succeeds if that replica is the leader at that Unix time."""
+    """Succeeds if that replica is the next to propose at that Unix time."""
     time.sleep(max(0, at - clock.unix_s()))
-    with _channel(replica, office) as channel:
-        status = rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=1)
-    raise typer.Exit(status.leader != status.header.member_id)
+    seats = Succession.read(office).seats.members
+    place = next_proposer(asyncio.run(survey(office, seats, 1.0)))
+    raise typer.Exit(place is None or seats[place][0] != replica)
 
 
-@app.command()
-def retire(office: Path, below: int, ledger_folders: list[Path]) -> None:
-    """Retires the token keys below that number, so that the ledger adds up the earnings."""
-
-    async def raise_floor() -> None:
-        """Only a replica may, and an amendment may have replaced one."""
-        replicas = tuple(each.client for each in Office(office).config.replicas)
-        for folder in ledger_folders:
-            with contextlib.suppress(Unavailable):
-                async with Store(StoreSettings(replicas, str(folder))) as store:
-                    await Accounts(store).raise_floor(below)
-                    for _ in range(below):  # The replicas would wait for the later tickets.
-                        await fold_retired_epoch(store)
-                    return
-        raise typer.Exit(1)
-
-    asyncio.run(raise_floor())
-
-
-def _channel(replica: str, office: Path) -> Any:
-    papers = Credentials(office)
-    files = (papers.trusted_replicas, papers.key, papers.certificate)
-    tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
-    options = [
-        ("grpc.ssl_target_name_override", replica_name(replica)),
-        ("grpc.max_receive_message_length", 64 << 20),
-    ]
-    return grpc.secure_channel(replica, tls, options)
-
-
-def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
-    """By docs/protocol/federation.md alone, without the project's code for the ledger."""
-    through_log = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest())])
-    every = rpc.RangeRequest(key=b"accounts/", range_end=b"accounts0", serializable=True)
-    found: list[Any] = []
+async def _read_accounts(office: Path) -> dict[str, Any] | None:
+    """What a quorum of seats hold, decoded by docs/protocol/federation.md alone."""
     try:
-        with _channel(replica, office) as channel:
-            every.revision = rpc.KVStub(channel).Txn(through_log, timeout=2).header.revision
-            while (reply := rpc.KVStub(channel).Range(every, timeout=2)).more:
-                found += reply.kvs
-                every.key = reply.kvs[-1].key + b"\0"
-    except grpc.RpcError:
+        async with Store(StoreSettings(str(office))) as store:
+            found = await store.list("accounts/")
+    except Unavailable:
         return None
     return {
-        each.key.decode(errors="replace").removeprefix("accounts/"): _decoded(each.value)
-        for each in (*found, *reply.kvs)
-        if not each.key.startswith((b"accounts/batch", b"accounts/grant/"))
+        key.removeprefix("accounts/"): _decoded(entry.stored)
+        for key, entry in found.items()
+        if not key.startswith(("accounts/batch", "accounts/grant/"))
     }
 
 

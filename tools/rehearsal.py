@@ -1,10 +1,10 @@
 """The outside check on one machine. As root, from the repository's root, on 14 cores and 23 GB:
 
-    python -m tools.fault_run found FOUNDED 10.77.0.{1..18} --cores 0.25 --rate 4 --burst 20
+    python -m tools.fault_run found FOUNDED 10.77.0.{1..20} --cores 0.25 --rate 4 --burst 20
     python -m tools.rehearsal run FOUNDED OUT
     python -m tools.outside_check OUT/*/*.jsonl
 
-Each of the 18 machines is a network namespace, with a small tmpfs as its disk and a wall clock of
+Each of the 20 machines is a network namespace, with a small tmpfs as its disk and a wall clock of
 its own for its Python nodes. The round trip is 10 ms. A power cut is a kill, so writes that were
 never synced survive it.
 """
@@ -133,10 +133,6 @@ class _Player(Player):
         else:
             folders = self._founded, self._data / attack.name
             self._spawn(attack.name, [*RECORD, "attack", attack.name, *folders, *lasting])
-
-    def _ledger_folders(self) -> list[Path]:
-        """A restore gives the replicas new certificates."""
-        return sorted(self._data.parent.glob("*/*/ledger"))
 
     def _back_up(self, restore_at_s: float) -> None:
         """As a daily job would, but so often that it meets every step of the restore."""

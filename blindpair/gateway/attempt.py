@@ -23,6 +23,7 @@ _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
 _TOKENS_AT_ONCE = 14  # Output comes in lots of nine, and this allows half as much again.
 _READING_MARGIN = 1.5
+_PROMPT_RECEIPT_S = 2.0  # No member gives up on another, or on a receipt, in twice as long.
 _SPAN_S = 3.5  # a pace is measured over at least this long
 
 
@@ -39,7 +40,7 @@ class _Event(enum.Enum):
     END = enum.auto()
 
 
-# No committee starts before its ticket is saved, or a used ticket would get work.
+# A committee may have begun while `WRITING`, but says nothing until its ticket is saved.
 _TRANSITIONS = {
     State.QUEUED: {_Event.BOUNDARY: State.WRITING, _Event.END: State.ENDED},
     State.WRITING: {_Event.SAVED: State.RUNNING, _Event.END: State.ENDED},
@@ -86,6 +87,7 @@ class Attempt:
         submit: Submit,
         token: TokenId,
         use: Use,
+        salt: bytes,
         members: list[Volunteer],
         now_s: float,
     ) -> None:
@@ -100,6 +102,7 @@ class Attempt:
         self.number = submit.ticket.number
         self.token = token
         self.use = use
+        self.salt = salt  # of its entry's nonce
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
 
@@ -108,7 +111,7 @@ class Attempt:
         self.is_objected_to = False  # which can happen after it has ended
         self.queued_at_s = now_s
         self.due_at_s = now_s  # It leaves on the first boundary from then on.
-        self.left_at_s = self.started_at_s = self.ended_at_s = math.inf
+        self.left_at_s = self.sent_at_s = self.started_at_s = self.ended_at_s = math.inf
         self.deadline_s = now_s + submit.left_s
         self.fetched_at_s = -math.inf
         self._taken = 0  # output tokens, by the client's own fetches
@@ -145,6 +148,10 @@ class Attempt:
         self._move(_Event.BOUNDARY)
         self.left_at_s = now_s
 
+    def send(self, now_s: float) -> None:
+        """Its envelopes go to its members."""
+        self.sent_at_s = now_s
+
     def start(self, now_s: float, token_age_s: float) -> None:
         """The ledger has saved its ticket, so long after the token's charge.
 
@@ -157,7 +164,7 @@ class Attempt:
 
     def end(self, ending: Ending, now_s: float) -> list[bytes]:
         """Returns the members who must be told to stop."""
-        is_cut_short = self.state is State.RUNNING and ending is not Ending.FINISHED
+        is_cut_short = self.is_sent and ending is not Ending.FINISHED
         self._move(_Event.END)
         self.ending, self.ended_at_s = ending, now_s
         seated = [key for key, seat in self.seats.items() if self.vacate(seat)]
@@ -204,6 +211,15 @@ class Attempt:
         ours = self.use.entry.ticket
         is_next = (following.number, following.mark) == (ours.number + 1, ours.mark)
         return is_next and tickets.taken_on(ours, [following]) < self._taken
+
+    @property
+    def is_sent(self) -> bool:
+        return self.sent_at_s < math.inf
+
+    @property
+    def was_paid_late(self) -> bool:
+        """Only then can a member have given up on its receipt, or on one that awaited its own."""
+        return self.started_at_s - self.sent_at_s > _PROMPT_RECEIPT_S
 
     @property
     def is_retry(self) -> bool:

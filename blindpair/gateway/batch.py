@@ -27,7 +27,7 @@ _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each hav
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Save:
-    """Take these tickets to the ledger, and then call `Core.saved`, whether or not it answers."""
+    """Take these to the ledger, and call `Core.read`. Then call `Core.saved` in any case."""
 
     uses: dict[TokenId, Use]
     at_s: int  # the boundary, in Unix time
@@ -175,7 +175,7 @@ class Writer:
     def take_back(self, save: Save, *, is_answered: bool) -> list[Attempt]:
         """Those of its attempts that are still to be decided."""
         if is_answered:
-            # Gates refuse a wrong clock's charges, and take its empty batches. One empty batch may
+            # Seats refuse a wrong clock's charges, and take its empty batches. One empty batch may
             # pass the tickets by chance, as when an outage ends.
             owed = chain(self.waiting, *self._under_way.values())
             has_passed = not save.uses and any(each.state is State.WRITING for each in owed)

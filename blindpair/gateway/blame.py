@@ -6,6 +6,7 @@ from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
 
 _A_CLIENT_CAN_CAUSE = (Outcome.BAD_ENVELOPE, Outcome.ABANDONED, Outcome.STALE)
+_A_LATE_RECEIPT_CAN_CAUSE = (Outcome.UNPAID, Outcome.SILENT, Outcome.ABANDONED)
 _POINTS = {Outcome.SILENT: STALL, Outcome.MISBEHAVED: BREACH}
 
 
@@ -14,6 +15,8 @@ def note_end(health: Health, attempt: Attempt, seat: Seat, ended: Ended, now_s: 
     member = attempt.committee.members[seat]
     if ended.outcome is Outcome.FULL:
         attempt.members[seat].said_full = True
+    elif ended.outcome in _A_LATE_RECEIPT_CAN_CAUSE and attempt.was_paid_late:
+        return
     elif ended.outcome is Outcome.DECLINED:
         health.note_decline(member, attempt.epoch, now_s)
     elif ended.outcome is Outcome.DISPUTED:

@@ -1,8 +1,8 @@
 """The gateway's core: polls, volunteers' reports and the time go in; replies and effects come out.
 
 A gateway knows attempts, not requests, and never asks whose fault a failure was. Its offer books
-the committee that the client named. It runs that once the ledger has saved the ticket, whether or
-not the client is still there, and delivers its output.
+the committee that the client named. It runs that once the ledger shows that the ticket is the next,
+whether or not the client is still there. The ledger's receipt then releases the output.
 
 `now_s` is any steady clock. Call `tick` on every batch boundary, and `take_effects` after any call.
 """
@@ -41,6 +41,7 @@ from blindpair.protocol.dispatch import (
     Dispute,
     Ended,
     Outcome,
+    Paid,
     Run,
     TagMismatch,
     Tell,
@@ -59,6 +60,7 @@ from blindpair.protocol.polls import (
     Reply,
     Submit,
 )
+from blindpair.protocol.receipts import LedgerReceipt, nonce_for
 from blindpair.protocol.roster import Removal
 from blindpair.protocol.tickets import Entry, NotNow, Record, Use
 
@@ -79,7 +81,7 @@ _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return 
 @dataclass(frozen=True, repr=False)
 class Send:
     volunteer: bytes
-    message: Run | Cancel | Dispute
+    message: Run | Paid | Cancel | Dispute
 
 
 Effect = Send | Save | Prosecute | Publish | Tell
@@ -95,7 +97,7 @@ class Totals:
     endings: Counter[Ending] = field(default_factory=Counter)
     refusals: Counter[Reason] = field(default_factory=Counter)  # of newcomers
     durations: Counter[int] = field(default_factory=Counter)  # of answers, in whole seconds
-    longest_ledger_wait_s: float = 0.0  # from an attempt's boundary until its ticket was saved
+    longest_ledger_wait_s: float = 0.0  # from an attempt's boundary until its envelopes left
 
 
 class Core:
@@ -286,7 +288,8 @@ class Core:
             return self._refusal(token)
         if (earlier := self._latest.get(holder)) and earlier.is_underpaid_by(submit.ticket):
             return self._refusal(Reason.MALFORMED)
-        nonce = self._random.randbytes(tickets.NONCE_BYTES)
+        salt = self._random.randbytes(tickets.NONCE_BYTES)
+        nonce = nonce_for(self._signer.public, _manifest_of(submit), salt)
         use = Use(submit.token, holder, Entry(submit.ticket, nonce))
         likely = self._records.refusal(token, use, self._next_boundary_s)
         likely = likely or self._refusal_by_full_ledger(submit.ticket.number, now_s)
@@ -306,7 +309,7 @@ class Core:
             return members
         if not all(map(Volunteer.honours, members, terms.nonces)):
             return self._refusal(Reason.STALE)
-        attempt = Attempt(submit, token, use, members, now_s)
+        attempt = Attempt(submit, token, use, salt, members, now_s)
         if not likely:
             self._seat(attempt)
         self._enqueue(attempt)
@@ -497,17 +500,39 @@ class Core:
             self.queue.usual_size, is_busy, self.writer.lacks_ledger, epoch, lacks_pairs
         )
 
-    def saved(self, save: Save, found: Mapping[TokenId, Found] | None, now_s: float) -> None:
-        """The ledger's answer to a `Save`, or `None`. The tickets that it took start together."""
+    def read(self, save: Save, found: Mapping[TokenId, Found], now_s: float) -> None:
+        """What the ledger held before a `Save`. The tickets that it would take start together.
+
+        So no write holds a start up, and no committee sees a question whose ticket is used or has
+        yet to open.
+        """
+        self._rests.update(now_s)
+        for token, use in save.uses.items():
+            attempt = self._pending.get(use.holder)
+            if attempt is None or attempt.use != use or attempt not in self.in_flight:
+                continue
+            is_good = not submissions.ledger_refusal(found[token], use, save.at_s)
+            if is_good and not attempt.is_sent and self._is_whole(attempt):
+                self._send(attempt, None, now_s)
+
+    def saved(
+        self,
+        save: Save,
+        found: Mapping[TokenId, Found] | None,
+        receipts: Mapping[TokenId, LedgerReceipt | None],
+        now_s: float,
+    ) -> None:
+        """The ledger's answer to a `Save`, or `None`."""
         self._rests.update(now_s)
         for attempt in self.writer.take_back(save, is_answered=found is not None):
             if found is None:
                 self.writer.add(attempt)
                 continue
             record = found[attempt.token]
-            if isinstance(record, Record) and record.entries[-1] == attempt.use.entry:
+            is_entered = isinstance(record, Record) and record.entries[-1] == attempt.use.entry
+            if isinstance(record, Record) and is_entered and (receipt := receipts[attempt.token]):
                 self._records.forget(attempt.token)
-                self._start(attempt, save.at_s - record.charged_at_s, now_s)
+                self._start(attempt, receipt, save.at_s - record.charged_at_s, now_s)
             elif refusal := submissions.ledger_refusal(record, attempt.use, save.at_s):
                 if record is Void.NO_ROOM:
                     self._ledger_full_until_s = now_s + submissions.NO_ROOM_S
@@ -517,7 +542,7 @@ class Core:
             else:
                 self.writer.add(attempt)  # Another gateway was changing the record.
 
-    def _start(self, attempt: Attempt, age_s: int, now_s: float) -> None:
+    def _start(self, attempt: Attempt, receipt: LedgerReceipt, age_s: int, now_s: float) -> None:
         attempt.start(now_s, age_s)
         self.bookings.note_saved(attempt.holder, now_s)
         self._seat(attempt)
@@ -525,15 +550,26 @@ class Core:
             self._fail(earlier, Ending.REPLACED, now_s)
         self._latest[attempt.holder] = self._pending.pop(attempt.holder)
         self.attempts[attempt.manifest] = attempt
-        totals, waited_s = self.totals, now_s - attempt.left_at_s
-        totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
-        is_linked = list(map(self.health.volunteers.get, attempt.seats)) == attempt.members
-        if not is_linked or self._rests.bar(attempt.seats):
-            self._end(attempt, Ending.MEMBER_LOST, now_s)  # No member has anything to cancel.
+        if not self._is_whole(attempt):
+            self._fail(attempt, Ending.MEMBER_LOST, now_s)
             return
         self.queue.count_start()
+        receipt = replace(receipt, salt=attempt.salt)
+        if attempt.is_sent:
+            self._effects += (Send(key, Paid(attempt.manifest, receipt)) for key in attempt.seats)
+        else:
+            self._send(attempt, receipt, now_s)
+
+    def _is_whole(self, attempt: Attempt) -> bool:
+        is_linked = list(map(self.health.volunteers.get, attempt.seats)) == attempt.members
+        return is_linked and not self._rests.bar(attempt.seats)
+
+    def _send(self, attempt: Attempt, receipt: LedgerReceipt | None, now_s: float) -> None:
+        attempt.send(now_s)
+        totals, waited_s = self.totals, now_s - attempt.left_at_s
+        totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
         for member, seat in attempt.seats.items():
-            self._effects.append(Send(member, Run(attempt.question.part(seat))))
+            self._effects.append(Send(member, Run(attempt.question.part(seat), receipt)))
 
     def hear(self, volunteer: bytes, report: Report, now_s: float) -> None:
         if isinstance(report, AdvertisedCapacity):
@@ -629,7 +665,7 @@ class Core:
 
     def _refuse(self, attempt: Attempt, refusal: NotNow | Refusal, now_s: float) -> None:
         del self._pending[attempt.holder]
-        self._end(attempt, Ending.REFUSED, now_s)
+        self._fail(attempt, Ending.REFUSED, now_s)
         if booking := self.bookings.by_holder.get(attempt.holder):
             booking.refusal = refusal
 

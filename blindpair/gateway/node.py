@@ -25,7 +25,8 @@ from blindpair.gateway.server import Server
 from blindpair.gateway.submissions import objection_to_token
 from blindpair.gateway.workers import Post
 from blindpair.ledger import reports
-from blindpair.ledger.charging import write_batch
+from blindpair.ledger.charging import Found, write_batch
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.links import Link, split_address
@@ -221,10 +222,15 @@ class Gateway:
                 server(messages.Post(link, encode(effect.message)))
 
     async def _save(self, save: Save) -> None:
+        def read(found: dict[TokenId, Found]) -> None:
+            self.core.read(save, found, time.monotonic())
+            self._carry_out()
+
         found = None
         with self._store.lane() as store, contextlib.suppress(BlindpairError):
-            found = await write_batch(store, save.uses, save.at_s)
-        self.core.saved(save, found, time.monotonic())
+            found = await write_batch(store, save.uses, save.at_s, read)
+        receipts = {token: self._store.receipt(use.entry) for token, use in save.uses.items()}
+        self.core.saved(save, found, receipts, time.monotonic())
         self._carry_out()
 
     async def _prosecute(self, case: Prosecute) -> None:

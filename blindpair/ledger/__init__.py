@@ -1,10 +1,14 @@
-"""Balances, charges and payouts on the replicated store.
+"""Balances, charges and payouts, on seats of which any two may do anything.
 
-the store         store.py, on connection.py
-who may use it    credentials.py, membership.py, rights.py, shapes.py, vetting.py, shares.py
-what it holds     layout.py, records.py, codes.py, reports.py
+a caller's side   store.py, on quorum.py and dialling.py; lookout.py, survey.py
+what is said      calls.py, wire.py
+who the seats are succession.py, founding.py, informing.py
+the ledger role   seat/ runs agreement/, and carries its blocks out on books/
+who may do what   credentials.py, rights.py, vetting.py, shares.py, room.py
+what it holds     layout.py, records.py, codes.py, reports.py, stubs.py
 for an issuer     accounts.py
 for a gateway     charging.py
-for the office    founding.py, audit.py, backup.py, salvage.py, restoring.py
-the ledger role   node.py runs a replica/, and if it leads, folding.py, which leaves stubs.py
+for the books     folding.py, returning.py
+for the office    audit.py, backup.py, salvage.py, restoring.py
+for the upgrade   etcd/
 """

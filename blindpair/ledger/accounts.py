@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import records
-from blindpair.ledger.connection import PATIENCE_S, Full
+from blindpair.ledger.calls import PATIENCE_S, Full
 from blindpair.ledger.records import Group, NoConsent, NoCredit, Transfer
 from blindpair.ledger.store import ABSENT, Store, Transaction
 

@@ -132,7 +132,7 @@ class Audit:
         yield all(map(self._is_signed, self.tokens)), "a ticket is not its holder's"
 
     def _is_signed(self, token: TokenId) -> bool:
-        """The gates have checked it, but a replica could have gone round them."""
+        """The books have checked it, unless it came from an earlier ledger."""
         record = self.tokens[token]
         stub = stubs.find(self.sheets.get(stubs.sheet_key(token)), token)
         signed = [entry.ticket for entry in record.entries]

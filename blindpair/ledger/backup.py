@@ -9,7 +9,7 @@ import dataclasses
 import itertools
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol, TypeVar
@@ -20,7 +20,7 @@ from blindpair.ledger import layout, records
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.records import Totals
 from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
-from blindpair.ledger.store import Entry, Store, span_of
+from blindpair.ledger.store import Entry, Store, payload, span_of
 from blindpair.protocol.rotation import BALLOTS
 
 T = TypeVar("T")
@@ -29,6 +29,7 @@ PAGE_TIMEOUT_S = 20.0  # An office may be on a home line.
 _OUTAGE_PATIENCE_S = 120.0  # so that a replica's restart does not waste a long reading
 _FOLD_PATIENCE_S = 3600.0
 _PAUSE_S = 1.0
+_ROWS_AT_ONCE = 1000
 _MOST_EPOCHS = 32  # to look at, since a gateway can make any number look crowded
 _KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
 
@@ -44,7 +45,7 @@ NEEDLESS = {
     layout.REPORTS: "each gateway rewrites its own",
     layout.COVER_DREW_AT: "the next draw for cover rewrites it",
     layout.AGENDAS: "the registries begin a new epoch",
-    layout.STATEMENTS: "likewise, and the gates know a new ledger by their absence",
+    layout.STATEMENTS: "likewise, and a salvage knows an unused ledger by their absence",
     layout.VOTES: "they are of past epochs",
     layout.ORDER: "it is held for minutes, and the log itself is on the registries' disks",
 }
@@ -132,6 +133,21 @@ async def copy_ledger(store: Store, into: Sink) -> None:
         into.update(await read(store, prefix))
 
 
+def copy_rows(rows: Callable[[], Iterable[tuple[str, int, bytes]]], into: Sink) -> None:
+    """Likewise, from the rows of a ledger that stands still, with their versions and in order."""
+
+    def under(*prefixes: str) -> Iterator[tuple[str, bytes]]:
+        return ((key, payload(stored)) for key, _, stored in rows() if key.startswith(prefixes))
+
+    into.clear()
+    rest = (it for it in (*RESTORED, *PROOFS) if it not in (records.TOKENS, *_BALANCES))
+    waiting = itertools.chain(under(records.TOKENS), under(*rest))
+    while part := dict(itertools.islice(waiting, _ROWS_AT_ONCE)):
+        into.update(part)
+    accounts = read_audit(0, balances := dict(under(*_BALANCES)))
+    into.update(balances | {records.EXCESS: encode(excess_after(accounts))})
+
+
 def excess_after(accounts: Audit) -> int:
     """By how many charges may exceed draws, once a copy of these accounts has been restored.
 
@@ -146,7 +162,7 @@ async def read(store: Store, *prefixes: str) -> dict[str, bytes]:
 
 
 async def _between_folds(store: Store, work: Callable[["_Reading"], Awaitable[T]]) -> T:
-    """Millions of records take longer to read than etcd keeps its history, so each range is read
+    """Millions of records take longer to read than a seat keeps its past, so each range is read
     at a revision of its own. Every record still counts once, unless a fold moves it meanwhile."""
     deadline = time.monotonic() + _FOLD_PATIENCE_S
     while time.monotonic() < deadline:

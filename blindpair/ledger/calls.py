@@ -18,8 +18,9 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import Config
-from blindpair.protocol.receipts import MOST_STAMPS, Stamp
+from blindpair.protocol.receipts import MOST_STAMPS, LedgerReceipt, Stamp
 from blindpair.protocol.roster import Certificate
+from blindpair.protocol.tickets import Entry
 
 NO_KEY = "/"  # Any role may read it. Its version is the ledger's revision.
 ABSENT = 0  # The version of a key that does not exist.
@@ -169,7 +170,7 @@ class Noted(Message, tag="noted"):
 
 
 class Reason(enum.Enum):
-    """Only after `EXPIRED` may the call have taken effect."""
+    """Only after `EXPIRED` or `SHARE_USED` may the call have taken effect, or yet take it."""
 
     FULL = "the ledger is full"
     SHARE_USED = "this writer has used up its share of the ledger"
@@ -217,6 +218,9 @@ class Line(Protocol):
         `PATIENCE_S / CALL_TIMEOUT_S` times as long it raises `Unavailable`, except that a watch
         ends after `timeout_s`, with the reply that nothing has changed.
         """
+
+    def receipt(self, entry: Entry) -> LedgerReceipt | None:
+        """For an entry that a gateway has lately written, or read, through this line."""
 
     async def close(self) -> None: ...
 

@@ -2,12 +2,12 @@
 
 import asyncio
 import enum
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, stubs
-from blindpair.ledger.connection import Full
+from blindpair.ledger.calls import Full
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import ABSENT, Change, Entry, Overtaken, Store
 from blindpair.protocol.tickets import Record, Stub, Use, decode_record, propose
@@ -25,13 +25,17 @@ Found = Record | Stub | Void | None
 
 
 async def write_batch(
-    store: Store, uses: Mapping[TokenId, Use], now_s: int
+    store: Store,
+    uses: Mapping[TokenId, Use],
+    now_s: int,
+    on_reading: Callable[[dict[TokenId, Found]], None] = lambda _: None,
 ) -> dict[TokenId, Found]:
     """What a majority holds of each token afterwards.
 
     Call it on every batch boundary, whose Unix time is `now_s`. A use was entered if its entry is
     the record's last. If it is not, and `propose` would allow it, try again at the next boundary.
     After `Unavailable`, any of the uses may have been saved, or may yet be: repeat them.
+    `on_reading` is told what it held before. That takes one round trip, and no seat's disk.
 
     Each token is a transaction of its own, so none can hold up another. The store sends them
     together, in the order of their hashes, which says nothing of who came first.
@@ -39,6 +43,7 @@ async def write_batch(
     tokens = sorted(uses)
     keys = [[records.FLOOR], *map(_keys, tokens)]
     floor, *entries = await asyncio.gather(*map(store.get_together, keys))
+    on_reading({it: _read(it, *floor, *its) for it, its in zip(tokens, entries, strict=True)})
     # Any client can count the ledger's revisions. So even an empty batch makes one, or an issuer
     # would see when a quiet network has a question.
     _, *found = await asyncio.gather(

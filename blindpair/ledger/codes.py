@@ -88,7 +88,7 @@ class Codes:
         return self._among(await self._store.list(_HASHES))
 
     async def changed_since(self, version: int, known: Iterable[str]) -> dict[str, str]:
-        """etcd loads all of a range to filter it, so the `known` hashes cut it into short ones."""
+        """A seat loads a whole range to filter it, so the `known` hashes cut it into short ones."""
         (first, end), found = span_of(_HASHES), dict[str, Entry]()
         cuts = sorted(known)[_FILTERED_AT_ONCE::_FILTERED_AT_ONCE]
         now = await self._store.revision()

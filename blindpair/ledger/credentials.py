@@ -1,20 +1,18 @@
-"""Certificates for the ledger's mutual TLS.
+"""Certificates, under which callers sign their calls and open their links to the seats.
 
-There are two authorities. One signs replicas, and the other signs the gateways, issuers and
-registries that use them, so that a client's certificate can never pass for a replica's.
+The office has two authorities: one for the groups that run a seat, and one for the gateways,
+issuers and registries. The books trust both alike. A seat votes with another key: see `wire.py`.
 
 A certificate names its holder: a role, a group, and that group's entry in the configuration. It is
-worth nothing unless the configuration has that entry (`membership.py`), and the group has signed
-its key: the office alone can give nobody a member's rights. `rights.py` turns the role into the
-keys that it may touch.
+worth nothing unless the configuration has that entry (`books/members.py`), and the group has
+signed its key: the office alone can give nobody a member's rights. `rights.py` turns the role into
+the keys that it may touch.
 """
 
 import contextlib
 import datetime
 import functools
-import ipaddress
-import ssl
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,7 +28,7 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.config import Config, Role
 
-CONFIG_FILE = "config"  # A replica's is the one in force.
+CONFIG_FILE = "config"
 
 _LIFETIME = datetime.timedelta(days=3650)
 _CLOCK_SLACK = datetime.timedelta(days=1)
@@ -57,9 +55,6 @@ class Holder(NamedTuple):
     group: str = ""
     group_key: bytes = b""
     place: bytes = b""  # a registry's key, or a replica's address for clients
-
-    def has_seat(self, address: str) -> bool:
-        return self.role == "ledger" and self.place == address.encode()
 
 
 OFFICE = Holder("office")
@@ -88,12 +83,6 @@ def holder_in(config: Config, role: str, group: str, place: bytes = b"") -> Hold
 def consent(group: Signer, role: str, public_key: bytes) -> bytes:
     """A group's word that this key is its own, for that role."""
     return group.sign(_PURPOSE, role.encode(), public_key)
-
-
-def replica_name(address: str) -> str:
-    """What callers demand of the certificate at a replica's address for clients. So a former
-    replica cannot pass for another, whatever it does to their traffic."""
-    return f"{digest('ledger address', address.encode())[:16].hex()}.ledger.blindpair.invalid"
 
 
 @functools.lru_cache(maxsize=1024)
@@ -170,13 +159,6 @@ class Credentials:
         if admission.trusted_callers:
             write_atomically(self.trusted_callers, admission.trusted_callers)
 
-    def among_replicas(self, *, server: bool) -> ssl.SSLContext:
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
-        context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(self.trusted_replicas)
-        context.load_cert_chain(self.certificate, self.key)
-        return context
-
 
 class Authority:
     """The founder's two signing keys, made on first use and kept in `folder`."""
@@ -185,6 +167,11 @@ class Authority:
         self._replicas = _Root(folder / "ledger-replica-authority.pem")
         self._clients = _Root(folder / "ledger-client-authority.pem")
 
+    @property
+    def pem(self) -> bytes:
+        """Both certificates, for the terms of a ledger's first checkpoint."""
+        return self._replicas.pem + self._clients.pem
+
     def renew(self) -> None:
         """Start afresh: no certificate that was issued before is good for what comes after."""
         self._replicas.renew()
@@ -192,16 +179,12 @@ class Authority:
 
     def certify_client(self, public_key: bytes, holder: Holder, signature: bytes) -> Admission:
         """`signature` is the group's `consent`."""
-        certificate = self._clients.certify(public_key, holder, signature, [holder.role])
+        certificate = self._clients.certify(public_key, holder, signature)
         return Admission(certificate, self._replicas.pem)
 
-    def certify_replica(
-        self, public_key: bytes, holder: Holder, signature: bytes, hosts: Iterable[str]
-    ) -> Admission:
-        """`hosts` are the names or addresses at which the other replicas reach this one."""
-        names = [replica_name(holder.place.decode()), *sorted(set(hosts))]
-        certificate = self._replicas.certify(public_key, holder, signature, names)
-        return Admission(certificate, self._replicas.pem, self._replicas.pem + self._clients.pem)
+    def certify_replica(self, public_key: bytes, holder: Holder, signature: bytes) -> Admission:
+        certificate = self._replicas.certify(public_key, holder, signature)
+        return Admission(certificate, self._replicas.pem, self.pem)
 
     def admit_client(self, folder: Path, holder: Holder, group: Signer | None = None) -> None:
         """The office is of no group."""
@@ -232,16 +215,13 @@ class _Root:
         certificate = draft.sign(key, hashes.SHA256()).public_bytes(_PEM)
         write_atomically(self._path, _key_pem(key) + certificate)
 
-    def certify(
-        self, public_key: bytes, holder: Holder, signature: bytes, hosts: list[str]
-    ) -> bytes:
+    def certify(self, public_key: bytes, holder: Holder, signature: bytes) -> bytes:
         try:
             key = ec.EllipticCurvePublicKey.from_encoded_point(_CURVE, public_key)
         except ValueError:
             raise BadInput("that is not a key for the ledger") from None
         fields = zip(_HOLDER_FIELDS, (holder.role, holder.group), strict=True)
         draft = self._draft(key, x509.Name(x509.NameAttribute(*each) for each in fields if each[1]))
-        draft = draft.add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), False)
         signed = encode((holder.group_key, holder.place, signature))
         draft = draft.add_extension(x509.UnrecognizedExtension(_CONSENT, signed), False)
         return draft.sign(_load_key(self._path), hashes.SHA256()).public_bytes(_PEM)
@@ -263,13 +243,6 @@ def _load_key(path: Path) -> ec.EllipticCurvePrivateKey:
     key = serialization.load_pem_private_key(path.read_bytes(), password=None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return key
-
-
-def _host_name(host: str) -> x509.GeneralName:
-    try:
-        return x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)
 
 
 def _key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:

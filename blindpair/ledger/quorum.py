@@ -113,7 +113,6 @@ class Quorum:
         return reply, repeated
 
     def receipt(self, entry: Entry) -> LedgerReceipt | None:
-        """For an entry that a gateway has lately written, or read, through this line."""
         if not (found := self._receipts.get(stamp(entry, 0).work)):
             return None
         tree, proof = found

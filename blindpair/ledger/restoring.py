@@ -1,12 +1,14 @@
-"""Fills a new ledger from every copy of the old one that survives. `backup.py` makes the copies."""
+"""Makes a new ledger's rows from every copy of the old one that survives.
 
-import asyncio
+`backup.py` and `salvage.py` make the copies.
+"""
+
 import contextlib
 import hashlib
 import heapq
 import os
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import groupby, islice, permutations
 from operator import itemgetter
@@ -16,23 +18,18 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.ledger import codes, layout, outvoting, records
+from blindpair.ledger import codes, layout, outvoting, records, stubs
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.backup import PAGE_TIMEOUT_S, excess_after, read
-from blindpair.ledger.records import Group, Totals
+from blindpair.ledger.backup import Sink, excess_after
+from blindpair.ledger.records import Group
 from blindpair.ledger.returning import Opening, epoch_of
-from blindpair.ledger.store import Store, Transaction, slices
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import decode_record
 
 _HIGHEST_FLOOR = 2**32 - 2**15  # No rule reaches it, and there is room for more keys above it.
-# The replicas raise the floor of any ledger that they serve, and fold up to it. With these totals
-# they fold nothing, so no record is both folded and written again.
-_UNFINISHED = encode(Totals(folded_below=2**62))
 _LAST = {records.FLOOR, records.TOTALS, records.EXCESS}
 _MANY = (records.TOKENS, records.STUBS)
 _SIGNED_SETS = (layout.NOTICES, layout.UPHELD, BALLOTS)  # Their readers merge all that they find.
-_SLICE_BYTES, _SLICES_AT_ONCE = 1 << 17, 8  # An office may be on a home line.
 _TOKENS_AT_ONCE = 8000
 _NAME_BYTES = 48  # of a restored ledger: a hash of its copies, and a random part
 
@@ -69,7 +66,8 @@ class _Contents:
         # Release 0.4.0 did not note how many of the charges had been folded.
         self.values.setdefault(records.EXCESS, encode(excess_after(accounts) + accounts.charged))
         self.excess = read_audit(0, {records.EXCESS: self.values[records.EXCESS]}).excess
-        self._first_epoch = 0  # of those whose records are wanted
+        self.start: _Contents | None = None  # the rows that its ledger was restored with, if known
+        self._is_left_out: Callable[[str], bool] = lambda _: False
         self._sums_below: dict[int, tuple[int, int, int]] = {}
 
     def meets(self, other: "_Contents") -> int | None:
@@ -93,9 +91,35 @@ class _Contents:
             self._sums_below[epoch] = drawn, charged, paid
         return self._sums_below[epoch]
 
-    def leave_out_below(self, epoch: int) -> None:
-        self._first_epoch = epoch
-        self.values = {key: it for key, it in self.values.items() if not _is_below(key, epoch)}
+    def leave_out(self, is_left_out: Callable[[str], bool]) -> None:
+        self._is_left_out = is_left_out
+        self.values = {key: it for key, it in self.values.items() if not is_left_out(key)}
+
+    def began_with_totals_of(self, other: "_Contents") -> bool:
+        """Then `has_folded` tells which of the other's draws and records it has counted."""
+        return self.start is not None and self.start.folded == other.folded
+
+    def has_folded(self) -> Callable[[str], bool]:
+        """Of a key in a copy that it `began_with_totals_of`. That copy's sheets are its own too."""
+        gone = {key for key, _ in self.start.copy.items()} if self.start else set()
+        sheets = {}
+        for key, value in self.copy.items():
+            gone.discard(key)
+            if key.startswith(records.STUBS):
+                sheets[key] = value
+
+        def is_counted(key: str) -> bool:
+            with contextlib.suppress(PeerFault, ValueError):
+                token = records.TokenId.from_key(key)
+                if key.startswith(records.TOKENS) and stubs.find(
+                    sheets.get(stubs.sheet_key(token)), token
+                ):
+                    return True
+            return key.startswith(records.STUBS) or (
+                key in gone and key.startswith(records.BY_EPOCH)
+            )
+
+        return is_counted
 
     def spells_out(self, later: "_Contents") -> bool:
         """Whether this has all that the later ledger's totals stand for.
@@ -125,7 +149,7 @@ class _Contents:
 
     def tokens(self) -> Iterator[tuple[str, bytes]]:
         many = (each for each in self.copy.items() if each[0].startswith(_MANY))
-        return (each for each in many if not _is_below(each[0], self._first_epoch))
+        return (each for each in many if not self._is_left_out(each[0]))
 
 
 def _is_below(key: str, epoch: int, kinds: tuple[str, ...] = records.BY_EPOCH) -> bool:
@@ -133,13 +157,22 @@ def _is_below(key: str, epoch: int, kinds: tuple[str, ...] = records.BY_EPOCH) -
 
 
 class Restore:
-    """`members` are the codes that are known apart from the copies."""
+    """`members` are the codes that are known apart from the copies. `last_start` has the rows that
+    the last restore made.
 
-    def __init__(self, copies: Sequence[Copy], members: Mapping[str, str] | None = None) -> None:
-        found = list(map(_Contents, copies))
+    `values` are all the rows but the tokens' records and stubs. Its caller may add to them.
+    """
+
+    def __init__(
+        self,
+        copies: Sequence[Copy],
+        members: Mapping[str, str] | None = None,
+        last_start: Copy | None = None,
+    ) -> None:
+        found = _with_their_start(list(map(_Contents, copies)), last_start)
         if not any(each.has_accounts for each in found):
             raise BadInput("none of those files holds the accounts: name the last backup too")
-        self._name = hashlib.sha256(b"".join(sorted({each.name for each in found}))).digest()
+        self.name = hashlib.sha256(b"".join(sorted({each.name for each in found}))).digest()
         _mend_counts(found)
 
         def rank(copy: _Contents) -> tuple[bool, bool, tuple[int, int], bytes]:
@@ -170,16 +203,16 @@ class Restore:
         if (more := _granted(values) - _granted(furthest.values)) > 0:
             excess = read_audit(0, {records.EXCESS: values[records.EXCESS]}).excess
             values[records.EXCESS] = encode(excess + more)
-        self._values = values if members is None else codes.restored(values, members)
+        self.values = values if members is None else codes.restored(values, members)
         self._floor = _agreed_floor(furthest, others)
-        self._values |= self._opened_pools()
+        self.values |= self._opened_pools()
 
     def _opened_pools(self) -> dict[str, bytes]:
         """The pools and the shares are the furthest copy's, as the groups' returns are. So each
         return has either happened there, or is still to come."""
-        if not read_audit(0, _only(self._values, records.TOTALS)).folded.lacks_pools:
+        if not read_audit(0, _only(self.values, records.TOTALS)).folded.lacks_pools:
             return {}
-        (opening := Opening()).update(self._values | {records.FLOOR: encode(self._floor)})
+        (opening := Opening()).update(self.values | {records.FLOOR: encode(self._floor)})
         for key, value in self._alike[0].tokens():
             if key.startswith(records.STUBS):
                 opening.update({key: value})
@@ -188,82 +221,43 @@ class Restore:
     def _excess(self, floor: int) -> int:
         """The lost ledger may have folded any key below the floor, and the groups may have drawn
         what it returned, with no copy to show either."""
-        accounts = read_audit(0, _only(self._values, records.EXCESS, records.TOTALS))
+        accounts = read_audit(0, _only(self.values, records.EXCESS, records.TOTALS))
         unspent = Counter[int | None]({at: it.unspent for at, it in accounts.returns.pools.items()})
-        for key, value in _only(self._values, records.DRAWS).items():
+        for key, value in _only(self.values, records.DRAWS).items():
             with contextlib.suppress(PeerFault):
                 unspent[epoch_of(key)] += records.decode_transfer(value).count
         unspent.subtract(self._alike[0].records)
         retired = (count for at, count in (+unspent).items() if at is not None and at < floor)
-        return accounts.excess + sum(retired)
+        # The furthest may have returned the credit of tokens that only a late copy knows as spent.
+        furthest, *others = self._alike
+        late = (
+            it
+            for it in others
+            if furthest.folded != it.folded and furthest.began_with_totals_of(it)
+        )
+        spent = {key for it in late for key, _ in it.tokens() if _is_below(key, floor)}
+        return accounts.excess + sum(retired) + len(spent)
 
-    async def run(self, store: Store, known_floor: int = 0) -> int:
-        """Into a new ledger that nobody else can reach yet. If it is interrupted, repeat it.
+    def floor(self, known: int) -> int:
+        """No key that is `known` to be retired comes back."""
+        return max(self._floor, known)
 
-        No key that is known to be retired comes back. Returns the floor.
-        """
-        with store.lane(PAGE_TIMEOUT_S) as patient:
-            await self._claim(patient)
-            await _write(patient, {key: it for key, it in self._values.items() if key not in _LAST})
-            for part in _best_tokens(self._alike):
-                await _write(patient, part)
-            return await patient.transact(partial(self._finish, max(self._floor, known_floor)))
-
-    def rehearse(self) -> list[str]:
-        """What would be wrong with the accounts that `run` leaves."""
-        flaws = read_audit(0, self._values).contradictions()
-        if any(read_audit(0, part).spoilt for part in _best_tokens(self._alike)):
-            flaws.append("a token's record cannot be read")
-        return flaws
-
-    async def has_begun(self, store: Store) -> bool:
-        entry = await store.get(layout.RESTORED_FROM)
-        return entry is not None and entry.value.startswith(self._name)
-
-    async def _claim(self, store: Store) -> None:
+    def write(self, into: Sink, known_floor: int = 0) -> None:
+        """All the rows, each once."""
+        floor, saved = self.floor(known_floor), records.totals(self.values.get(records.TOTALS))
+        # Another copy may have draws under a key that the furthest folded while it had none.
+        first = min(floor, *(it.folded_below for it in self._alike if it.has_accounts))
         # The same copies may fill another ledger too.
-        own = self._name + os.urandom(_NAME_BYTES - len(self._name)) + self._summary
-
-        async def body(transaction: Transaction) -> None:
-            name, _ = await transaction.read(layout.RESTORED_FROM, records.TOTALS)
-            if name is None:
-                transaction.write |= {layout.RESTORED_FROM: own, records.TOTALS: _UNFINISHED}
-
-        if not await self.has_begun(store) and not await read(store, records.GROUPS):
-            await store.transact(body)
-        if not await self.has_begun(store):
-            raise BadInput(
-                "this ledger is in use, or holds part of another backup; "
-                "begin again with `office new-ledger`"
-            )
-
-    async def _finish(self, floor: int, transaction: Transaction) -> int:
-        noted, totals = await transaction.read(records.FLOOR, records.TOTALS)
-        floor = max(floor, _noted_floor(noted))
-        if totals == _UNFINISHED:
-            saved = records.totals(self._values.get(records.TOTALS))
-            # Another copy may have draws under a key that the furthest folded while it had none.
-            first = min(floor, *(it.folded_below for it in self._alike if it.has_accounts))
-            transaction.write |= {
-                records.TOTALS: encode(replace(saved, folded_below=first)),
-                records.EXCESS: encode(self._excess(floor)),
-                records.FLOOR: encode(floor),
-            }
-        return floor
-
-
-async def _write(store: Store, values: Mapping[str, bytes]) -> None:
-    """Only while the restore is unfinished, so a write that is late or repeated undoes nothing."""
-
-    async def body(keys: list[str], transaction: Transaction) -> None:
-        totals, *held = await transaction.read(records.TOTALS, *keys)
-        for key, old in zip(keys, held, strict=True) if totals == _UNFINISHED else ():
-            if old is None or _tickets(key, old) < _tickets(key, values[key]):
-                transaction.write[key] = values[key]
-
-    waiting = slices(values, _SLICE_BYTES)
-    while some := list(islice(waiting, _SLICES_AT_ONCE)):
-        await asyncio.gather(*(store.transact(partial(body, keys)) for keys in some))
+        own_name = self.name + os.urandom(_NAME_BYTES - len(self.name)) + self._summary
+        last = {
+            layout.RESTORED_FROM: own_name,
+            records.TOTALS: encode(replace(saved, folded_below=first)),
+            records.EXCESS: encode(self._excess(floor)),
+            records.FLOOR: encode(floor),
+        }
+        into.update(self.values | last)
+        for part in _best_tokens(self._alike):
+            into.update(part)
 
 
 def _mergeable(furthest: _Contents, others: Sequence[_Contents]) -> list[_Contents]:
@@ -276,12 +270,15 @@ def _mergeable(furthest: _Contents, others: Sequence[_Contents]) -> list[_Conten
         if other.folded == furthest.folded or furthest.spells_out(other):
             found.append(other)
         elif other.has_records and other.ledger != furthest.ledger:
-            if (epoch := furthest.meets(other)) is None:
+            if (epoch := furthest.meets(other)) is not None:
+                other.leave_out(partial(_is_below, epoch=epoch))
+            elif furthest.began_with_totals_of(other):
+                other.leave_out(furthest.has_folded())
+            else:
                 raise BadInput(
                     "those files are of two ledgers that have added up different records, so their "
                     "draws and pay cannot be merged. Name the files of only one of them"
                 )
-            other.leave_out_below(epoch)
             found.append(other)
     return found
 
@@ -294,7 +291,17 @@ def _with_the_most_folded_last(ranked: list[_Contents]) -> list[_Contents]:
     for other in reversed([it for it in ahead if it.folded.drawn > furthest.folded.drawn]):
         if not furthest.spells_out(other) and furthest.meets(other) is not None:
             return [*(it for it in ranked if it is not other), other]
+    for other in reversed([it for it in ahead if it.folded != furthest.folded]):
+        if other.began_with_totals_of(furthest):
+            return [*(it for it in ranked if it is not other), other]
     return ranked
+
+
+def _with_their_start(copies: list[_Contents], rows: Copy | None) -> list[_Contents]:
+    start = _Contents(rows) if rows is not None else None
+    for each in copies:
+        each.start = start if start and each.ledger == start.ledger != b"" else None
+    return copies
 
 
 def _mend_counts(copies: Sequence[_Contents]) -> None:

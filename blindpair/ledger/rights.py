@@ -1,10 +1,7 @@
-"""What each role may read and write in the ledger. etcd's gate and the books enforce it.
+"""What each role may read and write in the ledger. The books enforce it.
 
-etcd has roles of its own, but 3.4.23 does not apply them inside a nested transaction, so any client
-could still read everything (GHSA-rfx7-8w68-q57q).
-
-A write to the accounts must compare the value that it replaces. So the gate sees both values, and
-checks the step between them without reading: etcd applies it only if the old value is true.
+A write to the accounts must compare the value that it replaces. So these rules see both values, and
+check the step between them without reading: the write applies only if the old value is true.
 
 A refusal fails a whole batch, which its sender repeats. So every rule here is one that the honest
 writers keep, and the simulator holds them to it. Tokens' records are for `vetting.py`.
@@ -21,7 +18,7 @@ from blindpair.ledger.credentials import Holder
 from blindpair.ledger.layout import Kind, Owner
 from blindpair.protocol.rotation import BALLOTS
 
-_KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
+KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
 
 # Beside these, a role may read any one key that it may write. A gateway cannot scan the tokens, so
 # it reads the records only of those that it was shown.
@@ -35,26 +32,14 @@ _SCANS = {
         BALLOTS,
     ),
 }
-_LISTED_BYTES = 1 << 20  # at a time, so that no writer can make another's listing time out
 
 
 class Caller(NamedTuple):
     holder: Holder
     name: str  # of its certificate
-    is_ledger_new: bool = False  # No registry has used it, so it can have charged nobody.
 
 
-def check_upkeep(caller: Caller, _request: object) -> None:
-    """Even the status is kept from the others, since the database's size follows the load."""
-    _require(caller.holder.role in _KEEPERS, "only the office and the replicas may look at etcd")
-
-
-def check_reseating(caller: Caller, _request: object) -> None:
-    _require(caller.holder.role == "ledger", "only a replica may change etcd's members")
-
-
-def check_listing(caller: Caller, listing: Listing) -> int | None:
-    """Returns how many rows are sure to fit in a reply, if they are all of one kind."""
+def check_listing(caller: Caller, listing: Listing) -> None:
     first, end = listing.first.decode("latin-1"), listing.end.decode("latin-1")
 
     def is_within(prefix: str) -> bool:
@@ -62,14 +47,9 @@ def check_listing(caller: Caller, listing: Listing) -> int | None:
         return first.startswith(prefix) and end.startswith(prefix)
 
     role = caller.holder.role
-    _require(role in _KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
-    # To filter, etcd first loads all of the range.
+    _require(role in KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
+    # To filter, a seat loads all of the range.
     _require(is_within(layout.CODE_HASHES) or not listing.least_version, "only codes are filtered")
-    if kind := next((kind for kind in layout.KINDS if is_within(kind.prefix)), None):
-        are_many = role in _KEEPERS and kind.is_unbounded  # Each of those is small.
-        most_bytes = layout.MOST_READ_BYTES if are_many else _LISTED_BYTES
-        return max(1, most_bytes // kind.most_bytes)
-    return None
 
 
 def check_watch(caller: Caller, watch: Watch) -> None:
@@ -83,14 +63,12 @@ def check_watch(caller: Caller, watch: Watch) -> None:
 
 def check_batch(caller: Caller, parts: Sequence[Part], now_s: float) -> bool:
     """False if the caller may do as it likes. Otherwise its records are still to be vetted."""
-    # etcd tests all of a batch's comparisons first, so they say nothing of a second write.
+    # All parts are checked before any applies, so a comparison says nothing of a second write.
     written, role = [key for part in parts for key in part.writes], caller.holder.role
     _require(len(set(written)) == len(written), "a batch writes one key twice")
-    if role == "ledger":  # Its own etcd has the log. The books let it write nothing.
+    if role == "ledger":  # The books let it write nothing, but in tests.
         return False
     check_size(parts)
-    if role == "office" and caller.is_ledger_new:  # It may be restoring a backup.
-        return False
     for part in parts:
         _check_part(caller, part, now_s)
     return True
@@ -115,7 +93,7 @@ def _check_part(caller: Caller, part: Part, now_s: float) -> None:
         if kind is None or role not in kind.writers or not _is_callers(caller, kind, key):
             raise PeerFault("this caller may not write that key")
         if value is None:
-            raise PeerFault("only a replica may delete")
+            raise PeerFault("only the books' own folds may delete")
         _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
         if kind.held_s:
             _check_date(kind, _before(part, key), payload(value), now_s)
@@ -130,7 +108,7 @@ def _check_part(caller: Caller, part: Part, now_s: float) -> None:
 
 
 def _may_get(role: str, key: str) -> bool:
-    if role in _KEEPERS or key == NO_KEY or key in _GETS[role] or key.startswith(_SCANS[role]):
+    if role in KEEPERS or key == NO_KEY or key in _GETS[role] or key.startswith(_SCANS[role]):
         return True
     kind = layout.kind_of(key)
     if kind is not None and kind.prefix == records.STUBS:

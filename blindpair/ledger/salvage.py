@@ -1,40 +1,44 @@
-"""Reads the ledger off a stopped replica's disk, which has all that came after the last backup.
+"""Reads the ledger off a stopped seat's disk, which has all that came after the last backup.
 
-etcd itself does the reading, on a copy, since its database lags behind its log.
+Every row and block there has a checksum, so a salvage holds no damaged value. The replica of an
+earlier release can be read too, though only its sums can be checked. The disk itself is only read.
 """
 
-import asyncio
 import contextlib
-import os
 import shutil
-import sys
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 from pathlib import Path
-from typing import Any
 
-import grpc
-from aetcd import rpc
-
-from blindpair.base.errors import BadInput, Unavailable
+from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger import layout, records
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.backup import Sink, copy_ledger
-from blindpair.ledger.connection import MAX_REQUEST_BYTES, call_once, empty_batch
-from blindpair.ledger.replica import tether, wal
-from blindpair.ledger.replica.disk import PEER_SOCKETS, SOCKET, record_in
-from blindpair.ledger.replica.etcd import find_etcd
-from blindpair.ledger.replica.state import Origin
-from blindpair.ledger.store import Entry, Store, payload, span_of
+from blindpair.ledger.backup import Sink, copy_rows
+from blindpair.ledger.books import Books, checkpoint
+from blindpair.ledger.calls import payload
+from blindpair.ledger.database import Damaged
+from blindpair.ledger.etcd import replica
+from blindpair.ledger.seat.disk import Part
+from blindpair.ledger.seat.journal import Journal
+from blindpair.ledger.succession import Checkpoint
+from blindpair.net.folder import scratch_folder
 
-_CALL_S = 60.0
-_LOADING_S = 1800.0
-_OPTIONS = (("grpc.max_receive_message_length", -1), ("grpc.max_reconnect_backoff_ms", 500))
+Rows = Callable[[], Iterable[tuple[str, int, bytes]]]
+"""Reads them afresh, in order: each key, with its version and stored value."""
+
+_OFFICES = (records.GROUPS, records.GRANTS, layout.CODES)
 
 
-async def salvage(
-    root: Path, into: Sink, scratch: Path, *, aside: dict[str, bytes] | None = None
+def salvage(
+    root: Path,
+    first: Checkpoint | None,
+    into: Sink,
+    scratch: Path,
+    *,
+    aside: dict[str, bytes] | None = None,
 ) -> int | None:
-    """Copies the furthest sound data under a replica's `root`, and returns its Unix time.
+    """Copies the furthest sound data under `root`, and returns its Unix time. `first` is the first
+    checkpoint of a seat's ledger, and None for a replica of an earlier release.
 
     It makes the folder `scratch` for that data, and deletes it.
     None if that ledger was never used. Raises `BadInput` if all its data is damaged.
@@ -42,61 +46,114 @@ async def salvage(
     With `aside`, a restored ledger that only the office has used counts as unused too, and the
     office's changes go there.
     """
-    members, fault = _furthest_first(root)
-    for member in members:
-        try:
-            if record_in(member.parent).origin is Origin.OUTVOTED:
-                raise BadInput("the other replicas found its database to be wrong")
-            async with _opened(member, scratch) as store:
-                changes = None if aside is None else await _offices_changes(store)
-                if changes == {}:
+    with scratch_folder(scratch), contextlib.ExitStack() as files:
+        if first:
+            sources, fault = _seats_sources(root, first, scratch, files)
+        else:
+            members, fault = replica.furthest_first(root)
+            copies = (scratch / str(at) for at in range(len(members)))
+            sources = [partial(_replayed, *it, files) for it in zip(members, copies, strict=True)]
+        for source in sources:
+            try:
+                rows = source()
+                if aside is not None and (changes := _offices_changes(rows)) is not None:
+                    aside |= changes
                     return None
-                await copy_ledger(store, checked := _Checked(into))
-            if checked.was_used():
-                if aside is None or changes is None:
-                    return int(max(each.stat().st_mtime for each in member.glob("wal/*.wal")))
-                aside |= changes
-                into.clear()
-                return None
-        except BadInput as error:
-            fault = error
-        into.clear()
+                copy_rows(rows, checked := _Checked(into))
+                if checked.was_used():
+                    return last_written_s(root)
+            except Damaged as error:
+                fault = str(error)
+            into.clear()
     if fault:
-        raise fault
+        raise BadInput(fault)
     return None
 
 
-def _furthest_first(root: Path) -> tuple[list[Path], BadInput | None]:
-    """The data folders whose logs can be read, and the fault of any other."""
-    logs, fault = {}, None
-    for member in root.glob("*/member"):
+def last_written_s(root: Path) -> int:
+    files = (*root.glob("*/member/wal/*.wal"), *root.glob("*/*.db*"))
+    return int(max((each.stat().st_mtime for each in files), default=0))
+
+
+def read_checkpoint(path: Path, name: bytes) -> Iterator[tuple[str, int, bytes]]:
+    """Without the books' own rows."""
+    rows = (row for page in checkpoint.read(path, name)[1] for row in page if row.key.isascii())
+    return ((row.key.decode(), row.version, row.stored) for row in rows)
+
+
+def _seats_sources(
+    root: Path, first: Checkpoint, scratch: Path, files: contextlib.ExitStack
+) -> tuple[list[Callable[[], Rows]], str]:
+    """Its books, and its checkpoint, each with the blocks after it. The further comes first."""
+    found, fault, journal = list[Books](), "", None
+
+    def copy_of(part: Part) -> Path:
+        """SQLite would write to the files."""
+        (copy := scratch / part.value).mkdir()
+        for file in (root / part.value).glob("*"):
+            shutil.copyfile(file, copy / file.name)
+        return copy
+
+    try:
+        journal = Journal(copy_of(Part.JOURNAL), first)
+        files.callback(journal.close)
+    except Damaged as error:
+        fault = str(error)
+    base = journal.base.checkpoint if journal else first
+    shelved = root / Part.CHECKPOINTS.value / base.hash.hex()
+    for file in (*copy_of(Part.BOOKS).glob(f"{first.hash[:8].hex()}.db"), scratch / "loaded"):
         try:
-            segments, snapshots = _contents(member, "wal/*.wal"), _contents(member, "snap/*.snap")
-            if log := wal.read_log(segments, snapshots):
-                logs[member] = log.reach
-        except (wal.Damaged, OSError):
-            fault = BadInput("its log is damaged")
-    return sorted(logs, key=logs.__getitem__, reverse=True), fault
+            books = files.enter_context(contextlib.closing(Books(file, first.hash)))
+            if not books.head and shelved.exists():
+                books.load(shelved, base.hash)
+            if books.head:
+                _catch_up(books, journal)
+                found.append(books)
+        except Damaged as error:
+            fault = str(error)
+    found.sort(key=lambda books: books.head.height if books.head else 0, reverse=True)
+    return [partial(_written, books, scratch / "rows") for books in found], fault
 
 
-async def _offices_changes(store: Store) -> dict[str, bytes] | None:
+def _catch_up(books: Books, journal: Journal | None) -> None:
+    """As far as the journal is whole. A power cut may have taken its last block, but that one is
+    also the block that it was locked on, if it voted for it."""
+    while journal and books.head:
+        try:
+            following = [each.block for each in journal.since(books.head.height + 1, 1)]
+        except Damaged:
+            return
+        if not following and journal.saved and journal.saved.locked:
+            following = [journal.saved.locked.block]
+        try:
+            books.apply(following[0])
+        except (IndexError, PeerFault):
+            return
+
+
+def _written(books: Books, path: Path) -> Rows:
+    """That checks every row, and that none is missing."""
+    return partial(read_checkpoint, path, books.snapshot().write(path))
+
+
+def _replayed(member: Path, scratch: Path, files: contextlib.ExitStack) -> Rows:
+    found = files.enter_context(contextlib.closing(replica.Replica(member, scratch)))
+    return lambda: replica.rows_at(found.writes(), found.extent.last)
+
+
+def _offices_changes(rows: Rows) -> dict[str, bytes] | None:
     """Since a restore's last write. None if there was none, or if a service has used the ledger."""
-    finish = (await store.list(records.EXCESS)).get(records.EXCESS)
-    if not finish or not await store.list(layout.RESTORED_FROM):
+    marks = {key: at for key, at, _ in rows() if key in (records.EXCESS, layout.RESTORED_FROM)}
+    if marks.keys() != {records.EXCESS, layout.RESTORED_FROM}:
         return None
-
-    async def since(*prefixes: str) -> dict[str, bytes]:
-        spans = map(span_of, prefixes)
-        parts = [await store.between(*it, 0, least_version=finish.version + 1) for it in spans]
-        return {key: entry.value for part in parts for key, entry in part.items()}
-
-    if await store.list(layout.STATEMENTS) or await since(records.DRAWS):
-        return None
-    return await since(records.GROUPS, records.GRANTS, layout.CODES)
-
-
-def _contents(member: Path, pattern: str) -> Iterator[bytes]:
-    return map(Path.read_bytes, sorted(member.glob(pattern)))
+    changes = {}
+    for key, version, stored in rows():
+        is_later = version > marks[records.EXCESS]
+        if key.startswith(layout.STATEMENTS) or (is_later and key.startswith(records.DRAWS)):
+            return None
+        if is_later and key.startswith(_OFFICES):
+            changes[key] = payload(stored)
+    return changes
 
 
 class _Checked:
@@ -113,117 +170,14 @@ class _Checked:
         self._into.update(values)
         part = read_audit(0, values)
         if part.spoilt or any(at.digest != each.token.id for at, each in part.tokens.items()):
-            raise BadInput("one of its records is damaged")
+            raise Damaged("one of its records is damaged")
         many = (records.TOKENS, records.STUBS)
         self._balances |= {key: value for key, value in values.items() if not key.startswith(many)}
 
     def was_used(self) -> bool:
         accounts = read_audit(0, self._balances)
-        if accounts.folded.folded_below > accounts.floor:  # A restore into it was never finished.
+        if accounts.folded.folded_below > accounts.floor:  # A restore into etcd was never finished.
             return False
         if accounts.contradictions():
-            raise BadInput("its accounts do not add up")
+            raise Damaged("its accounts do not add up")
         return bool(accounts.groups)
-
-
-class _Alone(Store):
-    """As much of a store as a backup uses, on an etcd that nobody else can reach."""
-
-    def __init__(self, keys: Any) -> None:
-        self._keys = keys
-
-    async def revision(self) -> int:
-        return 0  # the latest
-
-    async def between(
-        self,
-        first: bytes,
-        end: bytes,
-        revision: int,
-        page_timeout_s: float = 0,
-        least_version: int = 0,
-    ) -> dict[str, Entry]:
-        found = await self._range(
-            rpc.RangeRequest(key=first, range_end=end, min_mod_revision=least_version)
-        )
-        pairs = (each for each in found.kvs if each.key.isascii())
-        return {each.key.decode(): Entry(payload(each.value), each.mod_revision) for each in pairs}
-
-    async def count(self, first: bytes, end: bytes, timeout_s: float) -> int:
-        request = rpc.RangeRequest(key=first, range_end=end, count_only=True)
-        return int((await self._range(request)).count)
-
-    async def _range(self, request: Any) -> Any:
-        try:
-            return await call_once(self._keys.Range, request, _CALL_S)
-        except Unavailable:  # A backup would wait for it to come back.
-            raise BadInput("etcd cannot read the database") from None
-
-
-@contextlib.asynccontextmanager
-async def _opened(member: Path, scratch: Path) -> AsyncIterator[Store]:
-    async with contextlib.AsyncExitStack() as stack:
-        folder = stack.enter_context(_copied(member, scratch))
-        etcd = await _start_alone(folder)
-        stack.push_async_callback(_stop, etcd)
-        stack.callback(os.close, descriptor := os.open(folder, os.O_PATH))
-        channel = grpc.aio.insecure_channel(f"unix:/proc/self/fd/{descriptor}/{SOCKET}", _OPTIONS)
-        keys = rpc.KVStub(await stack.enter_async_context(channel))
-        try:
-            await _until_loaded(etcd, keys)
-            # The leader may have confirmed these just before it died, and etcd has dropped them.
-            for batch in wal.uncommitted(_contents(member, "wal/*.wal")):
-                await call_once(keys.Txn, rpc.TxnRequest.FromString(batch), _CALL_S)
-        except (Unavailable, TimeoutError):
-            raise BadInput("etcd cannot load the data") from None
-        yield _Alone(keys)
-
-
-@contextlib.contextmanager
-def _copied(member: Path, scratch: Path) -> Iterator[Path]:
-    shutil.rmtree(scratch, ignore_errors=True)  # of a run that was killed
-    scratch.mkdir(mode=0o700)
-    try:
-        for pattern in ("wal/*.wal", "snap/*.snap", "snap/*db"):
-            (target := (scratch / "data/member" / pattern).parent).mkdir(
-                parents=True, exist_ok=True
-            )
-            for file in member.glob(pattern):
-                shutil.copy(file, target)
-        yield scratch
-    finally:
-        shutil.rmtree(scratch, ignore_errors=True)
-
-
-async def _start_alone(folder: Path) -> asyncio.subprocess.Process:
-    flags = {
-        "quota-backend-bytes": -1,
-        "max-txn-ops": 2**20,
-        "max-request-bytes": MAX_REQUEST_BYTES,
-        "data-dir": "data",
-        "force-new-cluster": "true",
-        "listen-client-urls": f"unix://{SOCKET}",
-        "advertise-client-urls": f"unix://{SOCKET}",
-        "listen-peer-urls": f"unix://{PEER_SOCKETS[0]}",
-    }
-    tethered = (sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), find_etcd())
-    options, quiet = (f"--{flag}={it}" for flag, it in flags.items()), asyncio.subprocess.DEVNULL
-    return await asyncio.create_subprocess_exec(
-        *tethered, *options, stdin=quiet, stderr=quiet, env={}, cwd=folder
-    )
-
-
-async def _until_loaded(etcd: asyncio.subprocess.Process, keys: Any) -> None:
-    async with asyncio.timeout(_LOADING_S):
-        while etcd.returncode is None:
-            with contextlib.suppress(Unavailable):
-                await call_once(keys.Txn, empty_batch())
-                return
-            await asyncio.sleep(0.1)
-    raise Unavailable("etcd has given up")
-
-
-async def _stop(etcd: asyncio.subprocess.Process) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        etcd.kill()
-    await etcd.wait()

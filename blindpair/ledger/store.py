@@ -1,6 +1,6 @@
-"""Keys and values on the replicated log.
+"""Keys and values on the ledger.
 
-Nothing returned is stale, and no write is acknowledged before a majority has it. Every call either
+Nothing returned is stale, and no write is acknowledged before a quorum has it. Every call either
 returns within a few seconds or raises `Unavailable`, which for a write means "outcome unknown".
 """
 
@@ -11,7 +11,6 @@ import os
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import NamedTuple, Protocol, Self, TypeVar
 
 import msgspec
@@ -45,11 +44,10 @@ from blindpair.ledger.calls import (
     Watched,
 )
 from blindpair.ledger.calls import payload as payload
-from blindpair.ledger.connection import Replica
-from blindpair.ledger.etcd_line import EtcdLine
 from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.room import needs_room
-from blindpair.ledger.succession import SEATS_FILE
+from blindpair.protocol import tickets
+from blindpair.protocol.receipts import LedgerReceipt
 
 T = TypeVar("T")
 
@@ -62,9 +60,10 @@ _MAX_WAITING = 8192
 _WATCH_S = 10.0
 
 
-class StoreSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    replicas: tuple[str, ...]  # "host:port" of each
-    credentials: str  # the folder that holds this node's ledger certificate
+class StoreSettings(msgspec.Struct, frozen=True):
+    """Releases up to 0.6.0 also wrote the replicas' addresses here, which are passed over."""
+
+    credentials: str  # the folder with this node's certificate, and its list of the seats
 
 
 @dataclass(frozen=True)
@@ -80,7 +79,7 @@ class Change:
 
     expect: Mapping[str, int]
     write: Mapping[str, bytes | None] = field(repr=False)
-    # What some of the expected versions store. The gate needs it to check a write to the accounts.
+    # What some of the expected versions store. The books need it to check a write to the accounts.
     before: Mapping[str, bytes] = field(default_factory=dict, repr=False)
 
 
@@ -95,16 +94,8 @@ class Overtaken(Unavailable):
 class Store:
     """Create it inside the event loop, and use it as `async with`."""
 
-    def __init__(
-        self, settings: StoreSettings, seats: Sequence[str] = (), line: Line | None = None
-    ) -> None:
-        """`seats` are the replicas' addresses in the configuration, if we dial them at others."""
-        self.replicas: list[Replica] = []
-        if line is None and Path(settings.credentials, SEATS_FILE).exists():
-            line = Quorum(settings.credentials)
-        if line is None:
-            line = etcd = EtcdLine(settings.replicas, settings.credentials, seats)
-            self.replicas = etcd.replicas
+    def __init__(self, settings: StoreSettings, line: Line | None = None) -> None:
+        line = line or Quorum(settings.credentials)
         self.name = line.name  # It ends the keys that are this machine's alone.
         self._line, self._batcher = line, _Batcher(line)
 
@@ -132,6 +123,9 @@ class Store:
         outcome, _ = await self._batcher.submit(Part(reads=[*keys]))
         return [entry_of(row) if row else None for row in outcome.rows]
 
+    def receipt(self, entry: tickets.Entry) -> LedgerReceipt | None:
+        return self._line.receipt(entry)
+
     async def revision(self) -> int:
         """A point in history that includes every write acknowledged so far."""
         (found,) = await self.get_together([NO_KEY])
@@ -152,13 +146,17 @@ class Store:
         return (await _ask(self._line, watch, Watched, timeout_s))[0].has_changed
 
     async def amend(self, proof: Proof | None) -> Versions:
-        """Show the ledger an amendment, or only ask which it knows. It is not for etcd's gates."""
+        """Show the ledger an amendment, or only ask which it knows."""
         return (await _ask(self._line, Amend(proof), Versions, CALL_TIMEOUT_S))[0]
 
     async def list(
         self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S
     ) -> dict[str, Entry]:
         """Every key under `prefix`, as of one recent revision (by default, now)."""
+        if not revision:  # Seats agree on a short listing far more often than on their revision.
+            listing = Listing(*span_of(prefix), limit=_PAGE_KEYS)
+            if (page := (await _ask(self._line, listing, Page, page_timeout_s))[0]).rest is None:
+                return {key: entry_of(row) for key, row in page.rows.items()}
         revision = revision or await self.revision()
         return await self.between(*span_of(prefix), revision, page_timeout_s)
 
@@ -170,21 +168,10 @@ class Store:
         page_timeout_s: float = CALL_TIMEOUT_S,
         least_version: int = ABSENT,
     ) -> dict[str, Entry]:
-        """The keys from `first` up to `end`, without it.
-
-        etcd walks all that is left of the range for each page, and holds up writes meanwhile. So
-        keep a range to some tens of thousands of keys.
-        """
+        """The keys from `first` up to `end`, without it."""
         listing = Listing(first, end, revision, _PAGE_KEYS, least_version)
         pages = self._pages(listing, page_timeout_s)
         return {key: entry_of(row) async for page in pages for key, row in page.rows.items()}
-
-    async def first_key(self, first: bytes, end: bytes, timeout_s: float) -> bytes | None:
-        """From `first` up to `end`, without it. etcd walks all of that range even so."""
-        async for page in self._pages(Listing(first, end, await self.revision(), 1), timeout_s):
-            if page.rows:
-                return min(page.rows).encode()
-        return None
 
     async def count(self, first: bytes, end: bytes, timeout_s: float) -> int:
         """Likewise. It may be stale, so it serves only to plan a reading."""
@@ -247,15 +234,6 @@ class Store:
             part = {key: values[key] for key in keys} | ({also: b""} if also else {})
             await self.transact(body)
 
-    async def size_bytes(self) -> int:
-        """What the first replica in the settings has in use. It falls when records are folded."""
-        return int((await self.replicas[0].status()).dbSizeInUse)
-
-    async def leader(self) -> int | None:
-        """The position in the settings of the replica that leads a majority now, if any does."""
-        answers = await asyncio.gather(*(replica.leads() for replica in self.replicas))
-        return answers.index(True) if any(answers) else None
-
 
 class Reader(Protocol):
     async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]: ...
@@ -269,7 +247,7 @@ class Transaction:
         self._seen: dict[str, Entry | None] = {}
         self.expect: dict[str, int] = {}
         self.write: dict[str, bytes | None] = {}
-        self.shown: Sequence[str] = ()  # keys that are only read, whose values the gate must see
+        self.shown: Sequence[str] = ()  # keys that are only read, whose values the books must see
 
     async def read(self, *keys: str) -> list[bytes | None]:
         """The values with our own writes applied. Each key is fetched only once."""
@@ -293,7 +271,7 @@ class _Call(NamedTuple):
 
 
 class _Batcher:
-    """Puts many small transactions in one entry of the log, so that they share its round trips.
+    """Puts many small transactions in one call, so that they share its round trips.
 
     It keeps one batch in flight. Whatever arrives meanwhile goes next.
     """
@@ -338,19 +316,21 @@ class _Batcher:
                 pass
 
     async def _send(self, batch: Sequence[_Call], *, is_repeat: bool) -> None:
-        request = Batch([call.part for call in batch])
+        request, rivals = Batch([call.part for call in batch]), [*self._waiting]
         reply, repeated = await _ask(self._line, request, Outcomes, self._timeout_s)
         for call, outcome in zip(batch, reply.parts, strict=True):
             if call.part.reads and not (call.part.writes or outcome.rows):  # See `Outcome`.
                 self._waiting.append(call)
             elif not call.reply.done():
                 call.reply.set_result((outcome, repeated or is_repeat))
+        pairs = zip(request.parts, reply.parts, strict=True)
+        _fail_losers(rivals, [part for part, outcome in pairs if outcome.holds])
 
     def _take_batch(self) -> list[_Call]:
         """Take calls from the front, up to the first that depends on an earlier one.
 
-        etcd tests every condition of a batch before it applies any of it, and rejects a batch that
-        writes one key twice. So a batch equals its calls in sequence only if they are independent.
+        The rights are checked for a whole batch before any of it applies, so none may write a key
+        that an earlier one has.
         """
         batch: list[_Call] = []
         written: set[str] = set()
@@ -375,6 +355,16 @@ async def _ask(line: Line, request: Request, kind: type[T], timeout_s: float) ->
     if not isinstance(reply, kind):
         raise Unavailable("the ledger's reply does not fit the request")
     return reply, repeated
+
+
+def _fail_losers(rivals: Sequence[_Call], winners: Sequence[Part]) -> None:
+    """A write fails if it expects a version that was replaced while it waited. To send each would
+    take a block apiece."""
+    written = ((key, part) for part in winners for key, it in part.writes.items() if it is not None)
+    replaced = {(key, part.versions[key]) for key, part in written if key in part.versions}
+    for call in rivals:
+        if not (call.reply.done() or replaced.isdisjoint(call.part.versions.items())):
+            call.reply.set_result((Outcome(holds=False), False))
 
 
 def _refuse_new_records(batch: Sequence[_Call]) -> list[_Call]:

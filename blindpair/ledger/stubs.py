@@ -1,6 +1,6 @@
 """What a crowded ledger keeps of an old record: 21 bytes, in place of a thousand.
 
-A key of etcd's costs far more than that, so tokens whose digests begin alike share one. Its value,
+A row costs far more than that, so tokens whose digests begin alike share one. Its value,
 a *sheet*, is their stubs one after another.
 """
 

@@ -68,9 +68,12 @@ class Succession:
 
     @classmethod
     def read(cls, folder: Path) -> Self:
-        stored = read_file(file := folder / SEATS_FILE)
+        return cls.decode(read_file(file := folder / SEATS_FILE), str(file))
+
+    @classmethod
+    def decode(cls, stored: bytes, source: str) -> Self:
         if digest("ledger seats", stored[32:]) != stored[:32]:
-            raise BadInput(f"{file} is damaged: copy it from any other machine of the ledger's")
+            raise BadInput(f"{source} is damaged: copy it from any other machine of the ledger's")
         return cls(*_decode(stored[32:]))
 
     def save(self, folder: Path) -> None:

@@ -36,11 +36,11 @@ def vet(part: Part, keys: Keys, now_s: float) -> bool:
 
     False if a ticket has not opened, which a gateway leaves to us. A bad record raises
     `ClientFault`. A misdated charge raises `PeerFault`, which refuses the whole batch: that is no
-    token's fault, and if the wrong clock is ours, the gateway then goes on to another replica.
+    token's fault.
     """
     for token, old, new in _steps(part):
         if old is None and not new.is_dated(now_s):
-            raise PeerFault("a charge is not dated by this replica's clock")
+            raise PeerFault("a charge is not dated by the ledger's clock")
         if old and _is_early(old, now_s):
             return False
         if old is None:

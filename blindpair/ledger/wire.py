@@ -87,7 +87,7 @@ class AskChanges(Message, tag="changes"):
 
 
 class AskStanding(Message, tag="ask-standing"):
-    pass
+    """Only the office and the seats' groups are told, since the books' size follows the load."""
 
 
 class State(Enum):
@@ -111,6 +111,7 @@ class Standing(Message, tag="standing"):
     clock_s: Count  # Unix time
     checkpoints: Annotated[tuple[Signed, ...], Meta(max_length=2)]  # certified, and its next
     fork: Certificate | None = None  # of its last block, if it has stopped for a rival
+    used_bytes: Number = 0  # of its books
 
 
 class Gossip(Message, tag="gossip"):

@@ -1,22 +1,24 @@
-"""What the office does in a running ledger: credit, members' codes, verdicts and backups."""
+"""What the office does with the ledger: credit, members' codes, verdicts, backups and restores."""
 
 import contextlib
 import fcntl
 from collections.abc import Iterator, Mapping, Sequence
 
 from blindpair.base.codec import Decoder, encode
-from blindpair.base.errors import BadInput, PeerFault, Unavailable
+from blindpair.base.errors import BadInput, PeerFault
 from blindpair.issuer.folder import amend_members, read_members
 from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, new_code
 from blindpair.ledger import backup, codes, layout, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.audit import Audit, read_audit
+from blindpair.ledger.calls import Full
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.connection import Full
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store, Transaction
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.lasting import decode_notice
-from blindpair.ops.backups import Backup, Draft
+from blindpair.ops import new_ledger
+from blindpair.ops.backups import Backup, Draft, writing
 from blindpair.ops.founding import Application, Enclosure, check_name, cover_nodes, running
 from blindpair.ops.office import Office
 from blindpair.protocol.amendments import decode_chain
@@ -31,6 +33,7 @@ _MEMBERS_LOCK = "members.lock"
 _ENCLOSURE = "enclosure"
 _CHANGES = "between restores"
 _GRANTS = "grants"
+_UNUSED = (encode(records.Group()), encode((0, 0)))  # Releases up to 0.6.0 kept no returns.
 _decode_changes: Decoder[list[dict[str, bytes]]] = Decoder(list[dict[str, bytes]], BadInput)
 _decode_enclosure: Decoder[Enclosure] = Decoder(Enclosure)
 
@@ -119,68 +122,33 @@ class Treasurer:
     async def back_up(self, draft: Draft) -> None:
         await backup.copy_ledger(self.store, draft)
         with contextlib.suppress(OSError):  # A full disk here must not stop a backup to another.
-            self._take(await backup.read(self.store, layout.CHAINS))
+            _take(self.office, await backup.read(self.store, layout.CHAINS))
             await self.office.gather()
         draft.update(enclosed(self.office.enclosure()))
-
-    async def restore(self, copies: Sequence[Backup]) -> None:
-        office, kept = self.office, sorted((self.office.path / _GRANTS).glob("[0-9a-f]" * 64))
-        grants = {records.GRANTS + each.name: each.read_bytes() for each in kept}
-        sent = (copy.enclosed[_CHANGES] for copy in copies if _CHANGES in copy.enclosed)
-        changes = [each for stored in sent for each in _decode_changes(stored)]
-        restore = Restore([*copies, grants, *changes], read_members(office.path))
-        if not office.is_ledger_closed:
-            # Unless the same command was stopped at its very end, and nothing has happened since.
-            if not await restore.has_begun(self.store) or await self.store.list(layout.STATEMENTS):
-                raise BadInput(
-                    "a backup goes only into a new ledger; begin with `office new-ledger`"
-                )
-            return
-        self._take(*(copy.enclosed for copy in copies))
-        await office.gather()
-        floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
-        try:
-            floor = await restore.run(self.store, floor)
-            for account in await self.store.list(records.GROUPS):
-                await self._try_to_renew_mandate(account.removeprefix(records.GROUPS))
-        except Unavailable:
-            raise Unavailable("the new ledger does not answer: start all its replicas") from None
-        office.open_ledger(floor)
-
-    def _take(self, *copies: Mapping[str, bytes]) -> None:
-        found = [each for values in copies for each in _enclosures(values)]
-        self.office.take((it.proofs for it in found), (file for it in found for file in it.files))
 
     async def _short_codes(self, group: str) -> list[str]:
         known = codes.merged(read_members(self.office.path), await self._codes.list())
         return [key for key in known if known[key] == group and is_of_short_code(key)]
 
     async def _try_to_renew_mandate(self, group: str) -> None:
-        """A bad disk here, or a full ledger, must not fail a grant or a restore."""
+        """A bad disk here, or a full ledger, must not fail a grant."""
         if group != COVER_ACCOUNT:
             with contextlib.suppress(BadInput, OSError, Full):
                 await self._renew_mandate(group)
 
     async def _renew_mandate(self, group: str, *, ends_short_codes: bool = False) -> str:
-        """Add our key to it. Returns the half that the group's long codes share.
-
-        A group that had credit before it had a mandate may have codes that only issuers know.
-        """
-        # Every copy of the office has that secret, even one from an earlier release.
-        shared = groups_half(Folder(self.office.path).secret("signing"), group)
+        """Returns the half that the group's long codes share."""
 
         async def renew(transaction: Transaction) -> None:
             old, account = await transaction.read(key, records.GROUPS + group)
             del transaction.expect[records.GROUPS + group]  # Draws keep changing it.
-            has_short = not ends_short_codes and records.joined_mandate(old).has_short_codes
-            is_unused = account is None or records.decode_group(account) == records.Group()
-            if has_short and old is None and is_unused:
-                has_short = bool(await self._short_codes(group))
-            ours = records.Mandate((signer_of(shared).public,), has_short)
-            if (new := encode(records.joined_mandate(old, encode(ours)))) != old:
+            has_short = not ends_short_codes and (
+                _may_have_unknown_codes(old, account) or bool(await self._short_codes(group))
+            )
+            if (new := _renewed_mandate(old, shared, has_short)) != old:
                 transaction.write[key] = new
 
-        key = records.MANDATES + group
+        key, shared = records.MANDATES + group, _shared_half(self.office, group)
         await self.store.transact(renew)
         return shared
 
@@ -218,6 +186,67 @@ class Treasurer:
     async def _require_group(self, name: str) -> None:
         if not await self._is_group(name):
             raise BadInput(f"there is no group named {name}; `office add-group` makes one")
+
+
+async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
+    """Makes a new ledger, which no seat has yet, and returns its accounts without the tokens.
+
+    None if it was made from these very copies already.
+    """
+    kept = sorted((office.path / _GRANTS).glob("[0-9a-f]" * 64))
+    grants = {records.GRANTS + each.name: each.read_bytes() for each in kept}
+    sent = (copy.enclosed[_CHANGES] for copy in copies if _CHANGES in copy.enclosed)
+    changes = [each for stored in sent for each in _decode_changes(stored)]
+    last_start = None
+    with contextlib.suppress(BadInput):  # There is none before the second restore.
+        last_start = Backup(office.path / new_ledger.LAST_RESTORED_FILE)
+    merged = Restore([*copies, grants, *changes], read_members(office.path), last_start)
+    file = office.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
+    if not office.is_ledger_closed:
+        rows = Backup(file).items() if file.exists() else ()
+        if any(key == layout.RESTORED_FROM and it.startswith(merged.name) for key, it in rows):
+            return None
+        raise BadInput("a backup goes only into a new ledger; begin with `office new-ledger`")
+    _take(office, *(copy.enclosed for copy in copies))
+    await office.gather()
+    known_floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
+    _renew_mandates(office, merged.values)
+    new_ledger.emptied(office.path)
+    with writing(file) as draft:
+        merged.write(draft, known_floor)
+    office.open_ledger(merged.floor(known_floor))
+    return read_audit(0, merged.values)
+
+
+def _renew_mandates(office: Office, values: dict[str, bytes]) -> None:
+    known = codes.among(values).items()
+    with_short = {group for hashed, group in known if is_of_short_code(hashed)}
+    for account in [key for key in values if key.startswith(records.GROUPS)]:
+        if (group := account.removeprefix(records.GROUPS)) != COVER_ACCOUNT:
+            old = values.get(key := records.MANDATES + group)
+            has_short = _may_have_unknown_codes(old, values[account]) or group in with_short
+            values[key] = _renewed_mandate(old, _shared_half(office, group), has_short)
+
+
+def _shared_half(office: Office, group: str) -> str:
+    """Every copy of the office has that secret, even one from an earlier release."""
+    return groups_half(Folder(office.path).secret("signing"), group)
+
+
+def _may_have_unknown_codes(mandate: bytes | None, account: bytes | None) -> bool:
+    """A group that had credit before it had a mandate may have codes that only issuers know."""
+    return mandate is not None or account not in (None, *_UNUSED)
+
+
+def _renewed_mandate(old: bytes | None, shared: str, has_short_codes: bool) -> bytes:
+    """With our key. Short codes that have ended stay so."""
+    ours = records.Mandate((signer_of(shared).public,), has_short_codes)
+    return encode(records.joined_mandate(old, encode(ours)))
+
+
+def _take(office: Office, *copies: Mapping[str, bytes]) -> None:
+    found = [each for values in copies for each in _enclosures(values)]
+    office.take((it.proofs for it in found), (file for it in found for file in it.files))
 
 
 async def verdicts(store: Store, config: Config) -> list[Verdict]:

@@ -16,11 +16,12 @@ from blindpair.base.errors import BadInput
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger.credentials import Admission
-from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
+from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, MEMBERS, may_lend
 from blindpair.protocol.config import (
+    FEWEST_SEATS,
     IDENTITY_SIDE,
     Address,
     Config,
@@ -41,10 +42,9 @@ BUNDLE_FILE = "federation.bundle"
 ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
 _IDENTITY_SIDE = {role.value for role in IDENTITY_SIDE}
 # Each role has the same ports in every group, so that one firewall rule serves them all.
-PORT_NUMBERS = {
-    place: 7400 + at
-    for at, place in enumerate((role, port) for role in ROLES for port in sites.PORTS[role])
-}
+# Ports 7401 to 7403 were etcd's.
+_LATER_PORTS = ((role, port) for role in ROLES[1:] for port in sites.PORTS[role])
+PORT_NUMBERS = {("ledger", "client"): 7400} | {it: 7404 + at for at, it in enumerate(_LATER_PORTS)}
 _FEWEST = {
     "registry": 4,
     "judge": FEWEST_JUDGES,
@@ -59,7 +59,7 @@ PlainName = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9-]{0,29}\Z")]
 Entries = tuple[Group | None, tuple[Registry, ...], tuple[Replica, ...]]
 
 
-class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """It travels as JSON, so that anyone can see that it holds no secret."""
 
     name: PlainName
@@ -71,11 +71,13 @@ class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ledger_keys: dict[str, bytes]  # by role, for the office to certify
     ledger_consents: dict[str, Bytes64]  # the signature of `key` on each of those
     cover_code_hash: str  # of the code with which the group's cover node draws tokens
+    seat_key: Bytes32 | None = None  # for the ledger's votes. Releases up to 0.6.0 had none.
 
     def __post_init__(self) -> None:
         check_roles(self.name, self.roles, self.host)
         keyed = set(self.roles) & sites.LEDGER_USERS
         is_keyed = set(self.ledger_keys) == set(self.ledger_consents) == keyed
+        is_keyed &= "ledger" in self.roles or not self.seat_key
         if not is_keyed or bool(self.registry_key) != ("registry" in self.roles):
             raise BadInput(f"the keys of {self.name} do not match its roles")
 
@@ -90,7 +92,7 @@ class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Bundle(Message):
-    """The office writes a later one only to admit a group, or to restore the ledger."""
+    """The office writes a later one only to admit a group, or for a restore or the upgrade."""
 
     office_key: Bytes32
     serial: Count
@@ -99,9 +101,11 @@ class Bundle(Message):
     applications: tuple[Application, ...]
     certificates: dict[str, Admission]  # for the ledger, by "group/role"
     ledger_number: Count = 0  # how often the ledger has been started afresh
-    is_ledger_closed: bool = False  # to all but the office, until a backup has been restored
+    is_ledger_closed: bool = False  # The last is given up, and no backup has been restored yet.
     token_key_floor: Count = 0  # A restored ledger honours no key numbered below it.
     lost_epoch: Count = 0  # The ledger before it may have seen any epoch up to this one.
+    ledger_seats: bytes = b""  # the office's file of that name: see `ledger/succession.py`
+    ledger_chain: Chain | None = None  # of the ledger's first configuration, unless the genesis
 
     def fingerprint(self) -> str:
         """Groups that read out the same one have accepted the same federation, whether they
@@ -113,8 +117,10 @@ class Bundle(Message):
         return encode((*signed, enclosure) if enclosure else signed)
 
     def in_use(self) -> tuple[object, ...]:
-        """Its fields, less the one that earlier releases lack, while that is not needed."""
-        return msgspec.structs.astuple(self)[: None if self.lost_epoch else -1]
+        """Its fields, less those that earlier releases lack, while they are not needed."""
+        later = (self.ledger_chain, self.ledger_seats, self.lost_epoch)
+        unused = next((at for at, each in enumerate(later) if each), len(later))
+        return msgspec.structs.astuple(self)[: -unused or None]
 
 
 class Enclosure(Message):
@@ -172,12 +178,11 @@ def entries_of(application: Application) -> tuple[Group, tuple[Registry, ...], t
     name, key = application.name, application.registry_key
     roles = tuple(role for role in Role if role.value in application.roles)
     registries = (Registry(key, application.addresses("registry")["links"], name),) if key else ()
-    replicas = (
-        sites.replica_at(name, a.addresses("ledger")) for a in running([application], "ledger")
-    )
+    seat = Replica(name, application.addresses("ledger")["client"], key=application.seat_key or b"")
+    replicas = (seat,) if "ledger" in application.roles else ()
     relay_url = application.url("relay") if Role.RELAY in roles else ""
     mirror_url = application.url("mirror") if Role.MIRROR in roles else ""
-    return Group(name, application.key, roles, relay_url, mirror_url), registries, tuple(replicas)
+    return Group(name, application.key, roles, relay_url, mirror_url), registries, replicas
 
 
 def entries_in(config: Config, name: str) -> Entries:
@@ -223,15 +228,25 @@ def check_machines(applications: Sequence[Application], rules: Rules) -> None:
             raise BadInput(f"{group.name} would serve plain HTTP; it must apply with --tls")
 
 
-def check_enough(applications: Sequence[Application]) -> None:
-    if (count := len(running(applications, "ledger"))) < FULL_SEATS:
+def check_seats_filled(config: Config) -> None:
+    """A pilot needs as many, since its accounts are as real."""
+    if (count := len(config.replicas)) < FEWEST_SEATS:
         raise BadInput(
-            f"at least {FULL_SEATS} groups must run a ledger, so that two bad disks lose nothing, "
+            f"at least {FEWEST_SEATS} groups must run a ledger, so that any two may fail or lie, "
             f"and {count} do"
         )
+    for seat in config.replicas:
+        if len(seat.key) != 32:
+            raise BadInput(
+                f"the seat of {seat.operator} has no key: that group must apply again, with this "
+                "release"
+            )
+    if len({seat.key for seat in config.replicas}) < count:
+        raise BadInput("two of the ledger's seats would share a key")
 
 
 def check_roles_filled(config: Config) -> None:
+    check_seats_filled(config)
     counts = Counter(role.value for group in config.groups for role in group.roles)
     counts["registry"] = len(config.registries)
     if counts["registry"] % 2:

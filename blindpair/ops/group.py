@@ -16,11 +16,12 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.cover.phrases import PHRASES_FILE, read_phrases
-from blindpair.issuer.folder import forget_good_codes
 from blindpair.issuer.members import code_hash
+from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials, consent
-from blindpair.ledger.founding import start_afresh, supersede_former_ledgers
-from blindpair.ledger.store import StoreSettings
+from blindpair.ledger.database import Damaged
+from blindpair.ledger.etcd import exports, replica
+from blindpair.ledger.seat.founding import seat_key
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
@@ -28,15 +29,16 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, handouts, old_launchers, review, sites
+from blindpair.ops import amendments, founding, handouts, new_ledger, old_launchers, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
+from blindpair.ops.ledger_change import LedgerChange, export_file
 from blindpair.ops.office import Anchored
 from blindpair.ops.roles import is_running
 from blindpair.ops.sign_in import CARD_FILE
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat, rotation
-from blindpair.protocol.amendments import Chain, lineage
+from blindpair.protocol.amendments import Chain, lineage, open_chain
 from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
 from blindpair.protocol.drawing import warranted
@@ -49,7 +51,8 @@ RECORD_FILE = "group.json"
 WITHDRAWN_FOLDER = "withdrawn"
 _ACCEPTED_FILE = "accepted-bundle"
 _OF_ANOTHER = "that bundle is from another federation than this group joined"
-METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
+_METERED = ("supervisor", *ROLES[1:], "ledger")
+METRICS_PORTS = {role: 7420 + at for at, role in enumerate(_METERED)}
 _REPORT_TIMEOUT_S = 10.0
 _ENROLLING = {role.value for role in LISTED_ROLES}
 
@@ -81,7 +84,30 @@ class GroupFolder(Anchored):
         if is_running(folder):
             raise BadInput("stop this group's `blindpair run` first")
         key = old_launchers.renew_key(folder, self.config)
-        self.application = msgspec.structs.replace(self.application, registry_key=key)
+        return self._apply_again(registry_key=key)
+
+    def apply_for_seat(self) -> Application:
+        """A replica of an earlier release had no key to vote with."""
+        if "ledger" not in self.application.roles or not self.config.awaits_upgrade:
+            raise BadInput("only a group with a replica of 0.6.0 or earlier has one to export")
+        replica.require_stopped(self.path / "ledger")  # Its service could not read the application.
+        return self._apply_again(seat_key=seat_key(self.path / "ledger"))
+
+    def export(self) -> Path:
+        name, signer = self.application.name, Folder(self.path).signer()
+        file = export_file(self.path, name)
+        try:
+            exports.export(self.path / "ledger", file, self.config, name, signer)
+        except Damaged as error:
+            file.unlink(missing_ok=True)
+            raise BadInput(
+                f"this replica cannot be exported: {error}. Send only the application, since the "
+                "other replicas' exports may do"
+            ) from None
+        return file
+
+    def _apply_again(self, **changes: bytes) -> Application:
+        self.application = msgspec.structs.replace(self.application, **changes)
         self.record.application = self.application
         write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
         return self.application
@@ -94,7 +120,8 @@ class GroupFolder(Anchored):
         given = {role.value for role in group.roles}
         if any(registry.key == ours.registry_key for registry in config.registries):
             given.add("registry")
-        if any(each.client == ours.addresses("ledger")["client"] for each in config.replicas):
+        seat = ours.addresses("ledger")["client"], ours.seat_key or b""
+        if seat in Seats.of(config).members:
             given.add("ledger")
         return [role for role in ours.roles if role in given]
 
@@ -113,17 +140,24 @@ class GroupFolder(Anchored):
         bundle, enclosure = founding.read_with_enclosure(file)
         earlier = self.bundle() if self.bundle_file.exists() else None
         self._check(bundle, earlier)
+        known = self.config if earlier else bundle.genesis
         if not (self.path / "cover" / SETTINGS_FILE).exists():  # A restore must not wait for them.
-            self.require_phrases(self.config if earlier else bundle.genesis)
+            self.require_phrases(known)
         if helpline is not None:
             self.record.helpline = helpline
-        for_members = self._handouts(self.config if earlier else bundle.genesis)
-        self._change_ledger(bundle, earlier)
+        for_members = self._handouts(known)
+        sent, is_founder = file.parent / new_ledger.FOLDER, self._is_founder(bundle.genesis)
+        change = LedgerChange(self.path, self.application, known, bundle, earlier, sent, is_founder)
+        change.carry_out()
+        if bundle.ledger_seats and _is_of_etcd(settings := self.path / "ledger" / SETTINGS_FILE):
+            sites.write_settings(settings, self._settings("ledger", known))
         if not earlier:
             write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
         for path, content in for_members.items():
             write_atomically(path, content)
+        if bundle.ledger_chain:
+            self._take_first_config(bundle.ledger_chain, enclosure)
         self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
         for role in self.application.roles:
             self._equip(role, bundle)
@@ -161,13 +195,6 @@ class GroupFolder(Anchored):
     def prepare(self, role: str) -> None:
         """Before a role starts. One that is running follows amendments by itself."""
         folder, config = self.path / role, self.config
-        # A replica that is emptied during a restore must still help to found the new ledger.
-        if (
-            role == "ledger"
-            and not (folder / "replica").exists()
-            and self.bundle().is_ledger_closed
-        ):
-            start_afresh(folder)
         path = folder / CONFIG_FILE
         if not path.exists() or read_config(path).version < config.version:
             write_atomically(path, encode(config))
@@ -186,38 +213,17 @@ class GroupFolder(Anchored):
         raise BadInput("a group that runs a registry must propose the upgrade")
 
     def publish(self, copies: Sequence[amendments.Amendment]) -> Config:
-        """A registry that the amendment brings in starts at once: the others may need its vote.
-
-        So does every role under an upgrade, which any group publishes for itself: until it is in
-        force, nothing runs that could pass it on.
-        """
+        """A registry that the amendment brings in starts at once: the others may need its vote."""
         known = self.config
-        is_upgrade = amendments.is_upgrade(known, copies[0])
+        if amendments.is_upgrade(known, copies[0]):
+            raise BadInput("give an upgrade to the office, for `blindpair office upgrade`")
         registries = (*known.registries, *copies[0].config.registries)
-        if any(each.key == self.application.registry_key for each in registries):
-            config = amendments.publish(copies, known, self.path / "registry")
-        elif is_upgrade:
-            config, _ = amendments.ratify(copies, known)
-        else:
+        if not any(each.key == self.application.registry_key for each in registries):
             raise BadInput("only a group that runs a registry can publish an amendment")
-        if is_upgrade or "registry" not in self.duties():
+        config = amendments.publish(copies, known, self.path / "registry")
+        if "registry" not in self.duties():
             write_atomically(self.path / CONFIG_FILE, encode(config))
-        if is_upgrade:
-            self.renew_handouts()
-            for role in self.duties():
-                self.prepare(role)
         return config
-
-    def follow_replicas(self) -> None:
-        """Have the settings name the configuration's replicas. Nothing else in them changes."""
-        replicas, ours = self.config.replicas, self.application.addresses("ledger")["client"]
-        store = StoreSettings(tuple(each.client for each in replicas), ".")
-        for role in sites.LEDGER_USERS.intersection(self.duties()):
-            if (path := self.path / role / SETTINGS_FILE).exists():
-                wanted = sites.seat_in(replicas, ours) if role == "ledger" else {"store": store}
-                saved = sites.read_settings(path, sites.module_of(role).Settings)
-                if (changed := msgspec.structs.replace(saved, **wanted)) != saved:
-                    sites.write_settings(path, changed)
 
     def follow_cover(self) -> None:
         """Cover nodes divide the floor among them, so each must know when another has left.
@@ -304,26 +310,17 @@ class GroupFolder(Anchored):
         made = handouts.make(config, self.application.name, self.record.helpline)
         return {self.path / name: content for name, content in made.items()}
 
-    def _change_ledger(self, bundle: Bundle, earlier: Bundle | None) -> None:
-        # A replica that joins a ledger in use must start empty, and copy the others.
-        is_new_ledger = self._is_new_ledger(bundle, earlier)
-        if "ledger" in self.application.roles and is_new_ledger:
-            if earlier and not earlier.is_ledger_closed:
-                supersede_former_ledgers(self.path / "ledger", earlier.ledger_number)
-            start_afresh(self.path / "ledger")
-        if earlier and (is_new_ledger or earlier.is_ledger_closed) and not bundle.is_ledger_closed:
-            forget_good_codes(self.path / "issuer", bundle.office_key)
-
-    def _is_new_ledger(self, bundle: Bundle, earlier: Bundle | None) -> bool:
-        """Each ledger has an authority of its own, even if an old office's folder misnumbers it."""
-        if not earlier:
-            return self._is_founder(bundle.genesis)
-        ours = Credentials(self.path / "ledger").trusted_replicas
-        theirs = bundle.certificates.get(f"{self.application.name}/ledger")
-        is_other = theirs and ours.exists() and theirs.trusted_replicas != ours.read_bytes()
-        return bundle.ledger_number > earlier.ledger_number or bool(
-            is_other and bundle.is_ledger_closed
-        )
+    def _take_first_config(self, chain: Chain, enclosure: Enclosure) -> None:
+        """The ledger's, if it is the upgrade or gives us a seat. It takes effect only once the
+        ledger runs, so no roster could tell us of it."""
+        known, config = self.config, open_chain(self.config, chain)
+        seats = {each.key for each in config.replicas} - {each.key for each in known.replicas}
+        is_needed = known.awaits_upgrade or self.application.seat_key in seats
+        if config.version <= known.version or not is_needed:
+            return
+        if "registry" in self.application.roles:
+            amendments.hand_to(self.path / "registry", chain, enclosure.files)
+        write_atomically(self.path / CONFIG_FILE, encode(config))
 
     def _is_founder(self, genesis: Config) -> bool:
         ours = self.application
@@ -440,9 +437,7 @@ class GroupFolder(Anchored):
             nodes = founding.cover_nodes(config)
             settings = sites.cover_settings(site, self._warranted_code(), nodes)
             return msgspec.structs.replace(settings, texts=self._phrases())
-        if role == "ledger":
-            return sites.replica_settings(site, config.replicas)
-        return sites.node_settings(site, [replica.client for replica in config.replicas])
+        return sites.node_settings(site)
 
 
 def apply(
@@ -473,6 +468,7 @@ def apply(
         keys,
         {role: consent(signer, role, key) for role, key in keys.items()},
         code_hash(_cover_code(path)) if "cover" in roles else "",
+        seat_key(path / "ledger") if "ledger" in roles else None,
     )
     listen = listen or sites.loopback_or(host, sites.EVERYWHERE)
     record = Record(application, listen, tls, is_later=is_later)
@@ -513,6 +509,12 @@ def describe(bundle: Bundle) -> Iterator[str]:
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, and honours no token key numbered below {floor}"
+
+
+def _is_of_etcd(settings: Path) -> bool:
+    with contextlib.suppress(BadInput):  # The role itself will say what is wrong.
+        return "replicas" in sites.read_settings(settings, dict)
+    return False
 
 
 def _cover_code(path: Path) -> str:

@@ -16,17 +16,24 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.mirror import Mirror
+from blindpair.ledger.books import Terms
 from blindpair.ledger.credentials import OFFICE, Authority, Holder, holders
+from blindpair.ledger.etcd.exports import Export
+from blindpair.ledger.founding import empty_ledger
+from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.calls import Caller
-from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding
+from blindpair.ops import amendments, founding, new_ledger
+from blindpair.ops.amendments import Amendment
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle, Enclosure
 from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol import heartbeat
+from blindpair.protocol.amendments import Chain, open_chain
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.progress import Proofs
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Roster, decode_signed_roster
@@ -121,9 +128,7 @@ class Office(Anchored):
         return (self.path / BUNDLE_FILE).exists() and self.bundle().is_ledger_closed
 
     def store(self) -> Store:
-        return Store(
-            StoreSettings(tuple(each.client for each in self.config.replicas), str(self.path))
-        )
+        return Store(StoreSettings(str(self.path)))
 
     async def gather(self) -> None:
         """Before a backup or a restore: each registry's last roster, though it may have expired,
@@ -150,27 +155,80 @@ class Office(Anchored):
         others = {name: each for name, each in kept if name.partition("/")[0] != application.name}
         self.issue(replace(before, applications=applications, certificates=others), application)
 
-    def uncertifiable(self) -> list[str]:
+    def uncertifiable(self, config: Config) -> list[str]:
         """Groups with a role in the ledger, for which we lack the application that was signed."""
         applied = {_holder(each, role) for each in self.applications() for role in each.ledger_keys}
-        return sorted({holder.group for holder in holders(self.config) - applied})
+        return sorted({holder.group for holder in holders(config) - applied})
 
     def close_ledger(self) -> None:
-        """Begin a new ledger. While it is empty it would take any spent token as new, so none but
-        the office gets a certificate to use it. A group that has left gets none again."""
+        """Give the ledger up. No certificate is good for the next one until it has been restored,
+        and a group that has left gets none again."""
         before, authority = self.bundle(), Authority(self.path)
+        rows = self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
+        if rows.exists() and not before.is_ledger_closed:
+            rows.replace(self.path / new_ledger.LAST_RESTORED_FILE)
         authority.renew()
         authority.admit_client(self.path, OFFICE)
         names = {group.name for config in self._configs() for group in config.groups}
-        members = tuple(each for each in before.applications if each.name in names)
+        gone = {group.name for group in self.config.former_groups} - names
+        members = tuple(each for each in before.applications if each.name not in gone)
         draft = replace(before, applications=members, certificates={}, is_ledger_closed=True)
         self.issue(replace(draft, ledger_number=before.ledger_number + 1))
 
     def open_ledger(self, token_key_floor: int) -> None:
+        """From the rows that have been restored into its folder `new_ledger.FOLDER`."""
         before, newest = self.bundle(), self.keeper().progress.newest
+        chain = self._chain_to_start_from()
+        config = open_chain(before.genesis, chain) if chain else before.genesis
+        rows = self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
+        with new_ledger.restored(rows, self.path, config, self._terms()) as first:
+            succession_from(first).save(self.path)
         lost = lost_epoch(newest, before.lost_epoch, time.time()) if newest else before.lost_epoch
         draft = replace(before, token_key_floor=token_key_floor, lost_epoch=lost)
-        self.issue(replace(draft, is_ledger_closed=False))
+        self.issue(replace(draft, is_ledger_closed=False, ledger_chain=chain))
+
+    def upgrade(self, copies: Sequence[Amendment], exports: Sequence[Path]) -> bool:
+        """Take in the signed upgrade, and make its ledger from the old replicas' `exports`.
+
+        If the ledger has been given up, a restore makes the next one. False, and nothing changes,
+        if it has been done already.
+        """
+        before, proposed = self.bundle(), copies[0]
+        earlier = new_ledger.earlier_config(proposed, self.config)
+        if before.ledger_chain:
+            return False
+        config, chain = amendments.ratify(copies, earlier)
+        if lacking := self.uncertifiable(config):
+            raise BadInput(f"name the applications that it holds for: {', '.join(lacking)}")
+        if not before.is_ledger_closed:
+            for file in exports:
+                Export(file, earlier)  # Here, so that an error names the file as it was given.
+            folder = new_ledger.gather_upgrade(self.path, proposed, exports)
+            with new_ledger.upgraded(folder, self.path, config, self._terms()) as first:
+                succession_from(first).save(self.path)
+        self.take([Proofs(chain)], proposed.files)
+        write_atomically(self.path / CONFIG_FILE, encode(config))
+        self.issue(replace(before, ledger_chain=chain))
+        return True
+
+    def _terms(self) -> Terms:
+        return Terms(Authority(self.path).pem)
+
+    def _chain_to_start_from(self) -> Chain | None:
+        """That of the configuration in force, or None for the genesis. But without a ledger no
+        amendment takes effect, so signed ones that replace lost seats count already."""
+        progress = self.keeper().progress
+        config = (
+            self.config if progress.latest.replicas == self.config.replicas else progress.latest
+        )
+        if config.awaits_upgrade:
+            raise BadInput("first give the signed upgrade to `office upgrade`")
+        in_force = progress.newest and progress.newest.signed.chain
+        held = (in_force, self.bundle().ledger_chain, progress.proofs.chain)
+        chain = next((each for each in held if each and each.config == config.stored), None)
+        if config.previous and not chain:
+            raise BadInput("the office lacks the amendments: name a later backup, or a salvage")
+        return chain if config.previous else None
 
     def issue(self, draft: Bundle, applicant: Application | None = None) -> None:
         """Write the next bundle. It certifies the roles that the configuration gives, and those of
@@ -184,12 +242,15 @@ class Office(Anchored):
                     continue
                 signed = key, holder, group.ledger_consents[role]
                 if role == "ledger":
-                    certificates[name] = authority.certify_replica(*signed, [group.host])
+                    certificates[name] = authority.certify_replica(*signed)
                 elif not draft.is_ledger_closed:
                     certificates[name] = authority.certify_client(*signed)
         certificates |= draft.certificates
-        bundle = replace(draft, serial=draft.serial + 1, certificates=certificates)
-        enclosure = self.enclosure() if bundle.ledger_number else None
+        is_open = (file := self.path / SEATS_FILE).exists() and not draft.is_ledger_closed
+        seats = read_file(file) if is_open else b""
+        draft = replace(draft, certificates=certificates, ledger_seats=seats)
+        bundle = replace(draft, serial=draft.serial + 1)
+        enclosure = self.enclosure() if bundle.ledger_number or bundle.ledger_chain else None
         content = bundle.signed_by(Folder(self.path).signer(), enclosure)
         write_atomically(self.path / BUNDLE_FILE, content)
 
@@ -240,7 +301,6 @@ def open_office(path: Path, config: Config) -> Office:
 def found(
     path: Path, config: Config, groups: Sequence[Application], files: Sequence[bytes]
 ) -> Office:
-    founding.check_enough(groups)
     founding.check_roles_filled(config)
     founding.check_machines(groups, config.rules)
     # Every other folder of ours has one of these, and must keep its own.
@@ -250,6 +310,8 @@ def found(
             raise BadInput(f"{path} is in use; give the office a folder of its own")
         write_atomically(Folder(path).path / _UNFINISHED_FILE, b"")
     office = open_office(path, config)
+    with empty_ledger(path, office.config, Terms(Authority(path).pem)) as first:
+        succession_from(first).save(path)
     key = Folder(path).signer().public
     office.issue(Bundle(key, 0, office.config, tuple(files), tuple(groups), {}))
     (path / _UNFINISHED_FILE).unlink()

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.ledger.credentials import Holder, holder_in
-from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.model import catalogue
 from blindpair.model.model import parse
 from blindpair.ops import founding
@@ -40,8 +39,6 @@ def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
     # A launcher of 0.5.0 trusts the first root that a configuration names, and all that follows.
     if genesis.previous or genesis.former_groups or genesis.pardons or genesis.retires_launchers:
         raise BadInput("the bundle's first configuration claims a past")
-    if len(genesis.replicas) < FULL_SEATS:
-        raise BadInput(f"at least {FULL_SEATS} groups must run a ledger")
     check_rules(genesis.rules, None)
     _check_floor(genesis.rules.token_key_floor, 0)
     _check_structure(genesis)
@@ -51,7 +48,8 @@ def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
 def check_amendment(present: Config, config: Config) -> None:
     if config.former_groups != former_groups(present, config.groups):
         raise BadInput("the amendment misstates which groups have left or changed")
-    check_seats(_seats(present), _seats(config))
+    if not present.awaits_upgrade:  # Its seats found a ledger, and copy from nobody.
+        check_seats(_seats(present), _seats(config))
     _check_floor(config.rules.token_key_floor, present.rules.token_key_floor)
     _check_protocol(present, config)
     new, old = config.rules, present.rules
@@ -65,7 +63,7 @@ def check_amendment(present: Config, config: Config) -> None:
 
 
 def check_seats(before: Sequence[object], after: Sequence[object]) -> None:
-    """A newcomer copies the ledger from the others, and a majority must hold it meanwhile."""
+    """A newcomer copies the ledger from the others, and a quorum must hold it meanwhile."""
     newcomers = sum(old != new for old, new in zip_longest(before, after))
     if len(after) < len(before) or newcomers > 1:
         raise BadInput(
@@ -145,8 +143,6 @@ def _check_protocol(present: Config, config: Config) -> None:
         return
     if config.page == present.page:
         raise BadInput("the present page cannot speak the new protocol, so it must change too")
-    if config.replicas != present.replicas:  # They would take it as in force while they are down.
-        raise BadInput("change the ledger's replicas in a later amendment than the protocol")
 
 
 def _check_structure(config: Config) -> None:
@@ -185,7 +181,7 @@ def _content_hosts(config: Config) -> Iterator[tuple[str, str]]:
     for registry in config.registries:
         yield registry.operator, _host_of(f"https://{registry.address}")
     for replica in config.replicas:
-        for address in (replica.client, replica.supervisor, *replica.peers):
+        for address in (replica.client, *filter(None, (replica.supervisor, *replica.peers))):
             yield replica.operator, _host_of(f"https://{address}")
 
 

@@ -41,9 +41,7 @@ def run_node(role: str, settings_file: Path, run: Run | None = None) -> None:
     module = module_of(role)
     settings = enter_settings(settings_file, module.Settings)
     if role != "volunteer":  # which hears of the upgrade from the registries, and waits for it
-        config = read_config(
-            getattr(settings, "config", None) or Path(settings.folder, CONFIG_FILE)
-        )
+        config = read_config(getattr(settings, "config", None) or Path(settings.dir, CONFIG_FILE))
         require_protocol(config.rules.protocol_version, config.release)
     run_until_signalled(role, (run or module.run)(settings))
 

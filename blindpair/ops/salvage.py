@@ -9,10 +9,12 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.issuer.folder import read_members
 from blindpair.ledger import codes, layout
-from blindpair.ledger.founding import former_ledgers
-from blindpair.ledger.replica.disk import alone_in
-from blindpair.ledger.salvage import salvage
+from blindpair.ledger.etcd import replica
+from blindpair.ledger.founding import former_ledgers, ledger_in
+from blindpair.ledger.salvage import last_written_s, salvage
+from blindpair.ledger.seat.disk import Disk, alone_in
 from blindpair.ledger.store import slices
+from blindpair.ledger.succession import Checkpoint, Succession
 from blindpair.net.files import Files
 from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
@@ -25,8 +27,12 @@ from blindpair.protocol.progress import Proofs
 from blindpair.registry.upholding import saved_words
 
 
-async def salvage_folder(group: GroupFolder, draft: Draft, scratch: Path) -> str:
-    """Returns why the replica is of no use, if so. The draft's time is 0 unless it has accounts."""
+def salvage_folder(group: GroupFolder, draft: Draft, scratch: Path) -> str:
+    """Returns why the seat's disk is of no use, if so. The draft's time is 0 without accounts."""
+
+    def copy(root: Path, aside: dict[str, bytes] | None = None) -> int:
+        return salvage(root, _first_of(root), draft, scratch, aside=aside) or 0
+
     path, complaint, draft.taken_at_s = group.path, "", 0
     abandoned: dict[Path, dict[str, bytes]] = {}  # What the office did in each, the newest first.
     with _last_roots(group) as roots:
@@ -34,13 +40,13 @@ async def salvage_folder(group: GroupFolder, draft: Draft, scratch: Path) -> str
             while roots and not draft.taken_at_s:
                 # A restore that was abandoned must not hide the ledger that it was to replace.
                 root, aside = roots.pop(), dict[str, bytes]() if roots else None
-                draft.taken_at_s = await salvage(root, draft, scratch, aside=aside) or 0
+                draft.taken_at_s = copy(root, aside)
                 abandoned |= {root: aside} if aside else {}
         except BadInput as error:  # An earlier ledger may have been given up as a thief's work.
             complaint = str(error)
         if abandoned and not draft.taken_at_s:
             with contextlib.suppress(BadInput):
-                draft.taken_at_s = await salvage(next(iter(abandoned)), draft, scratch) or 0
+                draft.taken_at_s = copy(next(iter(abandoned)))
     draft.update(enclosed_changes(list(abandoned.values())))
     folders = (path / WITHDRAWN_FOLDER, path / "registry/verdicts", *path.glob("*/notices"))
     notices = (encode(notice) for folder in folders for notice in SavedNotices(folder).read())
@@ -57,14 +63,18 @@ def _last_roots(group: GroupFolder) -> Iterator[list[Path]]:
     """Those that were given up, the oldest first. A repeated `new-ledger` leaves empty ones."""
     given_up = former_ledgers(folder := group.path / "ledger")
     if given_up is not None or not folder.is_dir() or group.bundle().is_ledger_closed:
-        yield sorted(given_up or (), key=_last_written_s)
+        yield sorted(given_up or (), key=last_written_s)
     else:
+        replica.require_stopped(folder)
         with alone_in(folder):
-            yield [folder / "replica"]
+            yield [Disk(folder).root if ledger_in(folder) else folder / replica.ROOT]
 
 
-def _last_written_s(root: Path) -> float:
-    return max((each.stat().st_mtime for each in root.glob("*/member/wal/*.wal")), default=0)
+def _first_of(root: Path) -> Checkpoint | None:
+    """A disk that was given up has its own list of the seats. A replica of etcd has none."""
+    if replica.ROOT in root.name:
+        return None
+    return Succession.read(root.parent if root == Disk(root.parent).root else root).first
 
 
 def _pages(prefix: str, items: Iterable[bytes]) -> dict[str, bytes]:

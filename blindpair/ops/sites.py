@@ -2,7 +2,7 @@
 
 import importlib
 import ipaddress
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import ModuleType
@@ -12,10 +12,8 @@ import msgspec
 
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import BadInput
-from blindpair.ledger.replica.settings import Addresses
 from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import read_file, write_atomically
-from blindpair.protocol.config import Replica
 
 T = TypeVar("T")
 
@@ -28,7 +26,7 @@ PUBLICATION_FILE = "publication"
 GROUP_MACHINE_LIMIT = 16
 
 PORTS: Mapping[str, tuple[str, ...]] = {
-    "ledger": ("client", "supervisor", "peer", "spare-peer"),
+    "ledger": ("client",),
     "registry": ("links",),
     "issuer": ("http",),
     "relay": ("http",),
@@ -70,28 +68,7 @@ class Site:
 
 def module_of(role: str) -> ModuleType:
     """Each has a `Settings` struct and an `async def run(settings)`."""
-    return importlib.import_module(f"blindpair.{role}.node")
-
-
-def replica_at(operator: str, ports: Mapping[str, str]) -> Replica:
-    return Replica(
-        operator, ports["client"], ports["supervisor"], (ports["peer"], ports["spare-peer"])
-    )
-
-
-def seat_in(replicas: Sequence[Replica], client_address: str) -> dict[str, Any]:
-    """The fields of a replica's settings that say where it and the others are."""
-    index = [each.client for each in replicas].index(client_address)
-    return {"index": index, "replicas": tuple(map(_addresses, replicas))}
-
-
-def replica_settings(site: Site, replicas: Sequence[Replica]) -> Any:
-    fields = seat_in(replicas, site.ports["client"].address) | place_of(site)
-    return module_of("ledger").Settings(folder=".", **fields)
-
-
-def _addresses(replica: Replica) -> Addresses:
-    return Addresses(replica.client, replica.supervisor, replica.peers)
+    return importlib.import_module(f"blindpair.{'ledger.seat' if role == 'ledger' else role}.node")
 
 
 def cover_settings(site: Site, code: str, nodes: int = 1) -> Any:
@@ -99,11 +76,13 @@ def cover_settings(site: Site, code: str, nodes: int = 1) -> Any:
     return module_of("cover").Settings(**fields)
 
 
-def node_settings(site: Site, ledger: Sequence[str]) -> Any:
-    """For any role but cover and the ledger, whose client addresses are `ledger`."""
+def node_settings(site: Site) -> Any:
+    """For any role but cover."""
+    if site.role == "ledger":
+        return module_of("ledger").Settings(dir=".", **place_of(site))
     fields: dict[str, Any] = {"dir": ".", "config": CONFIG_FILE}
     if site.role in LEDGER_CLIENTS:
-        fields["store"] = StoreSettings(tuple(ledger), ".")
+        fields["store"] = StoreSettings(".")
     if site.role == "registry":
         fields["publication"] = PUBLICATION_FILE
     else:
@@ -114,9 +93,8 @@ def node_settings(site: Site, ledger: Sequence[str]) -> Any:
 def place_of(site: Site) -> dict[str, Any]:
     """The fields of its settings that say where it is, and its options."""
     fields: dict[str, Any] = {}
-    if site.role == "ledger":
-        bound = {name: port.listen for name, port in site.ports.items()}
-        fields["listen"] = _addresses(replica_at(site.operator, bound))
+    if seat := site.ports.get("client"):  # whose address is in the configuration
+        fields["listen"] = seat.listen
     if links := site.ports.get("links"):
         fields["listen"] = links.listen
         if site.role != "registry":  # whose address is in the configuration

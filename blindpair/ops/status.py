@@ -4,13 +4,12 @@ Every service is probed, since the roster keeps one that has stopped for a minut
 be checked counts as a problem, so an empty list of problems means that all was seen to work.
 """
 
-import asyncio
 import contextlib
 import shutil
 import string
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from html import escape
 from pathlib import Path
 
@@ -19,11 +18,12 @@ import msgspec
 from blindpair.base.codec import Count, Decoder
 from blindpair.base.errors import BadInput, BlindpairError, NotUpgraded, PeerFault, Unavailable
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
-from blindpair.ledger.credentials import Credentials, holder_of
+from blindpair.ledger.calls import Seats
 from blindpair.ledger.layout import COVER_DREW_AT
-from blindpair.ledger.replica.settings import FULL_SEATS, bad_disks_survived, majority
 from blindpair.ledger.reports import HourlyReport, read_reports
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.seat.status import read_status
+from blindpair.ledger.survey import serves, survey
+from blindpair.ledger.wire import Standing, State
 from blindpair.net.metrics import STEP
 from blindpair.ops import (
     accounts,
@@ -40,6 +40,7 @@ from blindpair.ops import (
 )
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
 from blindpair.protocol.config import HOW_TO_UPGRADE, Config, Role
+from blindpair.protocol.receipts import quorum
 from blindpair.protocol.roster import Removal, Roster
 from blindpair.protocol.rotation import due_key_epoch
 
@@ -125,16 +126,13 @@ async def _of_group(ours: group.GroupFolder) -> Status:
     roster, config = await _roster(status, ours)
     missing = await probes.missing(config, roster, only=name)
     duties = ours.duties()
-    try:
-        if "ledger" in duties and not await ledger_bytes(own_replica(ours)):
-            missing["ledger"] = [name]
-    except BadInput as lack:
-        status.problems["certificate"] = str(lack)
     for role in duties:
         if not roles.is_running(ours.path / role):
             status.problems[role] = f"The {role} is not running. The service's log says why."
         elif missing.get(role):
             status.problems[role] = f"The {role} runs, but is not in service."
+    if "ledger" in duties:
+        await _assess_own_seat(status, ours)
     try:
         ours.require_phrases(config)
     except BadInput as lack:
@@ -153,8 +151,12 @@ async def _of_group(ours: group.GroupFolder) -> Status:
 async def _of_federation(ours: office.Office) -> Status:
     status = Status(ours.config.name)
     roster, config = await _roster(status, ours)
-    stores = [Store(StoreSettings((each.client,), str(ours.path))) for each in config.replicas]
-    assess_ledger(status, await asyncio.gather(*map(ledger_bytes, stores)))
+    standings: Sequence[Standing | None] = [None] * len(config.replicas)
+    if not config.awaits_upgrade:
+        with contextlib.suppress(BadInput):  # The office has no list of the seats.
+            standings = await survey(ours.path, Seats.of(config).members)
+    keepers = (each.operator for each in config.replicas)
+    assess_ledger(status, dict(zip(keepers, standings, strict=True)))
     for role, groups in (await probes.missing(config, roster)).items():
         status.problems[role] = f"No {role} answers at: {', '.join(groups)}."
     if "gateway" in status.problems:
@@ -169,7 +171,7 @@ async def _of_federation(ours: office.Office) -> Status:
         status.notes.append("A mirror may be removed for changing the page. Do not give it out.")
     if roster:
         assess_roster(status, roster)
-    if status.figures["ledger_replicas"]:
+    if sum(map(serves, standings)) >= quorum(len(standings)):
         await _read_ledger(status, ours, config)
     genesis = ours.bundle().genesis if ours.bundle_file.exists() else config
     founded_at_s = genesis.expires_at_s - review.LIFETIME_S
@@ -195,25 +197,25 @@ async def _read_ledger(status: Status, ours: office.Office, config: Config) -> N
         status.problems["ledger"] = "The ledger stopped answering."
 
 
-def assess_ledger(status: Status, sizes: Sequence[int]) -> None:
-    """`sizes` has one entry for each seat."""
-    up, seats = sum(map(bool, sizes)), len(sizes)
-    status.figures |= {"ledger_replicas": up, "ledger_mb": max(sizes) // 10**6}
+def assess_ledger(status: Status, standings: Mapping[str, Standing | None]) -> None:
+    """By each seat's group. The size is one that an honest seat has reached."""
+    up, seats = sum(map(serves, standings.values())), len(standings)
+    sizes = sorted(map(ledger_bytes, standings.values()))
+    size_bytes = sizes[quorum(seats) - 1]
+    status.figures |= {"ledger_replicas": up, "ledger_mb": size_bytes // 10**6}
     status.figures["ledger_seats"] = seats
-    if up < majority(seats):
+    if up < quorum(seats):
         status.problems["ledger"] = "The ledger is down, so new questions are refused."
     elif up < seats:
-        risk = " One more restart would stop it." if up == majority(seats) else ""
-        status.problems["ledger"] = f"Only {up} of the ledger's {seats} replicas answer.{risk}"
-    if seats < FULL_SEATS:
-        harm = "lose a confirmed charge" if bad_disks_survived(seats) < 2 else "stop it"
-        status.problems["ledger_seats"] = (
-            f"The ledger has {seats} replicas, so two bad disks can {harm}. "
-            f"Add {FULL_SEATS - seats} more, with one amendment for each."
-        )
-    if max(sizes) >= _LARGE_LEDGER_BYTES:
+        risk = " One more restart would stop it." if up == quorum(seats) else ""
+        status.problems["ledger"] = f"Only {up} of the ledger's {seats} replicas serve.{risk}"
+    for name, standing in standings.items():
+        if not serves(standing):
+            why = (standing.state if standing else State.AWAY).value
+            status.notes.append(f"The replica of {name} does not serve: {why}.")
+    if size_bytes >= _LARGE_LEDGER_BYTES:
         status.problems["ledger_size"] = (
-            f"The ledger holds {max(sizes) / 1e9:.1f} GB. At 4.3 it refuses new questions. "
+            f"The ledger holds {size_bytes / 1e9:.1f} GB. At 4.3 it refuses new questions. "
             "Lower the rule token_key_s, so that it forgets old tokens sooner."
         )
 
@@ -324,29 +326,36 @@ def _questions(report: HourlyReport) -> int:
     return report.answered + report.refused + report.failed
 
 
-def own_replica(ours: group.GroupFolder) -> Store:
-    """An amendment can give a group a seat before it has accepted its certificate."""
-    address, folder = (
-        founding.addresses_at(ours.record.listen, "ledger")["client"],
-        ours.path / "ledger",
-    )
+async def _assess_own_seat(status: Status, ours: group.GroupFolder) -> None:
     try:
-        seat = holder_of(Credentials(folder).certificate.read_bytes()).place.decode()
-        return Store(StoreSettings((address,), str(folder)), [seat])
-    except (OSError, ValueError):
+        standing = await own_standing(ours)
+    except BadInput as lack:
+        status.problems["certificate"] = str(lack)
+        return
+    if "ledger" not in status.problems and not serves(standing):
+        # One that has no books takes no calls, and can only leave word in its folder.
+        noted = read_status(ours.path / "ledger")
+        why = standing.state.value if standing else State.AWAY.value
+        why = noted.why if noted and not standing and noted.why != State.SERVING.value else why
+        status.problems["ledger"] = f"The ledger runs, but is not in service: {why}."
+
+
+async def own_standing(ours: group.GroupFolder) -> Standing | None:
+    """An amendment can give a group a seat before it has accepted its certificate."""
+    address = founding.addresses_at(ours.record.listen, "ledger")["client"]
+    try:
+        (found,) = await survey(ours.path / "ledger", [(address, ours.application.seat_key or b"")])
+    except (OSError, ValueError, BadInput):
         raise BadInput(
             "The ledger lacks its certificate. Have the office `admit` this group's application, "
             "and run `blindpair group accept` with the bundle."
         ) from None
+    return found
 
 
-async def ledger_bytes(replica: Store) -> int:
-    """0 for a replica that is down, or that runs but is cut off from the others."""
-    async with replica:
-        with contextlib.suppress(Unavailable):
-            await replica.revision()
-            return await replica.size_bytes()
-    return 0
+def ledger_bytes(standing: Standing | None) -> int:
+    """0 unless it serves."""
+    return standing.used_bytes if standing and serves(standing) else 0
 
 
 async def _roster(status: Status, ours: office.Anchored) -> tuple[Roster | None, Config]:

@@ -13,24 +13,20 @@ import sys
 import time
 from pathlib import Path
 
-from msgspec.structs import replace
 from prometheus_client import Gauge
 
-from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.cover.phrases import PHRASES_FILE
-from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.replica import tether
-from blindpair.ledger.replica.settings import FEWEST_SEATS
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
-from blindpair.ops import founding, status
+from blindpair.ops import founding, status, tether
 from blindpair.ops.group import GroupFolder
-from blindpair.ops.sites import PORTS, SETTINGS_FILE, module_of, read_settings
+from blindpair.ops.sites import LEDGER_USERS, PORTS, SETTINGS_FILE
 from blindpair.protocol.config import HOW_TO_UPGRADE
 from blindpair.protocol.progress import Proofs
 from blindpair.protocol.rotation import due_key_epoch
@@ -39,7 +35,6 @@ _LOOK_EVERY_S = 1.0
 _ROSTER_EVERY_S = 3.0
 _ASK_REGISTRIES_EVERY_S = 15.0
 _LONGEST_PAUSE_S = 10.0  # before a role that keeps exiting is started again
-_TURN_S = 15.0
 _DRAIN_S = 95.0  # a role may finish the answers in hand, which have 90 s
 
 _ROLE_UP = Gauge("blindpair_role_up", "Whether a role's process runs", ["role"])
@@ -47,7 +42,7 @@ _ROLE_EXITS = Gauge("blindpair_role_exits", "How often it has exited unasked", [
 _DISK_FREE = Gauge("blindpair_disk_free_bytes", "On the disk of the group's folder")
 _ROSTER_EXPIRY = Gauge("blindpair_roster_expiry_seconds", "Unix time; 0 without a roster")
 _KEY_DUE = Gauge("blindpair_token_key_due", "Whether the issuers owe a new token key")
-_LEDGER = Gauge("blindpair_ledger_bytes", "This replica's size; 0 while it cannot commit", ["role"])
+_LEDGER = Gauge("blindpair_ledger_bytes", "This replica's size; 0 unless it serves", ["role"])
 
 
 class RoleStarted(Event):
@@ -61,7 +56,7 @@ class RoleExited(Event):
 
 
 class AwaitingUpgrade(Event):
-    """No role starts until this group has published the upgrade, or has heard of it."""
+    """No role starts until this group has accepted the upgrade, or has heard of it."""
 
     advice: str
 
@@ -79,8 +74,7 @@ class Supervisor:
         async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
             mirror = self._group.mirror(caller)
             keepers = map(self._keep, founding.ROLES)
-            chores = (self._compact(mirror), self._follow_replicas(mirror))
-            async with background(*keepers, *chores, self._outlast_relays(mirror)):
+            async with background(*keepers, self._outlast_relays(mirror)):
                 await self._follow(mirror)
 
     async def _follow(self, mirror: Mirror) -> None:
@@ -111,36 +105,6 @@ class Supervisor:
                 if _is_overdue(mirror):
                     await self._group.ask_registries()
                     mirror.config = max(mirror.config, self._group.config, key=lambda c: c.version)
-
-    async def _follow_replicas(self, mirror: Mirror) -> None:
-        """New addresses restart the ledger's clients, so the groups take turns."""
-        while True:
-            known = mirror.config.replicas
-            with contextlib.suppress(BadInput, OSError):  # The role itself will say what is wrong.
-                self._group.follow_replicas()
-            while mirror.config.replicas == known:  # noqa: ASYNC110
-                await asyncio.sleep(_LOOK_EVERY_S)
-            ours, groups = self._group.application.name, self._group.applications()
-            users = [each.name for each in groups if each.ledger_keys or each.name == ours]
-            await asyncio.sleep(_TURN_S * users.index(ours))
-
-    async def _compact(self, mirror: Mirror) -> None:
-        """Tell the ledger which token keys the registries have retired. It then folds their
-        records into totals. Only a replica's group does so: it could write any key already."""
-        raised = 0
-        while True:
-            await asyncio.sleep(_ROSTER_EVERY_S)
-            with contextlib.suppress(BlindpairError):
-                # By the roster alone, as wallets go, or they would offer tokens that buy nothing.
-                floor, rules = (
-                    mirror.roster.listing.publication.token_key_floor,
-                    mirror.config.rules,
-                )
-                if floor > raised and "ledger" in self._duties:
-                    await asyncio.sleep(rules.deadline_s)  # for charges that are under way
-                    async with status.own_replica(self._group) as store:
-                        await Accounts(store).raise_floor(floor)
-                    raised = floor
 
     async def _keep(self, role: str) -> None:
         pause_s = _LOOK_EVERY_S
@@ -180,39 +144,25 @@ class Supervisor:
     def _inputs(self, role: str) -> list[bytes]:
         """What the role reads only as it starts."""
         folder, tls = self._group.path / role, self._group.record.tls
-        files = [Credentials(folder).certificate, folder / PHRASES_FILE]
+        files = [folder / SETTINGS_FILE, Credentials(folder).certificate, folder / PHRASES_FILE]
         if tls and "http" in PORTS[role]:
             files.append(Path(tls))
-        return [_settings_to_restart_for(role, folder / SETTINGS_FILE), *map(_content, files)]
+        return list(map(_content, files))
 
 
 async def _own_ledger_bytes(group: GroupFolder) -> int:
     """A replica that lacks its files must not take the group's other roles down with it."""
     with contextlib.suppress(BadInput):
-        return await status.ledger_bytes(status.own_replica(group))
+        return status.ledger_bytes(await status.own_standing(group))
     return 0
 
 
 def _duties_now(group: GroupFolder) -> list[str]:
-    return [] if group.config.awaits_upgrade else group.duties()
-
-
-def _settings_to_restart_for(role: str, file: Path) -> bytes:
-    """Without those addresses of the ledger that the role can do without, so that a new seat
-    interrupts no asker.
-
-    A replica follows the others as it runs. A gateway or an issuer needs only three, since one of
-    them is up whenever a ledger of five works. A registry tells every replica of the amendments.
-    """
-    with contextlib.suppress(BadInput, OSError, IndexError):
-        if role == "ledger":
-            saved = read_settings(file, module_of(role).Settings)
-            return encode(replace(saved, replicas=(saved.advertised,)))
-        if role in ("gateway", "issuer"):
-            saved = read_settings(file, module_of(role).Settings)
-            store = replace(saved.store, replicas=saved.store.replicas[:FEWEST_SEATS])
-            return encode(replace(saved, store=store))
-    return _content(file)
+    """A role of the ledger's has none from `office new-ledger`, or the upgrade, to its bundle."""
+    duties = [] if group.config.awaits_upgrade else group.duties()
+    return [
+        it for it in duties if it not in LEDGER_USERS or (group.path / it / SEATS_FILE).exists()
+    ]
 
 
 def _content(file: Path) -> bytes:

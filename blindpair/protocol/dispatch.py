@@ -18,6 +18,7 @@ from blindpair.mpc.transcript import FINGERPRINT_BYTES, Transcript, fingerprints
 from blindpair.protocol import envelopes
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat, TagOpening
 from blindpair.protocol.needs import MOST, Means
+from blindpair.protocol.receipts import LedgerReceipt
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -269,6 +270,8 @@ class Outcome(enum.IntEnum):
     """The dealers signed different preprocessing. That convicts one of them."""
     STALE = 10
     """A nonce that is no longer honoured, or a repeat. A client can bring either about."""
+    UNPAID = 11
+    """The ledger's receipt was unsound or used, or came too late. No member is to blame."""
 
 
 class Ended(Message, tag="ended"):
@@ -286,9 +289,17 @@ class Tell(Message, tag="tell"):
 
 
 class Run(Message, tag="run"):
-    """Sent on the batch boundary, and never before."""
+    """Sent with the whole batch. Without a receipt, `Paid` or `Cancel` must follow."""
 
     part: Part
+    receipt: LedgerReceipt | None = None
+
+
+class Paid(Message, tag="paid"):
+    """Until this comes, a member says nothing about the request."""
+
+    manifest: Bytes32
+    receipt: LedgerReceipt
 
 
 class Cancel(Message, tag="cancel"):
@@ -303,7 +314,7 @@ class Dispute(Message, tag="dispute"):
 
 
 FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell
-FromGateway = Run | Cancel | Dispute
+FromGateway = Run | Paid | Cancel | Dispute
 
 
 class Bundle(Message, tag="bundle"):

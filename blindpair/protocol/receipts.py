@@ -16,14 +16,14 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.config import Config
-from blindpair.protocol.tickets import Entry, Members
+from blindpair.protocol.tickets import NONCE_BYTES, Entry, Members
 
 DEPTH = 10
 MOST_STAMPS = 2**DEPTH
 
 GOOD_FOR_S = 120
-"""Either side of the ticket's saving. So a member that remembers each `entry` for twice as long,
-and refuses a repeat, works once for one ticket."""
+"""Either side of the ticket's saving. So a member that remembers each `entry` for as long as it
+is good, and refuses a repeat, works once for one ticket."""
 
 _PURPOSE = "ledger said"
 
@@ -37,11 +37,13 @@ class Stamp(Message):
 
 class LedgerReceipt(Message):
     entry: Bytes32  # its hash
+    nonce: Annotated[bytes, Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]  # the entry's
     length: Count  # the most output tokens that it pays for
     saved_at_s: Count
     path: Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
     said: Bytes32  # the hash of all else that the seats signed with the root
     signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
+    salt: Annotated[bytes, Meta(max_length=NONCE_BYTES)] = b""  # of the nonce. The gateway adds it.
 
 
 def quorum(seats: int) -> int:
@@ -50,7 +52,14 @@ def quorum(seats: int) -> int:
 
 
 def stamp(entry: Entry, saved_at_s: int) -> Stamp:
-    return Stamp(_work(_name(entry), entry.ticket.members, entry.ticket.length), saved_at_s)
+    ticket = entry.ticket
+    return Stamp(_work(_name(entry), entry.nonce, ticket.members, ticket.length), saved_at_s)
+
+
+def nonce_for(gateway: bytes, manifest: bytes, salt: bytes) -> bytes:
+    """It ties an entry to one attempt. Any gateway that knows a token can get the receipt for its
+    last entry, and could otherwise use that up before the gateway that wrote it."""
+    return digest("entry nonce", gateway, manifest, salt)[:NONCE_BYTES]
 
 
 class Tree:
@@ -76,7 +85,7 @@ class Tree:
         at, saved_at_s = place
         path = tuple(level[(at >> depth) ^ 1] for depth, level in enumerate(self._levels))
         return LedgerReceipt(
-            _name(entry), entry.ticket.length, saved_at_s, path, said, dict(signatures)
+            _name(entry), entry.nonce, entry.ticket.length, saved_at_s, path, said, dict(signatures)
         )
 
 
@@ -92,11 +101,12 @@ def is_reply_signed(seat: bytes, signature: bytes, said: bytes, root: bytes) -> 
 def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: float) -> bool:
     """A member's check that a quorum of the seats have just saved a ticket for this committee.
 
-    It must also keep within the receipt's `length`, and run each `entry` only once.
+    It must also check the `nonce`, keep within the `length`, and run each `entry` only once.
     """
     if abs(now_s - receipt.saved_at_s) > GOOD_FOR_S:
         return False
-    root = _leaf(Stamp(_work(receipt.entry, members, receipt.length), receipt.saved_at_s))
+    work = _work(receipt.entry, receipt.nonce, members, receipt.length)
+    root = _leaf(Stamp(work, receipt.saved_at_s))
     for sibling in receipt.path:
         root = _node(root, sibling)
     seats = {each.key for each in config.replicas} & receipt.signatures.keys()
@@ -108,8 +118,8 @@ def _name(entry: Entry) -> bytes:
     return digest("ledger entry", encode(entry))
 
 
-def _work(entry: bytes, members: Members, length: int) -> bytes:
-    return digest("ledger work", entry, encode((members, length)))
+def _work(entry: bytes, nonce: bytes, members: Members, length: int) -> bytes:
+    return digest("ledger work", entry, nonce, encode((members, length)))
 
 
 def _leaf(stamp: Stamp) -> bytes:

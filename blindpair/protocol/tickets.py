@@ -2,7 +2,7 @@
 
 A ticket opens a fixed time after the charge, and ticket 0 is the charge. The ledger keeps the
 tickets that have been used, and nothing else: output is never counted, so no fault or liar can use
-an answer up. This file is the whole rule, for clients, gateways and the ledger's gate alike.
+an answer up. This file is the whole rule, for clients, gateways and the ledger alike.
 """
 
 import math
@@ -98,7 +98,7 @@ def own_mark(credit: Credit, drawn: bytes) -> bytes:
 
 
 class Entry(Message):
-    """A used ticket. The gateway draws `nonce`, so that two gateways cannot both run one."""
+    """A used ticket. `nonce` names the gateway and the attempt, so that two cannot both run one."""
 
     ticket: Ticket
     nonce: Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
@@ -185,13 +185,13 @@ def open_by(age_s: float) -> int:
 def propose(old: Record | Stub | None, use: Use, now_s: int) -> Record | NotNow:
     """A gateway's one write, which it may repeat. The committee starts once it is saved.
 
-    The gateway's clock only dates a charge. Whether a later ticket has opened is for the gate.
+    The gateway's clock only dates a charge. Whether a later ticket has opened is for the books.
     """
     return enter(old, use, old.charged_at_s + OPENS_AFTER_S[-1] if old else now_s)
 
 
 def enter(old: Record | Stub | None, use: Use, now_s: int) -> Record | NotNow:
-    """What becomes of that write, if the gate's clock reads `now_s` too."""
+    """What becomes of that write, if the ledger's clock reads `now_s` too."""
     ticket = use.entry.ticket
     if isinstance(old, Record):
         if old.entries[-1] == use.entry:
@@ -208,9 +208,9 @@ def enter(old: Record | Stub | None, use: Use, now_s: int) -> Record | NotNow:
 
 
 def follows(old: Record | Stub | None, new: Record, now_s: float) -> bool:
-    """The gate's check: a write adds the next ticket, as its holder signed it, once it has opened.
+    """The rule: a write adds the next ticket, as its holder signed it, once it has opened.
 
-    Unless there was a record, the gate also verifies the token, and that it is this holder's.
+    Unless there was a record, the ledger also verifies the token, and that it is this holder's.
     """
     *earlier, latest = new.entries
     written = Stub(latest.ticket.number, latest.ticket.mark, new.charged_at_s)

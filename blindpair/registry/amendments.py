@@ -56,7 +56,7 @@ async def spread(
                     is_behind(other.value)
             seen, entry = entries, entries.get(key := layout.CHAINS + store.name)
             if is_behind(entry.value if entry else b""):
-                handed_keys = Publication()  # The ledger may be new, and its gates need the keys.
+                handed_keys = Publication()  # The ledger may be new, and its books need the keys.
                 version = entry.version if entry else ABSENT
                 await store.compare_and_set(key, version, encode(directory.chain))
             # An amendment may come while we are down, and must find the token keys that are in use.

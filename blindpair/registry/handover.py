@@ -14,7 +14,7 @@ from pathlib import Path
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import layout
-from blindpair.ledger.connection import CALL_TIMEOUT_S
+from blindpair.ledger.calls import CALL_TIMEOUT_S
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.logs import Event, log
@@ -110,7 +110,7 @@ class Handover:
         return None
 
     def _saved_before_upgrade(self) -> list[TokenKeys]:
-        """Any one replica can erase the ledger's copies."""
+        """The ledger may have lost its copies."""
         paths = (self._folder.path / ROSTERS_FOLDER).glob("*.roster")
         return list(filter(None, (self._of_earlier_protocol(path.read_bytes()) for path in paths)))
 

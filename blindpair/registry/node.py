@@ -13,7 +13,7 @@ from prometheus_client import Gauge
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import ModelFault, PeerFault, Unavailable
-from blindpair.ledger.membership import keep_informed
+from blindpair.ledger.informing import keep_informed
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, add_page, write_atomically, write_if_room
@@ -150,14 +150,13 @@ class Node:
             self._folder.path, self._store, self._directory, self._handover, self._news
         )
         saved = max(self._archive.saved_rosters(), key=lambda roster: roster.epoch, default=None)
-        ledger = self._store.replicas or (self._store,)
-        informing = [keep_informed(each, self._directory, saved) for each in ledger]
+        informing = keep_informed(self._store, self._directory, saved)
         self._write_status()
         collect_seldom()
         async with (
             serve_metrics(self._settings.metrics_listen),
             self._links.serve(self._settings.listen, server.handle),
-            background(self._keep_time(), self._watcher.run(), amendments, *informing),
+            background(self._keep_time(), self._watcher.run(), amendments, informing),
             background(self._archive.keep_notices(), self._archive.keep_log()),
             background(self._keep_config_saved()),
             background(self._archive.keep_rosters(), self._keep_in_order()),

@@ -26,7 +26,7 @@ _NAME_BYTES = 32
 
 
 async def keep_in_order(store: Store, directory: Directory, registry: bytes, news: News) -> None:
-    # A write that the gate refuses, as it does if our clock is wrong, must hold up no other.
+    # A write that the ledger refuses, as it does if our clock is wrong, must hold up no other.
     with store.lane() as lane:
         while True:
             await asyncio.sleep(WRITE_S)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import layout, records
+from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol import rotation
@@ -44,7 +45,7 @@ Publish = Callable[[SignedRoster], Awaitable[None]]
 
 LOST_EPOCH_FILE = "lost-epoch"  # from the bundle of a restore
 
-# We look at the ledger often while something is being decided, and seldom otherwise.
+# We look at the ledger often while something is being decided, and otherwise watch it.
 BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
@@ -96,10 +97,16 @@ class Seat:
     async def run(self, page_hash: bytes, publish: Publish) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
         keys = _keys(layout.AGENDAS, self._config) + _keys(layout.STATEMENTS, self._config)
-        last, changed_s, thought_s = None, 0.0, 0.0
+        with contextlib.closing(Lookout(self._store, keys)) as table:
+            await self._follow(table, keys, page_hash, publish)
+
+    async def _follow(
+        self, table: Lookout, keys: list[str], page_hash: bytes, publish: Publish
+    ) -> None:
+        last, changed_s, thought_s, is_busy = None, 0.0, 0.0, True
         while True:
             with contextlib.suppress(Unavailable):
-                entries = await self._store.get_together(keys)
+                entries = await table.read(is_quiet=not is_busy)
                 if entries != last:
                     last, changed_s = entries, time.monotonic()
                 # While the table stands still, only time can give us something new to say.
@@ -108,10 +115,11 @@ class Seat:
                     if write := await self._round(entries, page_hash, publish):
                         at, value = write
                         version = entry.version if (entry := entries[at]) else ABSENT
+                        table.close()
                         await self._store.compare_and_set(keys[at], version, value)
                         changed_s = time.monotonic()
             is_busy = time.monotonic() - changed_s < IDLE_ROUND_S
-            await asyncio.sleep(BUSY_ROUND_S if is_busy else IDLE_ROUND_S)
+            await table.pause(BUSY_ROUND_S if is_busy else IDLE_ROUND_S)
 
     async def _round(
         self,

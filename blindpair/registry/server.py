@@ -10,7 +10,7 @@ from functools import lru_cache, partial
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
-from blindpair.ledger.connection import PATIENCE_S as LEDGER_PATIENCE_S
+from blindpair.ledger.calls import PATIENCE_S as LEDGER_PATIENCE_S
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder
 from blindpair.net.follower import LOG_READERS

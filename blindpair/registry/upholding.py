@@ -4,7 +4,7 @@ A former judge's signature proves nothing by itself, as it can sign whatever it 
 gone. So each registry signs for every verdict that it holds. One that is new, or has lost its disk,
 takes a verdict on the word of enough of the others, and then signs for it in its turn.
 
-Any one replica can erase those words from the ledger, so they also travel by link. If too few are
+A restore can lose those words from the ledger, so they also travel by link. If too few are
 left all the same, two judges that have kept the verdict *second* it, which makes it anew.
 """
 

@@ -14,10 +14,11 @@ from blindpair.model.model import Model
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
+from blindpair.protocol import committee_messages, dispatch
 from blindpair.protocol.committee_messages import SILENCE_S, Ping, Pong
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Outcome
+from blindpair.protocol.dispatch import Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
 from blindpair.protocol.evidence import Charge, Witness
 from blindpair.protocol.notices import ConflictNotice, Logged
@@ -69,6 +70,14 @@ class Peer(enum.IntEnum):
 
 
 PARTNERS = (Peer.HOST_A, Peer.HOST_B)
+
+DECODERS: dict[Peer, Callable[[bytes], object]] = {
+    Peer.GATEWAY: dispatch.decode_from_gateway,
+    Peer.HOST_A: committee_messages.decode_from_partner,
+    Peer.HOST_B: committee_messages.decode_from_partner,
+    Peer.DEALER: committee_messages.decode_from_dealer,
+    Peer.FED_HOST: committee_messages.decode_from_host,
+}
 
 
 class Channel(NamedTuple):
@@ -272,6 +281,14 @@ class End(Protocol):
         """Tell the gateway, free the seat, and `stop` the request. Only the first call counts."""
 
 
+class Teller(Protocol):
+    """Whatever a gateway hears about a request passes through this. See `trust.py`."""
+
+    def tell(self, gateway: Channel, message: Tokens | Ended) -> None: ...
+
+    def holds_back(self, gateway: Channel, message: Tokens | Ended) -> bool: ...
+
+
 @dataclass(frozen=True, repr=False)
 class Context:
     """What the core hands to each of its parts."""
@@ -283,3 +300,4 @@ class Context:
     outbox: Outbox
     watch: Watch
     end: End
+    teller: Teller

@@ -10,7 +10,7 @@ from blindpair.base.signing import Signer
 from blindpair.model.model import Model
 from blindpair.mpc.host import BARE
 from blindpair.net.logs import Event, log, log_bug
-from blindpair.protocol import committee_messages, dispatch
+from blindpair.protocol import dispatch
 from blindpair.protocol.assignment import check_committee
 from blindpair.protocol.committee_messages import (
     Contradiction,
@@ -25,6 +25,7 @@ from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVoluntee
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
 from blindpair.volunteer.channels import (
+    DECODERS,
     PARTNERS,
     Channel,
     Clock,
@@ -43,6 +44,7 @@ from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.host import Hosting
 from blindpair.volunteer.memory import Lent, Memory
 from blindpair.volunteer.openings import Openings
+from blindpair.volunteer.trust import Trust
 
 FEW_REQUESTS = 8
 """With more, news waits for the next advert. Gateways could not bear more from a busy network."""
@@ -54,14 +56,6 @@ _OBJECTION_S = 5.0
 _LINGER_S = {Peer.FED_HOST: 5.0, Peer.DEALER: 10.0}
 """A dealer's link outlives its last request, since a dial costs 4 ms at each end. The host waits
 the longer, so that it never hangs up just as the dealer starts a request."""
-
-_DECODERS: dict[Peer, Callable[[bytes], object]] = {
-    Peer.GATEWAY: dispatch.decode_from_gateway,
-    Peer.HOST_A: committee_messages.decode_from_partner,
-    Peer.HOST_B: committee_messages.decode_from_partner,
-    Peer.DEALER: committee_messages.decode_from_dealer,
-    Peer.FED_HOST: committee_messages.decode_from_host,
-}
 
 
 class Fault(Event):
@@ -95,8 +89,9 @@ class Volunteer:
         self._clock = Clock(equipment.monotonic)
         self._watch = Watch(self._clock, outbox)
         self._nonces = Nonces(equipment.random_bytes)
-        signer, engine = equipment.signer, equipment.engine
-        context = Context(signer, directory, engine, self._clock, outbox, self._watch, self._end)
+        self._trust = trust = Trust(directory, self._clock, outbox, self._run, self._cancel)
+        signer, engine, watch = equipment.signer, equipment.engine, self._watch
+        context = Context(signer, directory, engine, self._clock, outbox, watch, self._end, trust)
         self._requests: dict[bytes, Request] = {}
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
         self._complaints = complaints = Complaints(context, equipment.unix_time)
@@ -157,7 +152,7 @@ class Volunteer:
     @property
     def is_drained(self) -> bool:
         may_get_more = self._watch.channels(Peer.GATEWAY) and not self._advertiser.is_closed
-        has_work = self._requests or self._openings.awaited
+        has_work = self._requests or self._openings.awaited or self._trust.awaited
         return not (has_work or may_get_more) and self._clock.now_s() >= self._needed_until_s
 
     def connect(self, channel: Channel) -> None:
@@ -180,7 +175,7 @@ class Volunteer:
                 self.note_life(channel)
                 self._hosting.receive_frame(channel, data)
             else:
-                message = _DECODERS[channel.peer](data)
+                message = DECODERS[channel.peer](data)
                 self._watch.hear(channel, message)
                 self._route(channel, message)
         except Exception as error:
@@ -233,6 +228,7 @@ class Volunteer:
         unwanted = set(self._watch.channels(*Peer)) - self.channels()
         for channel in {*self._watch.tick(), *unwanted}:
             self._cut(channel, Outcome.SILENT)
+        self._trust.tick()
         self._hosting.tick()
         self._dealing.tick()
         self._disputes.tick()
@@ -265,16 +261,19 @@ class Volunteer:
             case dispatch.Dispute():
                 with contextlib.suppress(PeerFault):  # a client's bad proof must not cost the link
                     self._disputes.take_dispute(message)
-            case dispatch.Run():
-                self._run(channel, message.part)
+            case dispatch.Run() | dispatch.Paid():
+                self._trust.take(channel, message)
             case dispatch.Cancel(manifest):
-                if (request := self._requests.get(manifest)) and request.gateway == channel:
-                    self._release(request)
+                self._trust.cancel(channel, manifest)
+
+    def _cancel(self, gateway: Channel, manifest: bytes) -> None:
+        if (request := self._requests.get(manifest)) and request.gateway == gateway:
+            self._release(request)
 
     def _run(self, gateway: Channel, part: Part) -> None:
         manifest, terms = part.manifest.id(), part.manifest.terms
         if (refusal := self._refusal(manifest, terms, part.seat)) is not None:
-            self._outbox.send(gateway, Ended(manifest, refusal))
+            self._trust.tell(gateway, Ended(manifest, refusal))
             return
         model, now_s = self._own.models[terms.model], self._clock.now_s()
         via = forwarder_of(self._directory, terms, part.seat)
@@ -322,7 +321,7 @@ class Volunteer:
             self.finished[request.seat] += 1
         else:
             log(Fault(request.seat, outcome, suspect))
-        self._outbox.send(request.gateway, Ended(request.id, outcome, suspect))
+        self._trust.tell(request.gateway, Ended(request.id, outcome, suspect))
 
     def _release(self, request: Request) -> None:
         del self._requests[request.id]
@@ -343,6 +342,7 @@ class Volunteer:
         self._outbox.close(channel)
         self._watch.remove(channel)
         self._advertiser.forget(channel)
+        self._trust.lose(channel)
         self._hosting.lose(channel, outcome)
         self._dealing.lose(channel, outcome)
         for request in [r for r in self._requests.values() if r.gateway == channel]:

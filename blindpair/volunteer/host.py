@@ -96,7 +96,7 @@ class Hosted:
     def flush(self) -> None:
         if draft := self.take_tokens():
             tokens = Tokens.signed(self._context.signer, *draft)
-            self._context.outbox.send(self.request.gateway, tokens)
+            self._context.teller.tell(self.request.gateway, tokens)
 
     def take_tokens(self) -> Draft | None:
         """The tokens that the gateway has not been sent."""
@@ -227,7 +227,8 @@ class Hosting:
     def take_tokens(self, gateway: Channel) -> list[Tokens]:
         its_own = (hosted for hosted in self._hosted.values() if hosted.request.gateway == gateway)
         drafts = [draft for hosted in its_own if (draft := hosted.take_tokens())]
-        return Tokens.signed_together(self._context.signer, drafts)
+        signed = Tokens.signed_together(self._context.signer, drafts)
+        return [each for each in signed if not self._context.teller.holds_back(gateway, each)]
 
     def greet_dealer(self, dealer: Channel) -> None:
         self._complaints.note_link(dealer)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from blindpair.model import catalogue
 from blindpair.mpc.dealer import chunk_digest, deal_in_parts
 from blindpair_lab.audit import spool
-from blindpair_lab.audit.spool import Attempted, LedgerCall, Sealed, Sent
+from blindpair_lab.audit.spool import Attempted, Sealed, Sent
 from blindpair_lab.local.capture import read_flows
 from blindpair_lab.local.layout import Layout
 
@@ -54,7 +54,6 @@ class Tapped:
 
     path: Path
     owners: Mapping[bytes, str]
-    replicas: tuple[str, ...]
     first_ask_at_s: float
 
     def __iter__(self) -> Iterator[Exhibit]:
@@ -64,10 +63,9 @@ class Tapped:
         node = self.path.parent.name
         for at_s, entry in spool.read(self.path):
             match entry:
-                case Sent(peer, data):
-                    exhibit = Exhibit((node, self.owners[peer]), Place.TRAFFIC, data)
-                case LedgerCall(data):  # What one replica is told, it passes to all.
-                    exhibit = Exhibit((node, *self.replicas), Place.TRAFFIC, data)
+                case Sent(peer, data):  # A seat also answers the office, which is no node.
+                    holders = (node, self.owners[peer]) if peer in self.owners else (node,)
+                    exhibit = Exhibit(holders, Place.TRAFFIC, data)
                 case Sealed(recipient, data):  # It counts even if it never arrived.
                     exhibit = Exhibit((self.owners[recipient],), Place.SEALED, data)
             yield exhibit

@@ -56,11 +56,10 @@ class Inquiry:
 
     def _sources(self, truth: Truth) -> list[Source]:
         layout, at_s = self.network.layout, self.first_ask_at_s
-        replicas = tuple(node.name for node in self.network.of_role("ledger"))
         spools = spool.traffic_folder(layout).glob("*/*")
         return [
             Wires(layout, at_s),
-            *(Tapped(path, truth.owners, replicas, at_s) for path in spools),
+            *(Tapped(path, truth.owners, at_s) for path in spools),
             *self.copies,
             *(
                 Preprocessing(MODEL, each, truth.preprocessing_holders(name))

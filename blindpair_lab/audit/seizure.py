@@ -14,8 +14,6 @@ from blindpair.client.mirror import follow
 from blindpair.client.poller import Poller
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.members import new_code
-from blindpair.ledger.replica.disk import Disk
-from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config
@@ -25,7 +23,6 @@ from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.scrape import metrics_page
 
-_ETCD_METRICS_S = 2.0
 _LOOK_EVERY_S = 0.25
 _MIDSTREAM_S = 1.0
 
@@ -44,7 +41,7 @@ class Seizures:
         package = Path(blindpair.__file__).parent
         # Not the lab's own source, which has the sentences that workloads are made of.
         sources = package.rglob("*.py")
-        programs = (path.read_bytes() for path in (*sources, find_etcd()))
+        programs = (path.read_bytes() for path in sources)
         await self._keep((), Place.DISK, programs)
         await self._keep(
             (), Place.MEMORY, written_pages(self._network.fork_server, inherited_too=True)
@@ -124,7 +121,7 @@ def _files(node: Node, but: Path) -> Iterator[bytes]:
         with contextlib.suppress(OSError):
             yield os.fsencode(path.name)
             if path != but and path.is_file():
-                yield path.read_bytes().rstrip(b"\0")  # etcd reserves its log's space ahead.
+                yield path.read_bytes()
 
 
 def _nameless_files(node: Node) -> Iterator[Path]:
@@ -137,16 +134,4 @@ def _nameless_files(node: Node) -> Iterator[Path]:
 async def _metrics(node: Node) -> list[bytes]:
     if node.process.state != "running":
         return []
-    if node.role == "ledger":
-        return [await _etcd_metrics(node)]
     return [await metrics_page(node.site.options["metrics_listen"], node.namespace) or b""]
-
-
-async def _etcd_metrics(node: Node) -> bytes:
-    with contextlib.suppress(OSError), Disk(node.site.folder).short_socket_path() as path:
-        async with asyncio.timeout(_ETCD_METRICS_S):
-            reader, writer = await asyncio.open_unix_connection(path)
-            with contextlib.closing(writer):
-                writer.write(b"GET /metrics HTTP/1.0\r\n\r\n")
-                return await reader.read()
-    return b""

@@ -25,12 +25,6 @@ class Sent(_Entry):
     data: bytes
 
 
-class LedgerCall(_Entry):
-    """A request to etcd and its reply, as they are inside TLS."""
-
-    data: bytes
-
-
 class Dealt(_Entry):
     """Stands for a chunk of preprocessing, which the audit makes again from the master seed."""
 
@@ -74,7 +68,7 @@ class Known(_Entry):
     data: bytes
 
 
-Traffic = Sent | LedgerCall | Sealed
+Traffic = Sent | Sealed
 Truth = Dealt | OwnKey | Attempted | Missed | Known
 _decoder = msgspec.msgpack.Decoder(tuple[float, Traffic | Truth])
 

@@ -15,7 +15,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.base.hashing import Buffer
 from blindpair.client import attempt as client_attempt
 from blindpair.judge.node import Node as Judge
-from blindpair.ledger import connection
+from blindpair.ledger.quorum import Quorum
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Attempt
 from blindpair.mpc.host import BARE
@@ -32,7 +32,6 @@ from blindpair_lab.audit.spool import (
     Attempted,
     Dealt,
     Known,
-    LedgerCall,
     Missed,
     OwnKey,
     Sent,
@@ -84,7 +83,7 @@ class NodeTaps(_Taps):
         after(Folder, "secret", lambda *call: self._truth.write(OwnKey(call[-1])))
         after(SealingKeys, "_hold", self._holds)
         after(Link, "post", self._posted)
-        after(connection, "call_once", self._called_ledger)
+        after(Quorum, "__init__", self._calls_ledger)
         after(Attempt, "__init__", self._works_on)
         after(Attempt, "end_step", self._opened)
         after(Judge, "_seconders", self._passed_over)
@@ -93,6 +92,9 @@ class NodeTaps(_Taps):
     def _holds(self, keys: SealingKeys, *_: object) -> None:
         for secret in keys.secrets.values():
             self._truth.write(OwnKey(secret))
+
+    def _calls_ledger(self, line: Quorum, *_: object) -> None:
+        self._truth.write(OwnKey(line._links.signer.secret()))
 
     def _tap_visits(self) -> None:
         dial = JudgeCall.dial
@@ -134,11 +136,6 @@ class NodeTaps(_Taps):
                 chunk=replace(preprocessing.chunk, preprocessing=b"", corrections=b""),
             )
         )
-
-    def _called_ledger(self, _: object, request: Any, *rest: Any) -> None:
-        reply = rest[-1]  # A timeout may come before it.
-        sides = (m if isinstance(m, bytes) else m.SerializeToString() for m in (request, reply))
-        self._traffic.write(LedgerCall(b"".join(sides)))
 
     def _works_on(self, attempt: Attempt, *_: object) -> None:
         if self._is_askers(attempt.manifest):

@@ -21,7 +21,7 @@ class Book:
 
     @classmethod
     def made_up(cls, epoch: int = 0) -> Self:
-        """No issuer has signed it, so a gate takes it only from a replica."""
+        """No issuer has signed it, so only a test's ledger takes it, from a replica."""
         token = Token(bytes(32), os.urandom(32), os.urandom(MODULUS_BYTES))
         return cls(Credit(token, os.urandom(32)), epoch)
 

@@ -20,7 +20,7 @@ _OPERATORS_PER_VOLUNTEER = 900 / 2500
 _STAND_INS_PER_PROCESS = 125
 # Questions a second that one of each carries, with the polls that follow their answers.
 _RATE_PER = {"gateway": 100, "cover": 50, "relay": 15, "crowd": 8}
-_FIXED = {"ledger": 5, "registry": 4, "issuer": 2, "judge": 9}
+_FIXED = {"ledger": 7, "registry": 4, "issuer": 2, "judge": 9}
 _START_S = 25.0  # besides the handshakes: first with the registries, and then with the gateways
 
 

@@ -24,7 +24,7 @@ Row = dict[str, object]
 
 
 class Sample(msgspec.Struct):
-    """One node with its children, such as etcd."""
+    """One node with its children, such as a gateway's workers."""
 
     at_s: float  # since the network was ready
     node: str

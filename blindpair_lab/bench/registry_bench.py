@@ -18,17 +18,28 @@ from typing import Any
 import msgspec
 import psutil
 import uvloop
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
-from blindpair.ledger import node as ledger
-from blindpair.ledger.founding import found_ledger
+from blindpair.ledger.books import Terms
+from blindpair.ledger.founding import found_seats
+from blindpair.ledger.seat import node as ledger
+from blindpair.ledger.seat.founding import seat_key
 from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules, with_model
+from blindpair.protocol.config import (
+    FEWEST_SEATS,
+    Config,
+    Group,
+    Registry,
+    Replica,
+    Role,
+    Rules,
+    with_model,
+)
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
@@ -183,22 +194,17 @@ class _Bench:
         return config
 
     def _start_ledger(self) -> StoreSettings:
-        new = self._address
-        a, b, c = (ledger.Addresses(new(), new(), (new(), new())) for _ in range(3))
-        public = (a, b, c)
-        replicas = [
-            ledger.Settings(str(self._folder / f"ledger-{index}"), index, addresses, public)
-            for index, addresses in enumerate(public)
-        ]
-        seats = (Replica(f"keeper{at}", *astuple(each)) for at, each in enumerate(public))
-        keepers = {f"keeper{at}": Signer.generate() for at in range(len(public))}
+        keepers = {f"keeper{at}": Signer.generate() for at in range(FEWEST_SEATS)}
+        folders = [self._folder / name for name in keepers]
+        seats = tuple(Replica(it.name, self._address(), key=seat_key(it)) for it in folders)
         groups = tuple(Group(name, signer.public) for name, signer in keepers.items())
-        config = replace(self._config, groups=groups, replicas=tuple(seats))
-        found_ledger(self._folder / "founder", replicas, config, keepers)
-        for replica in replicas:
-            self._start(ledger.run, replica)
-        # The registries here share one certificate, and only a replica's may write all their keys.
-        return StoreSettings(tuple(each.client for each in public), replicas[0].folder)
+        config = replace(self._config, groups=groups, replicas=seats)
+        terms = Terms(b"", is_for_tests=True)
+        found_seats(self._folder / "founder", folders, config, keepers, terms)
+        for folder, seat in zip(folders, seats, strict=True):
+            self._start(ledger.run, ledger.Settings(str(folder), seat.client))
+        # The registries here share one certificate, and only a tester's may write all their keys.
+        return StoreSettings(str(folders[0]))
 
     def _describe_registries(self, store: StoreSettings) -> list[registry.Settings]:
         return [

@@ -16,13 +16,13 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from blindpair.base.errors import BlindpairError, Refused, Unavailable
+from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client import settings as client_settings
 from blindpair.client.client import Client
 from blindpair.client.events import Attempting, Event
 from blindpair.client.mirror import Mirror, follow
 from blindpair.client.wallet import Wallet
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.survey import serves, survey
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
@@ -32,7 +32,7 @@ from blindpair.protocol.config import Config, Group, Registry, Role
 from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, Node
-from blindpair_lab.local.office import group_signer
+from blindpair_lab.local.office import group_signer, seat_of
 from blindpair_lab.local.overdue import due_within
 
 NEWCOMER = "newcomer"
@@ -136,14 +136,11 @@ class Upgrade:
         (node.site.folder / STATUS_FILE).unlink(missing_ok=True)
         await self._network.start(node)
         if node.role == "ledger":
-            own = StoreSettings(
-                (node.site.ports["client"].address,), str(self._network.office.path)
-            )
-            async with asyncio.timeout(_PATIENCE_S), Store(own) as store:
-                while True:
-                    with contextlib.suppress(Unavailable):
-                        await store.revision()
-                        return
+            seat = [((entry := seat_of(node.site)).client, entry.key)]
+            async with asyncio.timeout(_PATIENCE_S):
+                while not serves(*await survey(node.site.folder, seat)):  # noqa: ASYNC110
+                    await asyncio.sleep(0.1)
+            return
         if node.role != "cover":
             await self._until(lambda: _is_serving(node))
 

@@ -1,7 +1,7 @@
 """A lying gateway, relay, issuer, mirror, judge and registry, for the outside check and trials.
 
 Each wraps the honest code in its own process, and tells every kind of lie that we know for its
-role. None falsifies the accounts, which are trusted to the issuers and the ledger's gate.
+role. None falsifies the accounts, which are trusted to the issuers and the ledger.
 """
 
 import asyncio

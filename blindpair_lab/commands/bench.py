@@ -46,7 +46,6 @@ def bench_engine(
 
 
 def bench_ledger(
-    replicas: Annotated[list[str], typer.Argument(help="Each replica's HOST:PORT for clients.")],
     credentials: Annotated[Path, typer.Option(help="A folder with a replica's certificate.")],
     seconds: Annotated[float, typer.Option(min=1, max=3600)] = 30,
     rate: Annotated[float, typer.Option(min=10, max=5000, help="Tokens a second, at most.")] = 400,
@@ -56,9 +55,7 @@ def bench_ledger(
     from blindpair.ledger.store import StoreSettings
     from blindpair_lab.bench.ledger_load import run_load
 
-    findings = asyncio.run(
-        run_load(StoreSettings(tuple(replicas), str(credentials)), seconds, rate, period)
-    )
+    findings = asyncio.run(run_load(StoreSettings(str(credentials)), seconds, rate, period))
     typer.echo(msgspec.json.encode(findings))
     if findings.violations:
         raise BlindpairError("; ".join(findings.violations))

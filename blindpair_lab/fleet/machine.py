@@ -47,8 +47,7 @@ class Machine(Network):
     async def own_leader(self) -> list[Node]:
         if not self.of_role("ledger"):
             return []
-        async with self.office.store() as store:
-            return self.among([f"ledger-{await store.leader()}"])
+        return self.among([f"ledger-{await self.next_proposer()}"])
 
     def program_of(self, node: Node) -> Callable[[], None]:
         program = Program(self.layout.root, node.name, node.role, self.plan)

@@ -7,28 +7,26 @@ and mirrors time every call, and a relay marks each client by holding up its pol
 
 import asyncio
 import contextlib
+import os
 import re
-from collections.abc import AsyncIterator, Callable
-from pathlib import Path
+from collections.abc import AsyncIterator
+from itertools import product
 from random import Random
 from typing import Any, NamedTuple
 from unittest import mock
 
-import grpc
-from aetcd import rpc
-
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import Replica, through_log
-from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.calls import Listing, Page, Watch, Watched
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import TOKENS
-from blindpair.ledger.replica import gate
-from blindpair.ledger.store import StoreSettings
+from blindpair.ledger.seat.desk import Desk
+from blindpair.ledger.store import Store, StoreSettings, span_of
 from blindpair.net import http
 from blindpair.protocol.ohttp import RELAY_PREFIX
 from blindpair_lab import clock
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.ports import LOOPBACK
-from blindpair_lab.local.taps import after
 
 _CALLS, _WRITES = "calls", "ledger-writes"
 _TOKEN_KEY = re.compile(rb"%b[0-9]+/[0-9a-f]{64}" % TOKENS.encode())
@@ -85,73 +83,59 @@ def rest_of_mark_s(client: object, now_s: float) -> float:
     return starts_s + _MARK_S - into_s if starts_s <= into_s < starts_s + _MARK_S else 0.0
 
 
-def watch_gate(notes: Notes) -> None:
+def watch_desk(notes: Notes) -> None:
     """In a replica's process. A call that only reads a record tells it as much as a write."""
+    answer = Desk._answer
 
-    def note(_: object, request: object, *__: object) -> None:
-        passed_on = request if isinstance(request, bytes) else b""  # The gate has calls of its own.
-        for key in dict.fromkeys(_TOKEN_KEY.findall(passed_on)):
+    async def noting(desk: Desk, *arguments: Any) -> object:
+        for key in dict.fromkeys(_TOKEN_KEY.findall(encode(arguments[-1]))):
             notes.append(_WRITES, f"{clock.unix_s()} {key.decode()}")
+        return await answer(desk, *arguments)
 
-    after(gate, "call_once", note)
+    mock.patch.object(Desk, "_answer", noting).start()
 
 
 async def pry_into_ledger(notes: Notes, store: StoreSettings) -> None:
     """It keeps trying every way, and stays with the first that is allowed."""
-    replica = Replica(store.replicas[0], Credentials(Path(store.credentials)))
-    kept: list[bytes] = []
-    ways: list[Callable[[Replica, bytes], AsyncIterator[Any]]] = [_watch, _list, _ask, _ask_nested]
+    line, kept = Quorum(store.credentials), list[bytes]()
     try:
         while True:
-            for way, prefix in ((way, prefix) for way in ways for prefix in ("", TOKENS)):
-                with contextlib.suppress(grpc.aio.AioRpcError, Unavailable):
-                    async for pair in way(replica, prefix.encode()):
-                        if _TOKEN_KEY.fullmatch(pair.key):
-                            notes.append(_WRITES, f"{clock.unix_s()} {pair.key.decode()}")
-                        kept.append(pair.key + pair.value)  # for the audit to find in memory
+            for way, prefix in product((_watch, _list, _list_in_a_block), ("", TOKENS)):
+                with contextlib.suppress(Unavailable):
+                    async for key, stored in way(line, prefix):
+                        if _TOKEN_KEY.fullmatch(key.encode()):
+                            notes.append(_WRITES, f"{clock.unix_s()} {key}")
+                        kept.append(key.encode() + stored)  # for the audit to find in memory
             await asyncio.sleep(_TRY_AGAIN_S)
     finally:
-        await replica.close()
+        await line.close()
 
 
-async def _watch(replica: Replica, prefix: bytes) -> AsyncIterator[Any]:
-    call = rpc.WatchStub(replica._channel).Watch()
-    await call.write(rpc.WatchRequest(create_request=rpc.WatchCreateRequest(**_span(prefix))))
-    while (reply := await call.read()) is not grpc.aio.EOF and not reply.canceled:
-        for event in reply.events:
-            yield event.kv
-    call.cancel()
-
-
-async def _ask(replica: Replica, prefix: bytes, *, is_nested: bool = False) -> AsyncIterator[Any]:
-    wanted = rpc.RangeRequest(**_span(prefix), sort_target=rpc.RangeRequest.MOD)
+async def _watch(line: Quorum, prefix: str) -> AsyncIterator[tuple[str, bytes]]:
+    """A watch names no key, but it would date each write."""
     while True:
-        request = rpc.TxnRequest(success=[rpc.RequestOp(request_range=wanted)])
-        request = through_log([request]) if is_nested else request
-        reply = await replica.keys.Txn(request, timeout=_CALL_TIMEOUT_S)
-        reply = reply.responses[0].response_txn if is_nested else reply
-        for pair in reply.responses[0].response_range.kvs:
-            wanted.min_mod_revision = pair.mod_revision + 1
-            yield pair
+        revision = await Store(StoreSettings(""), line).revision()
+        reply, _ = await line.call(Watch(revision, (), (prefix or "/",)), _CALL_TIMEOUT_S)
+        if reply == Watched(True):
+            yield f"{TOKENS}0/{os.urandom(32).hex()}", b""
+
+
+async def _list(
+    line: Quorum, prefix: str, *, is_in_a_block: bool = False
+) -> AsyncIterator[tuple[str, bytes]]:
+    seen, listing = set[tuple[str, int]](), Listing(*span_of(prefix))
+    while True:
+        asking = line._order(listing) if is_in_a_block else line.call(listing, _CALL_TIMEOUT_S)
+        reply, _ = await asking
+        if not isinstance(reply, Page):
+            return
+        for key, row in reply.rows.items():
+            if (key, row.version) not in seen:
+                seen.add((key, row.version))
+                yield key, row.stored
         await asyncio.sleep(_LOOK_EVERY_S)
 
 
-def _ask_nested(replica: Replica, prefix: bytes) -> AsyncIterator[Any]:
-    """etcd has been known to check no permission inside a nested transaction."""
-    return _ask(replica, prefix, is_nested=True)
-
-
-async def _list(replica: Replica, prefix: bytes) -> AsyncIterator[Any]:
-    """In the one shape that the gate passes on, for a role that may scan."""
-    seen = 0
-    while True:
-        reply = await replica.keys.Range(rpc.RangeRequest(**_span(prefix)), timeout=_CALL_TIMEOUT_S)
-        for pair in reply.kvs:
-            if pair.mod_revision > seen:
-                yield pair
-        seen = reply.header.revision
-        await asyncio.sleep(_LOOK_EVERY_S)
-
-
-def _span(prefix: bytes) -> dict[str, bytes]:
-    return {"key": prefix or b"\0", "range_end": prefix + b"\xff"}
+def _list_in_a_block(line: Quorum, prefix: str) -> AsyncIterator[tuple[str, bytes]]:
+    """An honest caller signs a read only if the seats differ, so another path checks its rights."""
+    return _list(line, prefix, is_in_a_block=True)

@@ -47,8 +47,9 @@ def watch_gateway(notes: Notes) -> None:
         """In the order in which questions leave. The core's own tables are in order of arrival."""
         for send in effects:
             if isinstance(send, Send) and isinstance(send.message, Run):
-                attempt = core.attempts[send.message.part.manifest.id()]
-                if attempt.state is State.RUNNING and attempt not in running:
+                manifest = send.message.part.manifest
+                attempt = core.attempts.get(manifest.id()) or core._pending.get(manifest.holder)
+                if attempt and attempt.state is not State.ENDED and attempt not in running:
                     running[attempt] = passage_of(attempt, core._rules.poll_period_s)
 
     def passage_of(attempt: Attempt, poll_period_s: float) -> Passage:

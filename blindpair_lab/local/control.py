@@ -16,10 +16,11 @@ from blindpair.client import settings as client_settings
 from blindpair.client.agent_socket import stop_in
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.ledger.backup import Tally, tally
-from blindpair.ledger.replica.settings import majority
+from blindpair.ledger.seat import status as seat_status
 from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE, render_bookmark
+from blindpair.protocol.receipts import quorum
 from blindpair_lab.internet.conditions import Router
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
@@ -94,22 +95,27 @@ def status(layout: Layout) -> NetworkStatus:
 async def accounts(layout: Layout) -> Tally | None:
     """None at once if too few replicas run, since scripts ask for the status during faults."""
     replicas = [node.process.state for node in layout.census().nodes if node.role == "ledger"]
-    if replicas.count("running") < majority(len(replicas)):
+    if replicas.count("running") < quorum(len(replicas)):
         return None
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_LEDGER_WITHIN_S), Office(layout.office).store() as store:
             while True:
-                with contextlib.suppress(Unavailable):  # as while it elects a leader
+                with contextlib.suppress(Unavailable):  # as while seats catch up
                     return await tally(store)
                 await asyncio.sleep(_LOOK_EVERY_S)
     return None
+
+
+def seat_serves(folder: Path) -> bool:
+    return bool((found := seat_status.read_status(folder)) and found.state == "serving")
 
 
 def _node_status(layout: Layout, node: NodeEntry) -> NodeStatus:
     folder, state = layout.nodes / node.name, node.process.state
     if state == "running":
         own_word = read_status(folder)
-        usual = State.SERVING if node.role in ("ledger", "cover") else State.WAITING
+        is_serving = node.role == "cover" or (node.role == "ledger" and seat_serves(folder))
+        usual = State.SERVING if is_serving else State.WAITING
         state = (own_word.state if own_word else usual).value
     entry = NodeStatus(node.name, node.role, node.operator, node.process.pid, str(folder), state)
     if node.role == "volunteer":

@@ -15,7 +15,7 @@ def kit(layout: Layout, node: str) -> Path:
 
 
 def keep_kit(layout: Layout, node: str) -> None:
-    _copy(layout.nodes / node, kit(layout, node), "replica")
+    _copy(layout.nodes / node, kit(layout, node), "replica", "disk")
 
 
 def keep_old_copy(layout: Layout, node: str) -> None:

@@ -28,7 +28,9 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.folder import add_members
-from blindpair.ledger.replica.etcd import find_etcd
+from blindpair.ledger.calls import Seats
+from blindpair.ledger.founding import ledger_in
+from blindpair.ledger.survey import next_proposer, survey
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.files import Files
@@ -42,6 +44,7 @@ from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.internet.world import internet
 from blindpair_lab.local import disks
+from blindpair_lab.local.control import seat_serves
 from blindpair_lab.local.fork_server import Birth
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.homes import HomeWiring
@@ -63,6 +66,7 @@ OPENING_TOKENS = 256
 NOT_STARTED = Process(pid=0, started_ticks=0)
 _READY_WITHIN_S = 120.0
 _LOOK_EVERY_S = 0.1
+_SURVEY_S = 1.0
 _CORES_PER_WIRE = 3
 _IN_THE_CONFIG = ("ledger", "registry", "relay", "mirror")
 
@@ -152,7 +156,8 @@ class Network:
         for entry in entries:
             kept = {port: each for port, each in saved[entry.name].items() if each in free}
             site = (await self._wire(entry.name, entry.role, entry.operator, kept)).site
-            edit_settings(site, **place_of(site))
+            if entry.role != "ledger" or ledger_in(site.folder):  # or the upgrade writes them
+                edit_settings(site, **place_of(site))
             (site.folder / STATUS_FILE).unlink(missing_ok=True)  # It is stale.
         self._numbers = {role: itertools.count(len(self.of_role(role))) for role in PORTS}
         self.write_census()
@@ -188,16 +193,19 @@ class Network:
         return Program(self.layout.root, node.name, node.role, self.plan)
 
     def core_s(self) -> float:
-        """Of all nodes so far, with etcd. The fork server reaps the dead, and inherits their
-        time."""
+        """Of all nodes so far. The fork server reaps the dead, and inherits their time."""
         return sum(
             process.core_s() for process in (self.fork_server, *self.fork_server.descendants())
         )
 
     async def ledger_leader(self) -> Node | None:
-        async with self.office.store() as store:
-            index = await store.leader()
-        return None if index is None else self.of_role("ledger")[index]
+        """The seat that proposes the next block."""
+        place = await self.next_proposer()
+        return None if place is None else self.of_role("ledger")[place]
+
+    async def next_proposer(self) -> int | None:
+        seats = Seats.of(self.office.config).members
+        return next_proposer(await survey(self.office.path, seats, _SURVEY_S))
 
     async def gauge(self, node: Node, metric: str) -> float | None:
         return await scrape(node.site.options["metrics_listen"], metric, node.namespace)
@@ -248,7 +256,8 @@ class Network:
                 await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _is_serving(self) -> bool:
-        return await self.is_served_by(self.of_role("volunteer"))
+        has_seats = all(seat_serves(node.site.folder) for node in self.of_role("ledger"))
+        return has_seats and await self.is_served_by(self.of_role("volunteer"))
 
     async def is_served_by(self, volunteers: Sequence[Node]) -> bool:
         """Whether they and all the servers are on one roster, and known to the gateways."""
@@ -278,7 +287,7 @@ class Network:
             port: await self.wiring.port(name, role, port, kept.get(port, ""))
             for port in PORTS[role]
         }
-        if role != "ledger" and (self.plan.audited or role in ("gateway", "cover")):
+        if self.plan.audited or role in ("gateway", "cover"):
             options["metrics_listen"] = self.wiring.unwired_port(name)
         site = Site(role, operator, self.layout.nodes / name, ports, options)
         (self.layout.notes / name).mkdir(parents=True, exist_ok=True)
@@ -333,7 +342,6 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
 async def empty_network(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     """It holds the folder and has its helpers, but no node yet."""
     layout = Layout(await asyncio.to_thread(folder.resolve))
-    find_etcd()
     allow_many_files()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(_claim(layout))

@@ -119,6 +119,13 @@ class Notes:
         """Likewise, for each attempt on which it was set to work as a dealer."""
         return self._timed("dealings")
 
+    def note_receipt(self, manifest: bytes) -> None:
+        self.append("receipts", f"{clock.unix_s()} {manifest.hex()}")
+
+    def receipts(self) -> list[tuple[float, str]]:
+        """Likewise, for each attempt whose receipt it took. Only then may output leave."""
+        return self._timed("receipts")
+
     def note_swindle(self, _: object, manifest: bytes) -> None:
         self.append("swindles", manifest.hex(), durable=True)
         self.note_corruption(manifest)

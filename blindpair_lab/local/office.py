@@ -21,8 +21,9 @@ from blindpair.issuer import folder as issuer_folder
 from blindpair.issuer.members import new_code
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.credentials import Authority, holder_in
-from blindpair.ledger.founding import found_ledger
-from blindpair.ledger.replica.settings import FEWEST_SEATS
+from blindpair.ledger.founding import found_seats
+from blindpair.ledger.seat.founding import seat_key
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops import amendments, page, sites
 from blindpair.ops.office import Office, open_office
@@ -32,7 +33,7 @@ from blindpair.ops.sites import (
     Site,
     write_settings,
 )
-from blindpair.protocol.config import Config, Group, Registry, Role, Rules
+from blindpair.protocol.config import FEWEST_SEATS, Config, Group, Registry, Replica, Role, Rules
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
@@ -89,14 +90,12 @@ class LocalOffice(Office):
             Authority(self.path).admit_client(
                 folder, holder, group_signer(self.path, site.operator)
             )
+            shutil.copy(self.path / SEATS_FILE, folder)
         if site.role == "registry":
             amendments.equip(folder)
         if site.role == "issuer":
             self._equip_issuer(folder)
-        write_settings(
-            folder / SETTINGS_FILE,
-            sites.node_settings(site, [each.client for each in self.config.replicas]),
-        )
+        write_settings(folder / SETTINGS_FILE, sites.node_settings(site))
 
     def equip_client(self, path: Path, group: str, wallet: Path) -> None:
         settings = client.Settings(
@@ -147,12 +146,12 @@ def _config(
         if site.role == "registry"
     )
     members = tuple(_group(name, group_signer(folder, name).public, machines) for name in groups)
-    replicas = tuple(
-        sites.replica_at(site.operator, {name: port.address for name, port in site.ports.items()})
-        for site in machines
-        if site.role == "ledger"
-    )
+    replicas = tuple(seat_of(site) for site in machines if site.role == "ledger")
     return Config(name, registries, members, rules, replicas)
+
+
+def seat_of(site: Site) -> Replica:
+    return Replica(site.operator, site.ports["client"].address, key=seat_key(site.folder))
 
 
 def _group(name: str, key: bytes, machines: Sequence[Site]) -> Group:
@@ -167,13 +166,10 @@ def group_signer(folder: Path, group: str) -> Signer:
 
 
 def _found_ledger(folder: Path, config: Config, replicas: Sequence[Site]) -> None:
-    here = []
     for site in replicas:
-        settings = sites.replica_settings(site, config.replicas)
-        write_settings(Folder(site.folder).path / SETTINGS_FILE, settings)
-        here.append(msgspec.structs.replace(settings, folder=str(site.folder)))
+        write_settings(site.folder / SETTINGS_FILE, sites.node_settings(site))
     groups = {site.operator: group_signer(folder, site.operator) for site in replicas}
-    found_ledger(folder, here, config, groups)
+    found_seats(folder, [site.folder for site in replicas], config, groups)
 
 
 def _admit(office: LocalOffice, machines: Sequence[Site]) -> None:

@@ -14,7 +14,7 @@ from typing import Any, cast
 from blindpair.base.errors import BlindpairError
 from blindpair_lab.local.processes import Process
 
-_SIGNAL = signal.SIGWINCH  # A process that does not listen for it, such as etcd, ignores it.
+_SIGNAL = signal.SIGWINCH  # A process that does not listen for it ignores it.
 _STDERR = 2
 _DUMPING_S = 2.0
 

@@ -8,15 +8,14 @@ from typing import Any
 
 from blindpair.base.errors import BadInput
 from blindpair.cover.pacing import useful_floor
-from blindpair.ledger.replica.settings import FULL_SEATS
-from blindpair.protocol.config import IDENTITY_SIDE, Role, Rules
+from blindpair.protocol.config import FEWEST_SEATS, IDENTITY_SIDE, Role, Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
 from blindpair_lab.internet.conditions import Line, routers
 from blindpair_lab.workloads.workload import GROUPS
 
 GROUP_NAMES = [f"group-{number:02}" for number in range(GROUPS)]
 FEDERATION = {
-    "ledger": FULL_SEATS,
+    "ledger": FEWEST_SEATS,
     "registry": 4,
     "gateway": 2,
     "issuer": 2,

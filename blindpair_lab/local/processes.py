@@ -60,7 +60,7 @@ class Process(msgspec.Struct, frozen=True):
         return family[1:]
 
     def send_to_group(self, number: signal.Signals) -> None:
-        """As if to a whole machine: a node leads a process group, which holds its etcd."""
+        """As if to a whole machine: a node leads a process group, which holds its workers."""
         if self.alive:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self.pid, number)

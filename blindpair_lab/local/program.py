@@ -1,6 +1,7 @@
 """What the process of a local network's node runs: the role's own code, watched from outside."""
 
 import asyncio
+import itertools
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -13,7 +14,9 @@ from prometheus_client import generate_latest
 from blindpair.client.events import Attempting, Event
 from blindpair.client.wallet import Wallet
 from blindpair.cover import node as cover
+from blindpair.ledger.seat import node as seat
 from blindpair.net import logs
+from blindpair.net.folder import write_atomically
 from blindpair.net.member import background
 from blindpair.net.metrics import Snapshot
 from blindpair.ops.roles import Run, run_node
@@ -30,6 +33,7 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.meddlers import Meddler
+from blindpair_lab.cheating.seats import EMBEZZLES, LyingSeat
 from blindpair_lab.cheating.swindler import Swindler
 from blindpair_lab.linking import curious, onlookers
 from blindpair_lab.linking.hosts import watch_host
@@ -37,11 +41,13 @@ from blindpair_lab.linking.passages import watch_gateway
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import CoverManifests, Notes
 from blindpair_lab.local.plan import Plan
-from blindpair_lab.local.taps import Taps, noting_deals
+from blindpair_lab.local.taps import Taps, noting_deals, watch_receipts
 from blindpair_lab.local.waits import watch_waits
 
 _LOOK_EVERY_S = 0.1
 _COUNT_EVERY_S = 1.0
+_SEATS_LIES = ("forges", "forgets", "replays", "equivocates", EMBEZZLES)
+_EACH_LIE_S = 3.0
 
 for _role in PORTS:
     module_of(_role)  # Imported once in the fork server, and not again by each node that it forks.
@@ -71,6 +77,7 @@ class Program:
             "relay": self._corruptible,
             "gateway": self._corruptible,
             "registry": self._corruptible,
+            "ledger": self._seat,
         }
         settings_file = Layout(self.root).nodes / self.name / SETTINGS_FILE
         # A trial needs every figure exact and at once, which no real node gives anybody.
@@ -85,7 +92,7 @@ class Program:
             if self.role in ("issuer", "relay", "mirror"):
                 curious.watch_callers(self._notes)
             if self.role == "ledger":
-                curious.watch_gate(self._notes)
+                curious.watch_desk(self._notes)
             prying = [curious.pry_into_ledger(self._notes, store)] if store else []
             if self.role in onlookers.ROLES:
                 prying.append(onlookers.look_on(Layout(self.root), self._notes, self.role))
@@ -113,6 +120,7 @@ class Program:
 
         colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_forgery, cheater)
         node = volunteer.Node(settings, noting_deals(colluder.engine, notes.note_dealing))
+        watch_receipts(notes.note_receipt)
         notes.note_key(node.member.signer.public)
         covers = CoverManifests(Layout(self.root))
         async with background(_watch(node, notes, covers), _count_forwarding(node, notes)):
@@ -135,6 +143,14 @@ class Program:
 
         await cover.Node(settings, NotedWallet, note).run()
 
+    async def _seat(self, settings: seat.Settings) -> None:
+        """Once it is told to cheat it starts again as a liar, which tells each lie in turn."""
+        async with background(seat.run(settings)):
+            while not self._notes.cheats_one_in:  # noqa: ASYNC110 (it is told by a file)
+                await asyncio.sleep(_LOOK_EVERY_S)
+        async with background(_order_lies(Path(settings.dir))):
+            await seat.run(settings, LyingSeat)
+
     async def _corruptible(self, settings: object) -> None:
         async with background(self._meddle_when_told()):
             await module_of(self.role).run(settings)
@@ -152,6 +168,12 @@ class Program:
             meddler = Meddler(one_in, self._notes.note_corruption, random)
             meddler.corrupt_gateway()
             Swindler(meddler.strikes, self._notes.note_swindle, random).corrupt()
+
+
+async def _order_lies(folder: Path) -> None:
+    for lie in itertools.cycle(_SEATS_LIES):
+        await asyncio.to_thread(write_atomically, folder / "lie", lie.encode())
+        await asyncio.sleep(_EACH_LIE_S)
 
 
 async def _count_forwarding(node: volunteer.Node, notes: Notes) -> None:

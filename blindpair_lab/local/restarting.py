@@ -1,14 +1,13 @@
 """Starts a stopped local network again, with its keys and accounts.
 
-One of an earlier release is first taken through docs/guides/upgrading.md: the upgrade is signed
-and published while all is stopped, and the ledger then grows by one seat for each amendment.
+One of an earlier release is first taken through docs/guides/upgrading.md: while all is stopped, the
+upgrade is signed, and seven seats are founded from what the old replicas agree on.
 Each step is chosen from what the folder holds, so a start that is interrupted can be repeated.
 """
 
 import contextlib
 import time
 from collections.abc import AsyncIterator
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,22 +15,24 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.client import settings as client_settings
+from blindpair.ledger.books import Terms
 from blindpair.ledger.credentials import Authority, holder_in
-from blindpair.ledger.founding import equip_replica
-from blindpair.ledger.replica.settings import FULL_SEATS
-from blindpair.ledger.store import Store, StoreSettings
-from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.ledger.database import Damaged
+from blindpair.ledger.etcd.exports import SUFFIX, Export, export, vouched
+from blindpair.ledger.founding import equip_seat, found_next, ledger_in
+from blindpair.ledger.seat.founding import succession_from
+from blindpair.ledger.succession import SEATS_FILE
+from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import State, read_config, read_status
-from blindpair.ops import old_launchers, page, sites
-from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE
-from blindpair.protocol.config import PROTOCOLS, Config, Replica
+from blindpair.ops import new_ledger, old_launchers, page, sites
+from blindpair.ops.sites import CONFIG_FILE
+from blindpair.protocol.config import FEWEST_SEATS, PROTOCOLS, Config
 from blindpair.protocol.enrolment import decode_credential
 from blindpair.protocol.veils import veil
 from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, Node, empty_network
-from blindpair_lab.local.office import group_signer
+from blindpair_lab.local.office import group_signer, seat_of
 from blindpair_lab.local.plan import Plan
-from blindpair_lab.local.saved import edit_settings
 from blindpair_lab.local.turns import turn_to_start
 
 _STRAGGLERS_S = 20.0  # for a volunteer that may be suspended, and so never be listed
@@ -42,38 +43,76 @@ async def relaunch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     """As `launch`, for a folder that `is_founded`. `plan` follows from `saved_plan`."""
     async with empty_network(folder, plan) as network:
         await network.recall()
-        config = _upgrade(network)
-        newcomers = await _place_seats(network, config)
+        await _upgrade(network)
         _equip_client(network)
         async with turn_to_start():
             for node in network.nodes:
-                if node not in newcomers:
-                    await network.start(node)
-            await _until_served(network)
-        for node in newcomers:
-            await _add_seat(network, node)
-        if newcomers:
+                await network.start(node)
             await _until_served(network)
         network.declare_ready()
         yield network
 
 
-def _upgrade(network: Network) -> Config:
-    """Returns the latest configuration, which is then of this release's protocol."""
+async def _upgrade(network: Network) -> None:
     layout = network.layout
     config, _, _ = amending.latest(layout)
     if config.awaits_upgrade:
-        changes = [f"protocol_version={max(PROTOCOLS)}"]
-        amendment = amending.signed(layout, changes, partial(_with_renewed_keys, network))
-        config = amending.publish(layout, amendment)
-    # As `amendment publish` does in each group's folder. Volunteers hear of it by themselves.
+        config = await _sign_upgrade(network, config)
+    if not (layout.office / SEATS_FILE).exists():
+        _found_seats(network, config)
+    # As `group accept` does in each group's folder. Volunteers hear of it by themselves.
     servers = (node.site.folder for node in network.nodes if node.role != "volunteer")
     for folder in (layout.office, *servers):
         if read_config(folder / CONFIG_FILE).awaits_upgrade:
             write_atomically(folder / CONFIG_FILE, encode(config))
     launcher = page.render_launcher(config, config.mirrors)
     write_atomically(layout.office / page.LAUNCHER_FILE, launcher)
-    return config
+
+
+async def _sign_upgrade(network: Network, earlier: Config) -> Config:
+    """The further seats go to groups that so far have only a registry."""
+    layout, taken = network.layout, {node.site.operator for node in network.of_role("ledger")}
+    groups = [each.operator for each in earlier.registries if each.operator not in taken]
+    for group in groups[: max(0, FEWEST_SEATS - len(taken))]:
+        await network.place("ledger", group)
+    network.write_census()
+    replicas = {node.site.operator: node.site for node in network.of_role("ledger")}
+    files = []
+    for group in (each.operator for each in earlier.replicas):
+        folder, signer = replicas[group].folder, group_signer(layout.office, group)
+        with contextlib.suppress(Damaged):  # The others may do.
+            export(folder, file := folder / f"{group}{SUFFIX}", earlier, group, signer)
+            files.append(file)
+    vouched([Export(file, earlier) for file in files], len(earlier.replicas))
+
+    def edit(config: Config) -> Config:
+        seats = tuple(map(seat_of, replicas.values()))
+        return _with_renewed_keys(network, replace(config, replicas=seats))
+
+    amendment = amending.signed(layout, [f"protocol_version={max(PROTOCOLS)}"], edit)
+    new_ledger.gather_upgrade(layout.office, amendment, files)
+    for file in files:
+        file.unlink()
+    return amending.publish(layout, amendment)
+
+
+def _found_seats(network: Network, config: Config) -> None:
+    """The office's own list of the seats comes last, and marks this step as done."""
+    office = network.layout.office
+    authority, seats = Authority(office), {each.operator: each for each in config.replicas}
+    with new_ledger.upgraded(
+        office / new_ledger.FOLDER, office, config, Terms(authority.pem)
+    ) as it:
+        succession = succession_from(it)
+        for site in (node.site for node in network.nodes):
+            if site.role in sites.LEDGER_CLIENTS:
+                succession.save(site.folder)
+            elif site.role == "ledger" and ledger_in(site.folder) != succession.ledger:
+                signer = group_signer(office, site.operator)
+                equip_seat(authority, site.folder, seats[site.operator], config, signer)
+                sites.write_settings(site.folder / sites.SETTINGS_FILE, sites.node_settings(site))
+                found_next(site.folder, it)
+    succession.save(office)
 
 
 def _with_renewed_keys(network: Network, config: Config) -> Config:
@@ -89,54 +128,6 @@ def _with_renewed_keys(network: Network, config: Config) -> Config:
         Authority(office).admit_client(folder, holder, group_signer(office, registry.operator))
         renewed.append(replace(registry, key=key))
     return replace(config, registries=(kept, *renewed))
-
-
-async def _place_seats(network: Network, config: Config) -> list[Node]:
-    """The replicas that have no seat yet. Each is of a group that so far has only a registry.
-
-    Everyone is told of them now. In a real federation, each group's service does that later, and
-    restarts the ledger's clients in turn.
-    """
-    taken = {node.site.operator for node in network.of_role("ledger")}
-    groups = [each.operator for each in config.registries if each.operator not in taken]
-    for group in groups[: max(0, FULL_SEATS - len(taken))]:
-        await network.place("ledger", group)
-    replicas = network.of_role("ledger")
-    seats = list(map(_seat_of, replicas))
-    newcomers = [node for node in replicas if _seat_of(node) not in config.replicas]
-    for node in newcomers:
-        settings = sites.replica_settings(node.site, seats[: replicas.index(node) + 1])
-        sites.write_settings(Folder(node.site.folder).path / SETTINGS_FILE, settings)
-        write_atomically(node.site.folder / CONFIG_FILE, encode(config))
-    network.write_census()
-    for node in network.nodes:
-        if node.role in sites.LEDGER_CLIENTS:
-            edit_settings(node.site, store=StoreSettings(tuple(each.client for each in seats), "."))
-    return newcomers
-
-
-async def _add_seat(network: Network, node: Node) -> None:
-    layout, site = network.layout, node.site
-    amendment = amending.signed(
-        layout, [], lambda config: replace(config, replicas=(*config.replicas, _seat_of(node)))
-    )
-    config = amendment.config
-    settings = replace(sites.replica_settings(site, config.replicas), folder=str(site.folder))
-    group = {site.operator: group_signer(layout.office, site.operator)}
-    equip_replica(Authority(layout.office), settings, config, group)
-    await amending.until_in_force(layout, amending.publish(layout, amendment))
-    for seated in network.of_role("ledger")[: len(config.replicas)]:
-        edit_settings(seated.site, **sites.seat_in(config.replicas, _seat_of(seated).client))
-    await network.start(node)
-
-    async def commits() -> bool:
-        with contextlib.suppress(Unavailable):
-            async with Store(StoreSettings((_seat_of(node).client,), str(layout.office))) as own:
-                await own.revision()
-                return True
-        return False
-
-    await network.until(commits)
 
 
 async def _until_served(network: Network) -> None:
@@ -178,8 +169,3 @@ def _equip_client(network: Network) -> None:
     file, wallet = network.layout.client_file, network.layout.wallet
     paths = {"config": str(wallet / CONFIG_FILE), "dir": str(wallet)}
     sites.write_settings(file, replace(client_settings.load(file), is_local=True, **paths))
-
-
-def _seat_of(node: Node) -> Replica:
-    addresses = {name: port.address for name, port in node.site.ports.items()}
-    return sites.replica_at(node.site.operator, addresses)

@@ -16,6 +16,7 @@ from blindpair.ops.sites import (
     read_settings,
     write_settings,
 )
+from blindpair_lab.local import amending
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.ports import LOOPBACK
@@ -42,10 +43,11 @@ def saved_plan(layout: Layout) -> Plan:
 def saved_addresses(layout: Layout, node: NodeEntry) -> dict[str, str]:
     """Where others dial it, by the port's name. Signed configurations and rosters hold these."""
     folder = layout.nodes / node.name
-    settings = _settings(node.role, folder)
     if node.role == "ledger":
-        seat = settings.advertised
-        return dict(zip(PORTS["ledger"], (seat.client, seat.supervisor, *seat.peers), strict=True))
+        seats = amending.latest(layout)[0].replicas  # An upgrade may have yet to give it one.
+        seat = next((each for each in seats if each.operator == node.operator), None)
+        return {"client": seat.client} if seat else {}
+    settings = _settings(node.role, folder)
     if node.role == "volunteer" and not settings.address.startswith(LOOPBACK):
         return {}  # It lived in a home, which is made anew.
     if node.role == "registry":

@@ -19,9 +19,11 @@ from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host, Released
 from blindpair.mpc.job import Job
 from blindpair.net import http
+from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.polls import Poll, Submit
 from blindpair.relay.service import Relay
 from blindpair.volunteer.channels import Engine
+from blindpair.volunteer.trust import Trust
 from blindpair_lab.local.notes import Notes
 
 _NOTE = "sightings"
@@ -95,6 +97,16 @@ def noting_deals(engine: Engine, note: Callable[[bytes], None]) -> Engine:
         return engine.make_dealer(model, job, master, manifest, own)
 
     return Engine(engine.make_host, make_dealer, engine.make_pace)
+
+
+def watch_receipts(note: Callable[[bytes], None]) -> None:
+    """`note` gets the manifest of each attempt that a volunteer takes to be paid for."""
+
+    def checked(_: Trust, __: object, gateway: object, manifest: Manifest, is_good: bool) -> None:
+        if is_good:
+            note(manifest.id())
+
+    after(Trust, "_use", checked)
 
 
 def after(owner: object, method: str, observe: Callable[..., None]) -> None:

@@ -30,4 +30,4 @@ def watch_waits(note: Callable[[float, float, float], None]) -> None:
         note(queued_at_s, first_boundary_s[attempt] - queued_at_s, now_s - attempt.left_at_s)
 
     after(Core, "tick", ticked)
-    after(Attempt, "start", started)
+    after(Attempt, "send", started)

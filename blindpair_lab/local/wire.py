@@ -1,8 +1,8 @@
 """The local network's wiring: a TCP forwarder in front of every port, as a helper process.
 
 Nodes publish the forwarder's port and listen on another, as they would behind any port forward.
-Delay, partitions and byte counts all happen here, so the nodes need no switch for them, and etcd
-is treated like everything else. See journal/local-network.md.
+Delay, partitions and byte counts all happen here, so the nodes need no switch for them.
+See journal/local-network.md.
 """
 
 import asyncio

@@ -41,6 +41,7 @@ def _at_gateway(core: Core) -> dict[str, int]:
 def _at_volunteer(core: Volunteer) -> dict[str, int]:
     return {
         "requests": len(core._requests),
+        "requests without a receipt": core._trust.awaited,
         "hosted requests": len(core._hosting._hosted),
         "seats in a pair": sum(map(len, core._hosting.engines.values())),
         "deals": len(core._dealing._deals),

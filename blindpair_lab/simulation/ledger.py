@@ -16,6 +16,7 @@ from typing import cast
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer
 from blindpair.ledger import calls, records
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.books import Books, Terms, first_checkpoint
@@ -23,11 +24,18 @@ from blindpair.ledger.calls import Batch, Block, Call, Listing, Page, Refusal, R
 from blindpair.ledger.credentials import OFFICE, holders
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.store import span_of
-from blindpair.protocol.config import Config
+from blindpair.protocol import receipts
+from blindpair.protocol.config import Config, Replica
+from blindpair.protocol.tickets import Entry
 from blindpair_lab.simulation.loops import Process
 from blindpair_lab.simulation.wires import Wires
 
+_WATCH_EVERY_S = 0.25
 NAME = "ledger"  # Its process acts as the office.
+_SIGNERS = [Signer(digest("simulated seat", bytes([at]))) for at in range(7)]
+SEATS = tuple(
+    Replica(f"seat-{at}", f"seat-{at}:1", key=each.public) for at, each in enumerate(_SIGNERS)
+)
 
 
 class Ledger:
@@ -37,6 +45,7 @@ class Ledger:
         self.mute_until_s = 0.0  # it commits, and loses half of its replies
         self.around_tickets: Callable[[], object] = lambda: None  # before and after each write
         self.token_writes = 0
+        self.changes: list[set[str]] = []  # the keys of each block
 
     def found(self, config: Config, folder: Path) -> None:
         self._holders = {NAME: OFFICE} | {each.group: each for each in holders(config)}
@@ -62,9 +71,13 @@ class Ledger:
         has_tickets = any(key.startswith(records.TOKENS) for it in parts for key in it.writes)
         return partial(self._apply, process, call, has_tickets)
 
+    @property
+    def is_down(self) -> bool:
+        return self.wires.scheduler.nature.time() < self.down_until_s
+
     def serve(self, work: Callable[[], Reply], reply: Callable[[Reply], None]) -> None:
         nature = self.wires.scheduler.nature
-        if nature.time() < self.down_until_s:
+        if self.is_down:
             if self._is_heads():
                 nature.call_at(self.down_until_s + self._random.random(), work)
             return
@@ -97,6 +110,7 @@ class Ledger:
         observe()
         applied = self._books.apply(encode(block))
         observe()
+        self.changes.append(applied.changed)
         self.token_writes += sum(key.startswith(records.TOKENS) for key in applied.changed)
         for _, complaint in applied.complaints:
             self._complain(process, complaint)
@@ -110,16 +124,24 @@ class Ledger:
 class Line:
     """One process's. It repeats a call that gets no reply, and keeps the earlier tries open."""
 
-    replicas = ()
-
     def __init__(self, ledger: Ledger, *_settings: object) -> None:
         self._ledger, self._process = ledger, cast(Process, asyncio.get_running_loop())
         self.name = _certificate_name(self._process.name)
+        self._trees: dict[bytes, receipts.Tree] = {}  # by each stamp's work
+
+    def receipt(self, entry: Entry) -> receipts.LedgerReceipt | None:
+        if not (tree := self._trees.get(receipts.stamp(entry, 0).work)):
+            return None
+        said, seats = bytes(32), _SIGNERS[: receipts.quorum(len(_SIGNERS))]
+        signatures = {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
+        return tree.receipt(entry, said, signatures)
 
     async def close(self) -> None:
         pass
 
     async def call(self, request: Request, timeout_s: float) -> tuple[Reply, bool]:
+        if isinstance(request, calls.Watch):
+            return await self._watch(request, timeout_s), False
         serve = partial(self._ledger.serve, self._ledger.work_for(self._process.name, request))
         first, tries = self._process.create_future(), list[asyncio.Task[None]]()
         count = round(calls.PATIENCE_S / calls.CALL_TIMEOUT_S)
@@ -141,7 +163,22 @@ class Line:
             raise Unavailable("the ledger has no quorum")
         if isinstance(reply := first.result(), Refusal):
             raise reply.error()
+        if isinstance(reply, calls.Outcomes) and reply.stamps:
+            tree = receipts.Tree(reply.stamps, self.name.encode())
+            self._trees |= {each.work: tree for each in reply.stamps}
         return reply, False
+
+    async def _watch(self, watch: calls.Watch, timeout_s: float) -> Reply:
+        ledger, seen = self._ledger, len(self._ledger.changes)
+        has_changed = ledger.work_for(self._process.name, watch)() != calls.Watched(False)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while ledger.is_down or not has_changed:
+                    await asyncio.sleep(_WATCH_EVERY_S)
+                    has_changed |= any(map(watch.covers, ledger.changes[seen:]))
+                    seen = len(ledger.changes)
+                return calls.Watched(True)
+        return calls.Watched(False)
 
 
 def _certificate_name(process: str) -> str:

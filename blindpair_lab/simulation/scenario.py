@@ -221,6 +221,7 @@ class Scenario:
             forgeries=volunteer.forgeries,
             colludes=bool(volunteer.keys & self._world.ring.members()),
             dealings=volunteer.dealings,
+            receipts=volunteer.receipts,
         )
 
     def _evicted_at_s(self, volunteer: Machine) -> float | None:

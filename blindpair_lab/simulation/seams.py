@@ -47,7 +47,7 @@ def replace_clock(scheduler: Scheduler) -> None:
 def replace_network(wires: Wires, ledger: Ledger) -> None:
     _replace_links(wires)
     _replace_http(wires)
-    substitute("blindpair.ledger.store", EtcdLine=partial(Line, ledger))
+    substitute("blindpair.ledger.store", Quorum=partial(Line, ledger))
     substitute("blindpair.ledger.books.members", signer=ledger.signer)
 
 

@@ -34,7 +34,7 @@ from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
-from blindpair_lab.local.taps import noting_deals
+from blindpair_lab.local.taps import noting_deals, watch_receipts
 from blindpair_lab.local.waits import watch_waits
 from blindpair_lab.simulation import ledger, routers, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
@@ -46,7 +46,6 @@ from blindpair_lab.trial.history import Corruption, Wait
 MODEL = "tiny"
 MEMBER_CODE = "simulated"
 _SERVICES = {"gateway": 2, "relay": 2, "issuer": 1, "judge": 9}
-_LEDGER = (f"{ledger.NAME}:1",)
 _CREDIT = 1000
 
 
@@ -74,6 +73,7 @@ class Machine:
     corruptions: list[Corruption] = field(default_factory=list)
     forgeries: list[Corruption] = field(default_factory=list)
     dealings: list[tuple[float, str]] = field(default_factory=list)
+    receipts: list[tuple[float, str]] = field(default_factory=list)
     stopped_at_s: float | None = None  # for good
 
 
@@ -117,7 +117,7 @@ class World:
 
     def start(self, name: str) -> None:
         site = self._sites[name]
-        settings = sites.node_settings(site, _LEDGER)
+        settings = sites.node_settings(site)
         if site.role == "volunteer":
             self.launch(name, site.role, self._volunteer(name, settings))
         else:
@@ -189,7 +189,11 @@ class World:
         def note_wait(*times_s: float) -> None:
             self.waits.append(Wait(self.scheduler.current.name, *times_s))
 
+        def note_receipt(manifest: bytes) -> None:
+            self.machines[self.scheduler.current.name].receipts.append((self.now_s, manifest.hex()))
+
         watch_waits(note_wait)
+        watch_receipts(note_receipt)
         choose = Shortlist.choose
         seams.substitute(Shortlist, choose=note_choice)
         seams.replace_chance(self.schedule.seed)
@@ -222,7 +226,7 @@ class World:
                 groups.append(self._found_group(name, site))
         model = catalogue.load(MODEL)
         rules = with_model(Rules("", bytes(32), epoch_s=self.schedule.epoch_s), model)
-        config = Config("simulation", tuple(registries), tuple(groups), rules)
+        config = Config("simulation", tuple(registries), tuple(groups), rules, ledger.SEATS)
         (self._folder / "config").write_bytes(encode(config))
         return config
 
@@ -249,7 +253,7 @@ def _publication() -> Publication:
 
 async def _grant_credit() -> None:
     """The ledger's process lives on, so that faults can strike it."""
-    async with Store(StoreSettings(_LEDGER, "")) as store:
+    async with Store(StoreSettings("")) as store:
         for group in ("issuer-0", COVER_ACCOUNT):
             await Accounts(store).grant(group, _CREDIT, b"opening credit")
     await asyncio.Event().wait()

@@ -37,21 +37,27 @@ def check_token(history: History, record: Record) -> Findings:
 
 
 def _check_bound(history: History, record: Record) -> Findings:
-    """The bound on a liar: every attempt that started has a ticket to itself, which was open.
+    """The bound on a liar: every attempt that gave output has a ticket to itself, which was open.
 
-    The ticket is saved first, so no reading that begins after the start may lack it.
+    The ticket is saved first, so no reading that begins after a member's receipt may lack it. A
+    committee may start before that, but only once and on the token's next ticket.
     """
     attempts = record.every_attempt
     started = [(at, each) for each in attempts for at in history.starts.get(each.manifest, ())]
-    if any(count > 1 for count in Counter(each.number for _, each in started).values()):
-        yield Kind.OVERSPEND, "started two attempts on one ticket"
+    released = [(at, each) for each in attempts for at in history.releases.get(each.manifest, ())]
+    runs = Counter(each.number for _, each in released), Counter(it.manifest for _, it in started)
+    if any(count > 1 for counts in runs for count in counts.values()):
+        yield Kind.OVERSPEND, "ran two attempts on one ticket"
     for books in history.books:
         charge = books.charges.get(record.token or "")
         tickets = charge.tickets if charge else ()
         kind = Kind.OVERSPEND if charge else Kind.LOST_CHARGE
-        begun = (each for at, each in started if at < books.from_at)
-        if not all(any(map(each.has, tickets)) for each in begun):
-            yield kind, "started an attempt whose ticket was not saved"
+        let_go = (each for at, each in released if at < books.from_at)
+        if not all(any(map(each.has, tickets)) for each in let_go):
+            yield kind, "released an attempt whose ticket was not saved"
+            return
+        if any(each.number > len(tickets) for at, each in started if at < books.from_at):
+            yield kind, "started an attempt whose ticket was not the next"
             return
         # A question that is asked again is first shown what it had before.
         had = max(_output_by(books.from_at, each.pieces) for each in record.tries)

@@ -344,7 +344,10 @@ def _lacks_its_denial(
     history: History, parties: list[Conduct], cheaters: list[Conduct], rest: Rest
 ) -> bool:
     """A false accuser may hold the dealers only until its partner has answered, if that one can."""
-    is_false = all(each.only_drops for each in cheaters) and parties[1] not in cheaters
+    accusations = {lie.manifest for each in cheaters for lie in each.corruptions}
+    # One that has said the same of that attempt has nothing to deny.
+    agrees = any(it.manifest in accusations and it.at <= rest.at for it in parties[1].corruptions)
+    is_false = all(it.only_drops for it in cheaters) and parties[1] not in cheaters and not agrees
     blows = (each for each in history.blows if each.fault.do not in _HARMLESS)
     could_answer = parties[1].stopped_at is None and all(
         parties[1].name not in blow.victims for blow in blows

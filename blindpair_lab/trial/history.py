@@ -193,6 +193,7 @@ class Conduct:
     dealings: list[tuple[float, str]] = field(default_factory=list)  # when, and for which manifest
     router: Router | None = None  # of its home, if it has one
     forwarded_bytes: int = 0
+    receipts: list[tuple[float, str]] = field(default_factory=list)  # as `dealings`, of those taken
 
     @property
     def group(self) -> str:
@@ -263,15 +264,12 @@ class History:
     @cached_property
     def starts(self) -> dict[str, list[float]]:
         """By manifest: each time that a committee was set to work, as its dealers saw it."""
-        starts: dict[str, list[float]] = {}
-        for dealer in self.volunteers:
-            its_own = defaultdict[str, list[float]](list)
-            for at, manifest in dealer.dealings:
-                its_own[manifest].append(at)
-            for manifest, times in its_own.items():
-                both = zip_longest(starts.get(manifest, ()), times, fillvalue=math.inf)
-                starts[manifest] = list(map(min, both))
-        return starts
+        return _earliest([each.dealings for each in self.volunteers])
+
+    @cached_property
+    def releases(self) -> dict[str, list[float]]:
+        """Likewise, each time that a member took a receipt, and so let output leave."""
+        return _earliest([each.receipts for each in self.volunteers])
 
     @cached_property
     def counts(self) -> dict[int, list[Count]]:
@@ -300,6 +298,18 @@ class History:
     def attempts_with(self, volunteer: Conduct) -> list[Attempt]:
         """Those whose committee it was in, cover's too, unless nobody gave it that work."""
         return [each for key in volunteer.keys for each in self._attempts_by_key.get(key, ())]
+
+
+def _earliest(by_member: list[list[tuple[float, str]]]) -> dict[str, list[float]]:
+    earliest: dict[str, list[float]] = {}
+    for noted in by_member:
+        its_own = defaultdict[str, list[float]](list)
+        for at, manifest in noted:
+            its_own[manifest].append(at)
+        for manifest, times in its_own.items():
+            both = zip_longest(earliest.get(manifest, ()), times, fillvalue=math.inf)
+            earliest[manifest] = list(map(min, both))
+    return earliest
 
 
 def _counts_of(record: Record, readings: list[Books]) -> Iterator[Count]:

@@ -17,6 +17,7 @@ import msgspec
 from blindpair.ledger.store import Store
 from blindpair.model.tokenizer import CONTEXT_TOKENS
 from blindpair.net.member import background
+from blindpair.protocol.receipts import quorum
 from blindpair_lab import clock
 from blindpair_lab.audit.inquiry import Inquiry
 from blindpair_lab.audit.seizure import Seizures
@@ -247,7 +248,7 @@ class _Trial:
 
     def _ledger_is_lost(self) -> bool:
         seats = self._network.of_role("ledger")
-        return 2 * sum(node.name not in self._faults.stopped_at for node in seats) <= len(seats)
+        return sum(node.name not in self._faults.stopped_at for node in seats) < quorum(len(seats))
 
     async def _cost(self) -> report.Cost:
         network = self._network

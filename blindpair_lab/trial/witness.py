@@ -128,6 +128,7 @@ class Witness:
             forgeries=[Corruption(at - origin_s, lie) for at, lie in notes.forgeries()],
             colludes=any(key.hex() in keys for key in Ring(self._network.layout.ring).members()),
             dealings=[(at - origin_s, manifest) for at, manifest in notes.dealings()],
+            receipts=[(at - origin_s, manifest) for at, manifest in notes.receipts()],
             router=notes.router,
             forwarded_bytes=notes.forwarded_bytes,
         )

@@ -101,6 +101,7 @@ SCENARIOS: dict[str, Scenario] = {
             )
         ]
     ),
+    "lying-ledger": _once(Fault("cheat", "ledger", count=2, one_in=1)),
     "gateway": _once(Fault("kill", "gateway")),
     "no-majority": _once(Fault("cut", "ledger", fraction=0.5, for_s=_NO_MAJORITY_S)),
     "ledger": _spread(

@@ -48,7 +48,7 @@ _ROLE_OF: dict[Target, str] = {
     "operator": "volunteer",
     "ledger-leader": "ledger",
 }
-_ABLE_TO_CHEAT = ("volunteer", "relay", "gateway", "registry")
+_ABLE_TO_CHEAT = ("volunteer", "relay", "gateway", "registry", "ledger")
 
 
 class _Line(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -138,3 +138,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, role: cover}
             exp_annotations: {summary: "The cover node gets no answers. Has federation/cover any credit?"}
+
+  - interval: 1m
+    input_series:
+      - {series: blindpair_ledger_seats_serving, values: '7x4 6x14 5x14'}
+    alert_rule_test:
+      - {alertname: LedgerAtItsLimit, eval_time: 25m}
+      - alertname: LedgerAtItsLimit
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Only 5 of the ledger's replicas serve, and it needs 5."}

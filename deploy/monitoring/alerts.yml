@@ -43,6 +43,11 @@ groups:
         for: 3m
         labels: {severity: page}
         annotations: {summary: "No relay has a current roster, so nobody can ask."}
+      - alert: LedgerAtItsLimit
+        expr: blindpair_ledger_seats_serving <= 5
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value }} of the ledger's replicas serve, and it needs 5."}
       - alert: NobodyServes
         expr: blindpair_roster_serving == 0
         for: 3m

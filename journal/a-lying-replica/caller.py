@@ -11,7 +11,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.ledger import store
-from blindpair.ledger.connection import CALL_TIMEOUT_S, PATIENCE_S, call_once
+from blindpair.ledger.calls import CALL_TIMEOUT_S, PATIENCE_S, call_once
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.records import Amount
 from blindpair.ledger.replica.settings import majority

@@ -15,7 +15,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.ledger import node
-from blindpair.ledger.connection import PATIENCE_S, Services, call_once
+from blindpair.ledger.calls import PATIENCE_S, Services, call_once
 from blindpair.ledger.credentials import Credentials, holder_of
 from blindpair.ledger.records import Amount
 from blindpair.ledger.replica import gate

@@ -19,7 +19,7 @@ def accounts(draw="0", **others):
 
 
 def merged(*copies):
-    return read_audit(0, Restore(copies)._values)
+    return read_audit(0, Restore(copies).values)
 
 
 def test_one_flipped_bit_in_one_salvage_debits_no_draw_twice():

@@ -7,9 +7,11 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.backup import add_up
 from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder
+from blindpair.ops import accounts
 from blindpair.ops.accounts import Treasurer
+from blindpair.ops.backups import Backup
 from blindpair.protocol import drawing
-from tests.ledger.test_office import apart, begin_restoring, left
+from tests.ledger.test_office import apart, begin_restoring, left, restore
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys
 from tests.support.ledger import ledger
@@ -25,6 +27,11 @@ def treasurer_at(path, store):
     return Treasurer(office, store)
 
 
+async def restore_at(path, store, backup):
+    await accounts.restore(treasurer_at(path, store).office, [backup])
+    await store.overwrite(dict(Backup(path / "new-ledger/restored").items()))
+
+
 async def backup_of(store):
     return mock.Mock(items=(await copy_of(store)).items, enclosed={})
 
@@ -37,7 +44,7 @@ async def test_a_code_outlives_a_restore_by_an_early_copy_of_the_office(ledger, 
         signature = await signed(office, store)
     shutil.copy(office / "members", early)  # An issuer's salvage has as much.
     async with await ledger.empty_store() as store:
-        await treasurer_at(early, store).restore([backup])
+        await restore_at(early, store, backup)
         await treasurer_at(early, store).grant("alder", 5, "again")
         await Accounts(store).draw("alder", 1, DRAW, 0, signature)
         assert await Accounts(store).balance("alder") == 4
@@ -49,7 +56,7 @@ async def test_tokens_from_a_grant_after_the_backup_are_not_called_minted(ledger
         await treasurer_at(tmp_path, store).grant("alder", 5, "later")
         await Accounts(store).draw("alder", 1, DRAW, 0, await signed(tmp_path, store))
     async with await ledger.empty_store() as store, Store(ledger.settings_of("gateway")) as gateway:
-        await treasurer_at(tmp_path, store).restore([backup])
+        await restore_at(tmp_path, store, backup)
         await publish_keys(ledger, 0)
         await enter(gateway, issued())
         sums = await add_up(store)
@@ -60,12 +67,12 @@ async def test_tokens_from_a_grant_after_the_backup_are_not_called_minted(ledger
 def test_a_grant_between_two_restores_is_salvaged(apart):
     apart.office("backup", backup := apart.root / "backup")
     begin_restoring(apart)
-    apart.office("restore", backup)
+    restore(apart, backup)
     apart.office("grant", "alder", 500)
     shutil.rmtree(apart.root / "office/grants")
     begin_restoring(apart)
     apart.group("alder", "salvage", salvage := apart.root / "alder.salvage")
-    apart.office("restore", backup, salvage)
+    restore(apart, backup, salvage)
     assert left(apart) == 1500, "the grant is in no salvage"
 
 

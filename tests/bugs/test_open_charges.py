@@ -17,20 +17,10 @@ from tests.client.test_second_try import amend
 from tests.support.front import withhold
 from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, issuer_key
-from tests.support.rig import Rig
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
 
 home = test_killed_agent.home
-
-
-@known_bug("K-10", "it worked for no pay")
-def test_a_committee_does_no_work_whose_ticket_was_never_saved():
-    """The test is the gateway, and has no ledger."""
-    rig = Rig()
-    asking = rig.ask()
-    rig.until(asking.has_ended)
-    assert not asking.is_answered(), "it worked for no pay"
 
 
 @known_bug("K-16", "a spent token is offered again")

@@ -407,10 +407,10 @@ def test_a_full_ledger_has_newcomers_refused_and_finishes_what_is_paid():
     world.run_until(lambda: paid.request.output)
     saved, turned_away = core.saved, []
 
-    def when_full(save, found, now_s):
+    def when_full(save, found, *rest):
         charges = [token for token, use in save.uses.items() if use.entry.ticket.number == 0]
         turned_away.extend(charges)
-        saved(save, found | dict.fromkeys(charges, Void.NO_ROOM), now_s)
+        saved(save, found | dict.fromkeys(charges, Void.NO_ROOM), *rest)
 
     with mock.patch.object(core, "saved", when_full):
         world.ask()

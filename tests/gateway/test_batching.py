@@ -10,7 +10,7 @@ from blindpair.gateway.core import Send
 from blindpair.protocol.dispatch import Cancel, Dispute, Run
 from blindpair.protocol.envelopes import Seat
 from tests.support.known_bugs import known_bug
-from tests.support.rehearsal import STEP_S, Rehearsal, midway
+from tests.support.rehearsal import RECEIPTS, STEP_S, Rehearsal, midway
 
 
 def test_writes_and_questions_leave_only_on_the_boundary_and_in_no_telling_order() -> None:
@@ -94,7 +94,7 @@ def test_nothing_goes_to_a_volunteer_before_the_ledger_has_counted_the_attempt()
     [following] = core.take_effects()
     assert isinstance(following, Save)
     assert not following.uses
-    core.saved(save, world.ledger.save(save, world.now_s), world.now_s + 2 * batch_s)
+    core.saved(save, world.ledger.save(save, world.now_s), RECEIPTS, world.now_s + 2 * batch_s)
     assert [type(effect) for effect in core.take_effects()] == [Send] * len(Seat)
 
 
@@ -175,10 +175,16 @@ def test_those_who_lose_a_pair_together_start_again_together(after_s: float) -> 
     assert len(set(again_at_s)) == 1
 
 
-def with_a_slow_ledger(write_s: float) -> Rehearsal:
+def with_a_slow_ledger(write_s: float, is_read_at_once: bool = False) -> Rehearsal:
     world, slow = Rehearsal(seats=20), list[tuple[float, Save]]()
     save = world._save
-    world._save = lambda _, batch: slow.append((world.now_s + write_s, batch))  # type: ignore[assignment, method-assign]
+
+    def begin(core, batch):
+        slow.append((world.now_s + write_s, batch))
+        if is_read_at_once:
+            world.read(core, batch)
+
+    world._save = begin  # type: ignore[method-assign]
     for step in range(200):
         if step % 5 == 0 and step < 150:
             world.ask(16)
@@ -206,8 +212,16 @@ def test_however_slow_the_ledger_a_start_waits_for_one_boundary_and_its_own_writ
     assert (core.queue.longest_wait_s, core.totals.longest_ledger_wait_s) == (1.5, write_s)
 
 
+@pytest.mark.parametrize("write_s", [0.75, 1.75, 2.75])
+def test_no_write_holds_a_start_up(write_s: float) -> None:
+    world = with_a_slow_ledger(write_s, is_read_at_once=True)
+    assert longest_wait_for_a_start_s(world) == 1.5
+    assert world.core.totals.longest_ledger_wait_s == 0
+    assert world.ledger.writes == len(world.people)
+
+
 @known_bug("G9", r"assert 2\.25 <= 2")
-def test_a_committee_starts_within_2_s_though_a_write_takes_longer_than_half_a_second() -> None:
+def test_a_committee_starts_within_2_s_though_a_reading_takes_longer_than_half_a_second() -> None:
     assert longest_wait_for_a_start_s(with_a_slow_ledger(0.75)) <= 2
 
 

@@ -150,7 +150,7 @@ async def test_nothing_is_signed_without_a_majority_and_the_repeat_pays_once(
 ) -> None:
     draw = new_draw(3)
     leader = await ledger.leader()
-    followers = [index for index in range(3) if index != leader]
+    followers = [index for index in ledger.everyone if index != leader][:3]
     ledger.send(signal.SIGSTOP, *followers)
     try:
         with pytest.raises(Refused):

@@ -84,7 +84,7 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
     assert sizes == [1]
 
 
-async def test_after_a_change_no_call_has_etcd_load_all_of_very_many_codes(issuers, monkeypatch):
+async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(issuers, monkeypatch):
     """It filters only what it has loaded. Such a call timed out, and was repeated for ever."""
     monkeypatch.setattr("blindpair.ledger.codes._FILTERED_AT_ONCE", 10)
     between, loaded = issuers.store.between, []

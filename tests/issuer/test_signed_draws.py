@@ -87,7 +87,7 @@ def test_a_restore_keeps_the_keys_of_every_copy():
     key, totals = records.MANDATES + "a", {records.TOTALS: encode(Totals())}
     found = [encode(Mandate((each,), has_short_codes=False)) for each in (bytes(32), ID)]
     restore = Restore([totals | {key: each} for each in (*found, b"damaged")])
-    assert records.mandate(restore._values[key]).keys == (bytes(32), ID)
+    assert records.mandate(restore.values[key]).keys == (bytes(32), ID)
 
 
 async def test_the_audit_says_how_many_tokens_were_minted(ledger):

@@ -103,8 +103,9 @@ def first_token(*tickets: Ticket, at: float = 30.0, charged_at: float = PAID.at)
     return reading(at, t0=Charge(charged_at, tickets), t3=HUNG_UP)
 
 
-def dealt(*dealings: tuple[float, str], dealer: str = "c") -> Plant:
+def dealt(*dealings: tuple[float, str], dealer: str = "c", is_paid: bool = True) -> Plant:
     conduct = Conduct(dealer, frozenset(dealer), [], None, dealings=list(dealings))
+    conduct = replace(conduct, receipts=list(dealings) * is_paid)
     return lambda history: replace(history, volunteers=[*history.volunteers, conduct])
 
 
@@ -238,14 +239,19 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         books(first_token(FIRST, SECOND, charged_at=-1.1)),
         Kind.OVERSPEND,
     ),
-    "a start before its ticket is saved": (
+    "a receipt before its ticket is saved": (
         both(dealt((6.1, "m1")), books(first_token(FIRST, at=6.2), BOOKS)),
         Kind.OVERSPEND,
     ),
-    "a start before any charge": (
+    "a receipt before any charge": (
         both(dealt((1.1, "m0")), books(reading(1.2), BOOKS)),
         Kind.LOST_CHARGE,
     ),
+    "a start on a ticket that is not the next": (
+        both(dealt((1.1, "m1"), is_paid=False), books(reading(1.2), BOOKS)),
+        Kind.LOST_CHARGE,
+    ),
+    "one attempt started twice": (dealt((6.1, "m1"), (9, "m1"), is_paid=False), Kind.OVERSPEND),
     "one attempt run twice": (dealt((6.1, "m1"), (9, "m1")), Kind.OVERSPEND),
     "two attempts on one ticket": (
         both(
@@ -379,6 +385,9 @@ def test_a_thief_may_have_each_ticket_from_when_it_opens_and_no_sooner(number: i
 ALLOWED: dict[str, Plant] = {
     "parts that each end in time": in_parts((1, 91), (95, 185)),
     "a pause with a hint": PAUSED,
+    "a start while its ticket is written": both(
+        dealt((6.1, "m1"), is_paid=False), books(first_token(FIRST, at=6.2), BOOKS)
+    ),
     "a start that both dealers saw": both(dealt((6.1, "m1")), dealt((6.2, "m1"), dealer="d")),
     "a forgery by a cheater and a colluder, stopped": stopped("b"),
     "a liar's acceptance that gives nothing": both(
@@ -559,6 +568,18 @@ def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
     found = check(replace(clean(), volunteers=among(liar, resting(key, rests))))
     assert {each.kind for each in found} == (set() if is_allowed else {Kind.HONEST_SUSPENDED})
     assert is_allowed or key in {each.subject for each in found}
+
+
+@pytest.mark.parametrize(
+    ("lie", "is_allowed"),
+    [(Corruption(5, "m0"), True), (Corruption(7, "m0"), False), (Corruption(5, "m1"), False)],
+)
+def test_two_hosts_that_both_call_a_check_failed_may_hold_two_dealers(lie, is_allowed) -> None:
+    rests = rest(6, "xbcd")
+    partner = replace(ACCUSER, name="b", keys=frozenset("b"), corruptions=[lie], rests=rests)
+    volunteers = among(replace(ACCUSER, rests=rests), partner, resting("c", rests))
+    found = check(replace(clean(), volunteers=volunteers))
+    assert ("c" not in {each.subject for each in found}) == is_allowed
 
 
 @pytest.mark.parametrize(("victim", "at"), [("c", 10.0), ("c", 26.0), ("e", 10.0)])

@@ -24,11 +24,14 @@ operators = 9
 seats = 8
 [[machines]]
 addresses = {machines!r}
-nodes = {{ ledger = 1, registry = 1, judge = 3, volunteer = 3 }}
+nodes = {{ ledger = 2, registry = 1, judge = 3, volunteer = 3 }}
 [[machines]]
 addresses = {machines[:2]!r}
 nodes = {{ gateway = 1, relay = 1, issuer = 1 }}
 crowds = 1
+[[machines]]
+addresses = {machines[2:]!r}
+nodes = {{ ledger = 1 }}
 [rules]
 cover_floor = 0.0
 """

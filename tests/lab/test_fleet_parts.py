@@ -47,7 +47,7 @@ def test_only_the_references_own_answer_passes_on_its_digest() -> None:
 
 def test_a_machines_volunteers_are_of_one_group_so_that_no_pair_shares_it(tmp_path: Path) -> None:
     lenders = Machines([f"vol{number}" for number in range(9)], {"volunteer": 5})
-    federation = Machines(["fed"], {"ledger": 3, "registry": 4}, crowds=1)
+    federation = Machines(["fed"], {"ledger": 7, "registry": 4}, crowds=1)
     fleet = Map([federation, lenders], operators=20, seats=8, spares=1)
     workload = generate(Traffic(1, 20, churn_per_hour=50, lengths=(600, 300)), seed=1)
     assert {(len(ask.prompt.encode()), ask.max_tokens) for _, ask in workload.asks} == {(600, 300)}

@@ -6,7 +6,6 @@ import subprocess
 from pathlib import Path
 
 import msgspec
-import psutil
 import pytest
 
 from blindpair_lab.local import control
@@ -20,7 +19,8 @@ from tests.support.waiting import wait_until
 def family_of(root: Path) -> list[Process]:
     launcher = Layout(root).census().launcher
     family = [launcher, *launcher.descendants()]
-    assert sum(psutil.Process(member.pid).name() == "etcd" for member in family) == 5
+    seats = [node.process for node in Layout(root).census().nodes if node.role == "ledger"]
+    assert len({each.pid for each in seats} & {each.pid for each in family}) == 7
     return family
 
 

@@ -135,8 +135,7 @@ def evict(layout: Layout, earlier: EarlierRelease, name: str) -> None:
     Notes(layout, name).cheats_one_in = 0
 
 
-def kill_as_it_grows(layout: Layout, ports: Ports) -> None:
-    """When the fourth seat has been published, and its replica has yet to run."""
+def kill_when(layout: Layout, ports: Ports, has_come: Callable[[], object]) -> None:
     with subprocess.Popen([*COMMAND, "up", "--dir", layout.root]) as launcher:
 
         def kill() -> None:
@@ -144,7 +143,7 @@ def kill_as_it_grows(layout: Layout, ports: Ports) -> None:
             output("down", "--dir", layout.root)
 
         try:
-            wait_until(lambda: len(read_config(layout.office / "config").replicas) == 4)
+            wait_until(has_come)
             stop_and_keep(layout, ports, kill)
         finally:
             launcher.kill()
@@ -168,11 +167,13 @@ def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons
     for name in (convict, pardoned):
         (old.nodes / name / "signing.key").unlink()
 
-    kill_as_it_grows(old, ports)
+    kill_when(old, ports, lambda: [it.role for it in old.census().nodes].count("ledger") == 7)
+    kill_when(old, ports, lambda: len(read_config(office / "config").replicas) == 7)
+    kill_when(old, ports, (old.nodes / "ledger-1/ledger-seats").exists)
     output("up", "--dir", old.root, "--detach")
     after = status(old.root)
-    assert [node["role"] for node in after["nodes"]].count("ledger") == 5
-    assert (after["config_version"], len(read_config(office / "config").replicas)) == (5, 5)
+    assert [node["role"] for node in after["nodes"]].count("ledger") == 7
+    assert (after["config_version"], len(read_config(office / "config").replicas)) == (3, 7)
     assert {name: output("office", name, "--dir", office) for name in shown} == shown
     assert shown["evictions"].count("yes") == 1
     assert (state_of(old, convict), state_of(old, pardoned)) == (State.EVICTED, State.SERVING)

@@ -42,6 +42,12 @@ def test_every_promise_holds_in_every_schedule(at_scale: Callable[[int, int], in
     assert tally["finished"] > count > 5 * tally["failed"]
 
 
+def test_slow_writes_hold_no_start_up() -> None:
+    results = list(simulate(SKETCHED[:4], WORKERS, f"{bugs.__name__}:writes_are_slow"))
+    assert [result.violations for result in results if result.violations] == []
+    assert sum(result.tally["finished"] for result in results)
+
+
 def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
     first = {result.seed: result for result in simulate(range(1, 5), WORKERS)}
     again = {result.seed: result for result in simulate(range(4, 0, -1), 1)}

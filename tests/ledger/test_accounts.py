@@ -4,30 +4,31 @@ import asyncio
 import contextlib
 import dataclasses
 import os
-import shutil
-import ssl
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.ledger import connection, records
+from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
+from blindpair.ledger.calls import needs_block
 from blindpair.ledger.charging import Void, write_batch
-from blindpair.ledger.credentials import OFFICE, Authority, Credentials, replica_name
-from blindpair.ledger.folding import fold_retired_epoch
+from blindpair.ledger.credentials import OFFICE, Authority
+from blindpair.ledger.lookout import Lookout
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import NoCredit, TokenExpired, TokenId
-from blindpair.ledger.store import ABSENT, Change, Store, Transaction
-from blindpair.net.links import split_address
+from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings, Transaction
 from blindpair.net.member import background
 from blindpair.protocol.tickets import Members
 from blindpair_lab.bench.books import MEMBERS, Book
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import PATIENCE_S, LocalLedger
 
 OTHERS: Members = (b"a" * 32, b"x" * 32, b"y" * 32, b"z" * 32)
@@ -40,6 +41,18 @@ async def store(ledger: LocalLedger) -> AsyncIterator[Store]:
         await Accounts(empty).grant("opening", 10_000, b"")
         await Accounts(empty).draw("opening", 5000, b"", 0)
         yield empty
+
+
+@pytest.fixture
+async def unshared(tmp_path: Path) -> AsyncIterator[Store]:
+    """The books of an emptied ledger still know when each key was last charged, and wait."""
+    with LocalLedger(tmp_path) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with Store(ledger.settings) as store:
+            await Accounts(store).grant("opening", 10_000, b"")
+            await Accounts(store).draw("opening", 5000, b"", 0)
+            yield store
 
 
 async def audit_when(store: Store, condition: Callable[[Audit], bool]) -> Audit:
@@ -55,16 +68,17 @@ async def audit_when(store: Store, condition: Callable[[Audit], bool]) -> Audit:
 def lose_next_reply(
     monkeypatch: pytest.MonkeyPatch, meanwhile: Callable[[], Awaitable[object]] | None = None
 ) -> None:
-    real = connection.call_once
+    """The caller signs again, as when the books no longer know what became of it."""
+    real = Quorum._order
 
-    async def lossy(method: Any, request: Any, timeout_s: float) -> Any:
-        monkeypatch.setattr(connection, "call_once", real)
-        await real(method, request, timeout_s)
+    async def lossy(line: Quorum, request: Any) -> Any:
+        monkeypatch.setattr(Quorum, "_order", real)
+        await real(line, request)
         if meanwhile:
             await meanwhile()
-        raise Unavailable("lost")
+        return (await real(line, request))[0], True
 
-    monkeypatch.setattr(connection, "call_once", lossy)
+    monkeypatch.setattr(Quorum, "_order", lossy)
 
 
 async def test_one_of_many_compare_and_sets_wins(store: Store) -> None:
@@ -112,31 +126,10 @@ async def test_a_write_in_doubt_is_never_called_a_failure(
 
 async def test_a_stranger_is_not_served(ledger: LocalLedger, tmp_path: Path) -> None:
     Authority(tmp_path).admit_client(tmp_path, OFFICE)
-    stranger = Credentials(tmp_path)
-    shutil.copy(Credentials(Path(ledger.settings.credentials)).trusted_replicas, tmp_path)
-    replica = connection.Replica(ledger.settings.replicas[0], stranger)
-    with pytest.raises(Unavailable):
-        await replica.commit_nothing()
-    await replica.close()
-
-
-async def _reply(address: str, folder: str, seat: str) -> bytes:
-    tls = Credentials(Path(folder)).among_replicas(server=False)
-    with contextlib.suppress(ssl.SSLError, ConnectionError):
-        reader, writer = await asyncio.open_connection(
-            *split_address(address), ssl=tls, server_hostname=replica_name(seat)
-        )
-        with contextlib.closing(writer):
-            writer.write(b"GET /members HTTP/1.0\r\n\r\n")
-            return await reader.read()
-    return b""
-
-
-async def test_a_client_cannot_pass_for_a_replica(ledger: LocalLedger) -> None:
-    addresses = ledger.replicas[0].advertised
-    for address in (addresses.supervisor, addresses.peers[0]):
-        assert await _reply(address, ledger.replicas[1].folder, addresses.client)
-        assert not await _reply(address, ledger.settings.credentials, addresses.client)
+    ledger.inform(tmp_path)
+    async with Store(StoreSettings(str(tmp_path))) as stranger:
+        with pytest.raises(Unavailable):
+            await stranger.revision()
 
 
 async def test_grants_and_draws_count_once_and_never_overdraw(store: Store) -> None:
@@ -210,18 +203,16 @@ async def test_a_charge_that_was_on_its_way_as_its_key_was_folded_is_not_saved(
 async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
     store: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    real = connection.Rotation.call
+    real = Quorum.call
 
-    async def saved_in_silence(
-        rotation: connection.Rotation, method: Any, request: Any, timeout_s: float
-    ) -> Any:
-        reply = await real(rotation, method, request, timeout_s)
-        if "request_put" in str(request):
+    async def saved_in_silence(line: Quorum, request: Any, timeout_s: float) -> Any:
+        reply = await real(line, request, timeout_s)
+        if needs_block(request):
             raise Unavailable("lost")
         return reply
 
     uses = {BOOK.id: BOOK.use()}
-    monkeypatch.setattr(connection.Rotation, "call", saved_in_silence)
+    monkeypatch.setattr(Quorum, "call", saved_in_silence)
     with pytest.raises(Unavailable):
         await write_batch(store, uses, 7)
     monkeypatch.undo()
@@ -233,13 +224,13 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
 async def test_the_ledger_is_not_told_the_order_of_arrival(
     store: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    real, sent = connection.call_once, bytearray()
+    real, sent = Quorum.call, bytearray()
 
-    async def overheard(method: Any, request: Any, timeout_s: float) -> Any:
-        sent.extend(request.SerializeToString())
-        return await real(method, request, timeout_s)
+    async def overheard(line: Quorum, request: Any, timeout_s: float) -> Any:
+        sent.extend(encode(request))
+        return await real(line, request, timeout_s)
 
-    monkeypatch.setattr(connection, "call_once", overheard)
+    monkeypatch.setattr(Quorum, "call", overheard)
     books = [Book.made_up() for _ in range(50)]
     await enter(store, *books)
     tokens = [book.id for book in books]
@@ -249,10 +240,12 @@ async def test_the_ledger_is_not_told_the_order_of_arrival(
 
 
 async def test_the_revision_does_not_tell_whether_a_batch_was_empty(store: Store) -> None:
+    """Each batch makes one. So does each block, however many the seats take to decide it."""
     for count in (0, 1, 1000):
         before = await store.revision()
         await enter(store, *(Book.made_up() for _ in range(count)))
-        assert await store.revision() == before + 1
+        versions = (each.version for each in (await store.list(records.ROOT)).values())
+        assert len({each for each in versions if each > before}) == 1
 
 
 @pytest.mark.parametrize("crowd", [250, 256])
@@ -345,8 +338,9 @@ async def test_a_fold_stops_with_the_floor_that_it_began_on(
     assert (await take_audit(store)).folded == records.Totals()
 
 
-async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Store) -> None:
+async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(unshared: Store) -> None:
     """In the order of their keys, 10 comes before 9, and the key in use before both."""
+    store = unshared
     floor, current = 10**9, Book.made_up(10**9)
     books = (*map(Book.made_up, (0, 9, 10, floor - 1)), current)
     for book in books[1:]:
@@ -354,6 +348,17 @@ async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Stor
     await write_batch(store, {book.id: book.use() for book in books}, 0)
     await Accounts(store).draw("opening", 7, b"never spent", 500)
     await Accounts(store).raise_floor(floor)
+    await enter(store)  # The books fold with each block, and a gateway makes one for each batch.
     audit = await audit_when(store, lambda each: each.folded.folded_below == floor)
     assert (list(audit.tokens), audit.draws) == ([current.id], [records.Transfer("opening", 1)])
     assert (audit.folded.charged, audit.folded.drawn, audit.returned) == (4, 5010, 5006)
+
+
+async def test_a_lookout_reads_again_only_when_told_of_a_change(store: Store) -> None:
+    with contextlib.closing(Lookout(store, ["key"])) as lookout:
+        assert await lookout.read(is_quiet=True) == [None]
+        with mock.patch.object(store, "get_together", side_effect=AssertionError):
+            assert await lookout.read(is_quiet=True) == [None]
+        await store.put("key", b"news")
+        await lookout.pause(PATIENCE_S)
+        assert await lookout.read(is_quiet=True) == [await store.get("key")]

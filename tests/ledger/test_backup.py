@@ -1,7 +1,5 @@
 """Backups count every token once, in short ranges, and a restore loses and repeats nothing."""
 
-import contextlib
-import itertools
 import os
 import re
 from collections.abc import AsyncIterator
@@ -18,15 +16,15 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Entry, Store
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from tests.support.backup_at_size import fill
-from tests.support.backups import copy_of
+from tests.support.backups import copy_of, first_rows, put_back, rows_of
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
@@ -37,8 +35,8 @@ EMPTY = {records.TOTALS: encode(Totals())}
 @pytest.fixture
 async def store(tmp_path: Path) -> AsyncIterator[Store]:
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
             yield store
 
@@ -54,7 +52,9 @@ async def test_every_token_counts_once_through_an_outage_and_a_fold(
     async def eventful(first: bytes, *rest: Any) -> dict[str, Entry]:
         if first.endswith(b"token/0/80") and not await store.get(records.FLOOR):
             await Accounts(store).raise_floor(1)
-            await fold_retired_epoch(store)
+            with monkeypatch.context() as patch:  # The fold's own listings are not the backup's.
+                patch.setattr(store, "between", between)
+                await fold_retired_epoch(store)
             raise Unavailable("the ledger has no majority")
         entries = await between(first, *rest)
         sizes.append(len(entries))
@@ -79,23 +79,21 @@ async def test_the_tally_counts_what_the_audit_does(store: Store) -> None:
     assert await backup.tally(store) == backup.Tally(CROWD + 112, CROWD + 22, CROWD + 12)
 
 
-async def test_a_restore_keeps_the_highest_floor_but_one_that_no_key_can_have_had(
-    store: Store,
-) -> None:
-    async def floor(noted: bytes, known: int) -> int:
-        await store.commit(Change({}, {layout.RESTORED_FROM: None}))
-        return await Restore([EMPTY | {records.FLOOR: noted}]).run(store, known)
+def test_a_restore_keeps_the_highest_floor_but_one_that_no_key_can_have_had() -> None:
+    def floor(noted: bytes, known: int) -> int:
+        rows = rows_of(Restore([EMPTY | {records.FLOOR: noted}]), known)
+        return records.number(rows[records.FLOOR])
 
-    assert await floor(encode(2**32 - 1), 0) == 0
-    assert await floor(b"junk", 0) == 0
-    assert await floor(encode(10**7), 0) == 10**7
-    assert await floor(encode(0), 0) == 10**7
-    assert await floor(encode(0), 2**32 - 2**16) == 2**32 - 2**16
+    assert floor(encode(2**32 - 1), 0) == 0
+    assert floor(b"junk", 0) == 0
+    assert floor(encode(10**7), 0) == 10**7
+    assert floor(encode(0), 10**7) == 10**7
+    assert floor(encode(0), 2**32 - 2**16) == 2**32 - 2**16
 
 
 async def restored(store: Store, *copies: dict[str, bytes]) -> None:
     await emptied(store)
-    await Restore(copies).run(store)
+    await put_back(store, Restore(copies))
 
 
 async def emptied(store: Store) -> None:
@@ -272,46 +270,11 @@ async def test_two_ledgers_from_one_backup_are_not_taken_for_one(store: Store) -
         Restore([first, await copy_of(store)])
 
 
-async def test_a_restore_that_is_cut_short_at_any_write_can_be_repeated(
-    store: Store, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Between the tries the replicas raise the floor, and fold whatever they may."""
-    await fill(store, 120, 0)
-    await fill(store, 3, 1)
-    values, commit = await copy_of(store), Store.commit
-    allowed = [0]
-
-    async def mortal(self: Store, change: Change) -> bool:
-        allowed[0] -= 1
-        if allowed[0] < 0:
-            raise Unavailable("the office's line is cut")
-        return await commit(self, change)
-
-    for writes in itertools.count(1):
-        await emptied(store)
-        allowed[0] = writes
-        with monkeypatch.context() as patch, contextlib.suppress(Unavailable):
-            patch.setattr(Store, "commit", mortal)
-            await Restore([values]).run(store)
-        for _ in range(2):
-            await Accounts(store).raise_floor(1)
-            await fold_retired_epoch(store)
-            assert await Restore([values]).run(store) == 1
-        audit = await take_audit(store)
-        assert (audit.folded.charged, audit.charged, audit.violations()) == (120, 123, [])
-        if allowed[0] >= 0:
-            break
-
-
-async def test_an_interrupted_restore_is_not_mixed_with_another_backup(store: Store) -> None:
-    await Accounts(store).grant("alder", 5, os.urandom(8))
-    with pytest.raises(BadInput, match="another backup"):
-        await Restore([EMPTY]).run(store)
-
-
-async def test_a_registrys_large_values_do_not_make_a_backup_useless(store: Store) -> None:
-    """The gate allows each. Together they are more than one call may carry."""
+async def test_a_registrys_large_values_do_not_make_a_backup_useless(tmp_path: Path) -> None:
+    """The books allow each. Together they are more than one call may carry."""
     junk = {f"{layout.UPHELD}{number:064}/0": bytes(250_000) for number in range(40)}
-    for _ in range(2):  # A repeat sends what it replaces too.
-        await Restore([EMPTY | junk]).run(store)
-    assert await backup.read(store, layout.UPHELD) == junk
+    with LocalLedger(tmp_path, rows=first_rows(Restore([EMPTY | junk]))) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with Store(ledger.settings) as store:
+            assert await backup.read(store, layout.UPHELD) == junk

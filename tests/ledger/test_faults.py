@@ -1,7 +1,6 @@
 """Real replicas are killed, frozen, cut off, wiped and rewound while tokens are being spent."""
 
 import dataclasses
-import shutil
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -10,12 +9,10 @@ import pytest
 
 from blindpair.ledger.audit import Audit
 from blindpair.ledger.records import Group, Totals, Transfer
-from blindpair.ledger.replica.disk import Disk
 from blindpair_lab.bench.books import MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, check, loaded
-from tests.support.known_bugs import known_bug
-from tests.support.ledger import LocalLedger
-from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress
+from tests.support.ledger import SEATS
+from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress, seated
 from tests.support.ledger_storm import DAMAGES
 from tests.support.ledger_trials import storm, two_bad_disks, under_load
 
@@ -24,12 +21,11 @@ TOKEN = BOOK.id
 CHARGE, RETRY = BOOK.use(0), BOOK.use(1)
 
 
-@pytest.mark.parametrize("seats", [3, 5])
-async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path, seats: int) -> None:
-    findings = await endure(tmp_path, FAULTS, rate=100, seats=seats)
+async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path) -> None:
+    findings = await endure(tmp_path, FAULTS, rate=100)
     assert findings.violations == []
     assert findings.respends_refused > 0
-    assert not any("DatabasesDiffer" in log.read_text() for log in tmp_path.glob("ledger-*/log"))  # noqa: ASYNC240
+    assert not any("Forked" in log.read_text() for log in tmp_path.glob("ledger-*/log"))  # noqa: ASYNC240
 
 
 @pytest.mark.parametrize("is_total", [False, True])
@@ -49,27 +45,21 @@ async def test_random_faults_lose_or_double_no_charge(tmp_path: Path) -> None:
         await storm(0, 3, rig, load, damages=tuple(each for each in DAMAGES if each != "full"))
 
 
-@known_bug("N-ledger-12", "a join began again", is_race=True)
-async def test_a_ledger_grows_from_three_to_five_under_load(tmp_path: Path) -> None:
-    """Then the newcomers and one founder have all of it."""
-    with LocalLedger(tmp_path) as ledger:
-        ledger.start(*ledger.everyone)
-        await ledger.serving(*ledger.everyone)
-        async with loaded(ledger.settings, 100, PERIOD_S) as load:
-            for _ in range(2):
-                await progress(load)
-                ledger.start(ledger.grow())
-                await ledger.serving(*ledger.everyone)
-            ledger.kill(*ledger.everyone)
-            joins = [ledger.said(each).count('"join"') for each in (3, 4)]
-            assert all(joins)
-            for each in ledger.replicas[:2]:
-                shutil.rmtree(Disk(each.folder).root)
-            ledger.start(*ledger.everyone)
+async def test_a_ledger_grows_by_two_seats_under_load(tmp_path: Path) -> None:
+    """Then two founders are wiped, and no other seat has to fill its disk again."""
+    async with seated(tmp_path) as rig, loaded(rig.ledger.settings, 100, PERIOD_S) as load:
+        ledger = rig.ledger
+        for index in (SEATS, SEATS + 1):
             await progress(load)
-            assert (await load.finish()).violations == []
-        assert [ledger.said(each).count('"join"') for each in (2, 3, 4)] == [0, *joins]
-    assert joins == [1, 1], "a join began again"
+            await rig.replace_seat(index)
+            await rig.whole()
+        ledger.kill(*ledger.everyone)
+        for index in (0, 1):
+            rig.wipe(index)
+        ledger.start(*ledger.everyone)
+        await progress(load)
+        assert (await load.finish()).violations == []
+        assert not any("BadDisk" in ledger.said(each) for each in ledger.everyone)
 
 
 @pytest.mark.parametrize(

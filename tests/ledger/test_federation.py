@@ -101,7 +101,6 @@ def test_an_unfinished_answer_and_a_wallet_outlive_a_restore(apart: Apart) -> No
     for group in GROUPS:
         apart.accept(group)
     apart.supervise(*KEEPERS)
-    wait_until(lambda: has_ledger(apart))
     apart.office("restore", copy)
     for group in GROUPS:
         apart.accept(group)

@@ -10,29 +10,29 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import records, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.calls import Full
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import REVOKED, Codes
-from blindpair.ledger.connection import Full
-from blindpair.ledger.folding import SETTLED_AFTER_S, fold_retired_epoch, fold_settled_records
+from blindpair.ledger.folding import SETTLED_AFTER_S
 from blindpair.ledger.store import Change, Store
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import Record, Stub
 from tests.support.backup_at_size import fill
-from tests.support.charges import enter, issued, publish_keys, with_quota
-from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.charges import enter, issued, publish_keys
+from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.ledger import PATIENCE_S, LocalLedger, patched
 
 QUOTA_BYTES = 4 << 20
 # So that only the quota refuses anything, and not the writers' shares of it.
 UNSHARED = ("from blindpair.ledger import shares", "shares._SHARES_IN_QUOTA = 0.01")
-FORGETFUL = "etcd._FIXED_FLAGS['auto-compaction-retention'] = '10s'"
 
 
 @contextlib.asynccontextmanager
-async def stores(folder, *patches):
+async def stores(folder):
     """A replica's, a gateway's, an issuer's and the office's."""
-    with LocalLedger(folder, with_quota(QUOTA_BYTES, *UNSHARED, *patches)) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+    with LocalLedger(folder, patched(*UNSHARED), quota_bytes=QUOTA_BYTES) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         await publish_keys(ledger)
         settings = [ledger.settings, *map(ledger.settings_of, ("gateway", "issuer", "office"))]
         async with contextlib.AsyncExitStack() as stack:
@@ -55,7 +55,7 @@ async def enter_until(gateway, book, holds):
 
 async def test_a_full_ledger_takes_what_was_paid_for_and_refuses_the_rest_as_full(tmp_path):
     paused, running, unspent = issued(), issued(), issued()
-    async with stores(tmp_path, FORGETFUL) as (keeper, gateway, issuer, office):
+    async with stores(tmp_path) as (keeper, gateway, issuer, office):
         await Accounts(office).grant("alder", 10**6, b"")
         await Accounts(issuer).draw("alder", 10**5, b"paid", 0)
         await Codes(office).put({"leaked": "alder"})
@@ -65,12 +65,7 @@ async def test_a_full_ledger_takes_what_was_paid_for_and_refuses_the_rest_as_ful
         await keeper.put("registry/statement/alder:0", b"so the office is restoring nothing")
         for number in range(5):
             await keeper.put(f"ballast/{number}", bytes(QUOTA_BYTES // 4))
-        async with asyncio.timeout(PATIENCE_S):
-            for index in range(3):  # Each gate weighs its own database.
-                while True:
-                    gateway._line.rotation._current = index
-                    if await enter(gateway, issued()) == [Void.NO_ROOM]:
-                        break
+        assert await enter(gateway, issued()) == [Void.NO_ROOM]
 
         uses = {unspent.id: unspent.use(), running.id: running.use(1), paused.id: paused.use(1)}
         found = await write_batch(gateway, uses, int(time.time()))
@@ -98,13 +93,8 @@ async def test_a_full_ledger_takes_what_was_paid_for_and_refuses_the_rest_as_ful
 
 
 async def test_a_crowded_ledger_makes_room_by_itself_and_voids_no_token(tmp_path):
-    hurried = (
-        FORGETFUL,
-        "from blindpair.ledger import node",
-        "node._MAKE_ROOM_EVERY_S = 1",
-    )
     paused, unspent = issued(), issued()
-    async with stores(tmp_path, *hurried) as (keeper, gateway, issuer, office):
+    async with stores(tmp_path) as (keeper, gateway, issuer, office):
         await Accounts(office).grant("alder", 2, b"")
         await Accounts(issuer).draw("alder", 2, b"", 0)
         charge = await charge_long_ago(keeper, paused)

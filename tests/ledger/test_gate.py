@@ -2,45 +2,39 @@
 
 import asyncio
 import contextlib
-import itertools
 import os
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
-import grpc
 import pytest
-from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger import layout, records, shapes, stubs
+from blindpair.ledger import layout, records, rights, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
+from blindpair.ledger.calls import Batch, Part, Reason, Refusal
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.connection import call_once, through_log
 from blindpair.ledger.credentials import Holder
-from blindpair.ledger.etcd_line import reading as _read
-from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import Group, Transfer
-from blindpair.ledger.replica.disk import Disk
-from blindpair.ledger.replica.etcd import _FIXED_FLAGS, quota_bytes
-from blindpair.ledger.restoring import Restore
 from blindpair.ledger.rights import Caller
-from blindpair.ledger.shares import Shares
-from blindpair.ledger.store import Change, Store
+from blindpair.ledger.seat.disk import Disk
+from blindpair.ledger.seat.disk import Part as Kept
+from blindpair.ledger.seat.journal import Journal
+from blindpair.ledger.store import Change, Store, part_of
 from blindpair.protocol.config import MAX_REGISTRIES
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import CLOCK_SLACK_S, OPENS_AFTER_S, TICKETS, Record
 from blindpair_lab.bench.books import Book
+from tests.support import changed_calls
 from tests.support.backups import copy_of
-from tests.support.charges import enter, issued, publish_keys, seat, with_quota
-from tests.support.etcd_calls import transaction as _transaction
-from tests.support.known_bugs import known_bug
-from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.charges import enter, issued, publish_keys, seat
+from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.ledger import LocalLedger, held_bytes
 from tests.support.ledger_fuzz import CLIENTS, fuzz
 
 BOOK = issued()
@@ -53,7 +47,7 @@ OURS, THEIRS = "1" * 64, "2" * 64
 
 def is_allowed(role: str, *parts: Any) -> bool:
     with contextlib.suppress(PeerFault):
-        shapes.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts))
+        rights.check_batch(Caller(Holder(role, "alder"), OURS), parts, time.time())
         return True
     return False
 
@@ -63,11 +57,11 @@ def step(steps: dict[str, tuple[object, object]]) -> Any:
     expect = {key: int(old is not None) for key, (old, _) in steps.items()}
     before = {key: bytes(8) + encode(old) for key, (old, _) in steps.items() if old is not None}
     writes = {key: encode(new) for key, (_, new) in steps.items() if new is not None}
-    return _transaction(Change(expect, writes, before), bytes(8))
+    return part_of(Change(expect, writes, before), bytes(8))
 
 
 def put(key: str, size: int = 0) -> Any:
-    return _transaction(Change({}, {key: bytes(size)}), bytes(8))
+    return part_of(Change({}, {key: bytes(size)}), bytes(8))
 
 
 async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_path: Path) -> None:
@@ -98,9 +92,8 @@ def test_an_account_changes_only_by_new_draws(after: Group, draw: Any, may: bool
 
 
 def test_one_comparison_cannot_vouch_for_two_writes() -> None:
-    """etcd would test both before it applied either."""
     charge = Change({RECORD: 0, SHEET: 0, records.FLOOR: 0}, {RECORD: encode(BOOK.record())})
-    change = _transaction(charge, bytes(8))
+    change = part_of(charge, bytes(8))
     assert is_allowed("gateway", change)
     assert not is_allowed("gateway", change, change)
 
@@ -113,7 +106,7 @@ def test_a_charge_must_compare_the_values_of_its_record_and_the_floor(
     expect: dict[str, int],
 ) -> None:
     charge = Change({**expect, SHEET: 0}, {RECORD: encode(BOOK.record())})
-    assert not is_allowed("gateway", _transaction(charge, bytes(8)))
+    assert not is_allowed("gateway", part_of(charge, bytes(8)))
 
 
 def test_a_machine_has_one_key_of_its_own_and_a_registry_its_own_votes() -> None:
@@ -138,7 +131,7 @@ def test_a_registry_has_only_so_many_keys_and_can_touch_no_others() -> None:
         assert not is_allowed("registry", put(prefix + THEIRS))
     assert not is_allowed("registry", put(f"{layout.AGENDAS}alder:{layout.TABLES}"))
     assert not is_allowed("registry", put(f"{layout.VOTES}alder:{layout.VOTE_SLOTS}/0"))
-    assert not is_allowed("registry", _transaction(Change({}, {AGENDA: None}), bytes(8)))
+    assert not is_allowed("registry", part_of(Change({}, {AGENDA: None}), bytes(8)))
 
 
 @pytest.mark.parametrize(
@@ -163,33 +156,26 @@ def test_the_office_only_grants(steps: dict[str, tuple[object, object]], may: bo
     assert is_allowed("office", step(steps)) == may
 
 
-async def test_the_office_restores_only_into_a_ledger_that_no_registry_has_used(
+async def test_the_office_only_grants_even_in_a_ledger_that_no_registry_has_used(
     unshared: LocalLedger,
 ) -> None:
-    async with (
-        Store(unshared.settings_of("office")) as office,
-        Store(unshared.settings_of("registry")) as registry,
-    ):
-        copy = {records.TOTALS: encode(records.Totals()), records.payout_key(bytes(32)): encode(9)}
-        await Restore([copy]).run(office)
-        await registry.put(f"{layout.STATEMENTS}registry:1", b"")
-        await unshared.serving(0, 1, 2)
+    async with Store(unshared.settings_of("office")) as office:
         with pytest.raises(Unavailable):
-            await office.put(records.payout_key(bytes(32)), encode(0))
+            await office.put(records.payout_key(bytes(32)), encode(9))
         await Accounts(office).grant("alder", 5, b"june")
         await Codes(office).put({"ab": "alder"})
-        assert (await take_audit(office)).payouts == {bytes(32): 9}
+        assert (await take_audit(office)).payouts == {}
 
 
 def test_a_small_call_cannot_ask_for_a_huge_reply() -> None:
     """Every replica would build it in memory, and again at each replay."""
-    read = _read(layout.HANDOVERS + OURS)
-    assert is_allowed("registry", rpc.TxnRequest(success=[read]))
-    assert not is_allowed("registry", rpc.TxnRequest(success=[read] * 1000))
-    assert not is_allowed("registry", *[rpc.TxnRequest(failure=[read])] * 1000)
+    read = layout.HANDOVERS + OURS
+    assert is_allowed("registry", Part(reads=[read]))
+    assert not is_allowed("registry", Part(reads=[read] * 1000))
+    assert not is_allowed("registry", *[Part(reads=[read])] * 1000)
     prefixes = (layout.AGENDAS, layout.STATEMENTS)
     table = [f"{prefix}group-{at}:1" for prefix in prefixes for at in range(MAX_REGISTRIES)]
-    assert is_allowed("registry", rpc.TxnRequest(success=map(_read, table)))
+    assert is_allowed("registry", Part(reads=table))
 
 
 @pytest.fixture
@@ -224,7 +210,7 @@ async def test_a_token_that_the_gate_turns_down_holds_up_no_other(ledger: LocalL
         found = await enter(gateway, *books)
         assert list(map(type, found)) == [Record] * 20 + [type(None)] * 2
         await publish_keys(ledger, 1, 2)
-        await ledger.serving(0, 1, 2)
+        await ledger.serving(*ledger.everyone)
         assert list(map(type, await enter(gateway, *books[-2:]))) == [type(None), Record]
 
 
@@ -243,10 +229,10 @@ async def test_a_gateway_whose_clock_is_wrong_charges_nobody(
 @pytest.fixture
 async def unshared(tmp_path: Path) -> AsyncIterator[LocalLedger]:
     """For a test that raises the floor. To empty a ledger takes the floor back, as nothing real
-    does, and the leader's fold for one test could then close the next test's epoch unread."""
+    does, and the books' fold for one test could then close the next test's epoch unread."""
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         await publish_keys(ledger)
         yield ledger
 
@@ -309,10 +295,10 @@ async def test_a_gateway_that_keeps_rewriting_a_record_holds_up_no_other_token(
 
 
 async def test_one_gateway_cannot_fill_the_ledger_for_the_others(tmp_path: Path) -> None:
-    """It makes up tokens until every gate refuses it."""
-    with LocalLedger(tmp_path, with_quota(8 << 20)) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+    """It makes up tokens until it has used up its share."""
+    with LocalLedger(tmp_path, quota_bytes=8 << 20) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         await publish_keys(ledger)
         async with Store(ledger.settings_of("gateway", "-rogue")) as rogue:
             with pytest.raises(Unavailable):  # noqa: PT012
@@ -321,70 +307,32 @@ async def test_one_gateway_cannot_fill_the_ledger_for_the_others(tmp_path: Path)
         async with Store(ledger.settings_of("gateway")) as honest, Store(ledger.settings) as keeper:
             await enter(honest, BOOK)
             assert list((await take_audit(keeper)).tokens) == [BOOK.id]
-            assert await keeper.size_bytes() < 2 << 20
-
-
-def test_writing_takes_room_only_while_etcd_keeps_the_history() -> None:
-    count = Shares(200_000, 5)
-
-    def has_room(name: str, now_s: float) -> bool:
-        with contextlib.suppress(PeerFault):
-            count.charge(name, 1000, now_s)
-            return True
-        return False
-
-    assert sum(has_room(OURS, 0) for _ in range(100)) == 10
-    assert has_room(THEIRS, 0)
-    assert not has_room(OURS, 240)
-    assert all(has_room(OURS, 400 + 60 * at) for at in range(1000))
+            assert await held_bytes(keeper) < 2 << 20
 
 
 @pytest.mark.parametrize("where", ["written", "compared", "read"])
 async def test_writes_that_fail_cannot_fill_the_log(tmp_path: Path, where: str) -> None:
-    """etcd keeps thousands of entries, on disk and in memory, whether or not they applied."""
+    """The seats keep every call in their journals, whether or not it wrote."""
     large = b"x" * (128 << 10)
-    with LocalLedger(tmp_path, with_quota(1 << 20)) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
-        async with Store(ledger.settings_of("registry")) as rogue:
+    with LocalLedger(tmp_path, quota_bytes=1 << 20) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with ledger.line(ledger.settings_of("registry")) as rogue:
             key = layout.CHAINS + rogue.name
-            reads = (_read(f"{layout.VOTES}{at}{'x' * 230}") for at in range(570))
+            reads = [f"{layout.VOTES}{at}{'x' * 230}" for at in range(570)]
             part = {
-                "written": _transaction(Change({key: 1}, {key: large}), bytes(8)),
-                "compared": _transaction(Change({key: 1}, {key: b"x"}, {key: large}), bytes(8)),
-                "read": rpc.TxnRequest(success=reads),
+                "written": part_of(Change({key: 1}, {key: large}), bytes(8)),
+                "compared": part_of(Change({key: 1}, {key: b"x"}, {key: large}), bytes(8)),
+                "read": Part(reads=reads),
             }[where]
-            for replica in itertools.islice(itertools.cycle(rogue.replicas), 130):
-                with contextlib.suppress(Unavailable):
-                    await call_once(replica.keys.Txn, through_log([part]))
-        segments = Disk(ledger.replicas[0].folder).data.glob("member/wal/*.wal")
-        logged_bytes = sum(each.read_bytes().count(b"x") for each in segments)
+            for _ in range(130):
+                await changed_calls.in_a_block(rogue, Batch([part]))
+        ledger.kill(*ledger.everyone)
+        first = ledger.succession.first
+        with contextlib.closing(Journal(Disk(ledger.folder(0)).path(Kept.JOURNAL), first)) as kept:
+            blocks = (each for at in range(kept.height) for each in kept.since(at + 1, 1))
+            logged_bytes = sum(each.block.count(b"x") for each in blocks)
     assert len(large) <= logged_bytes < 1 << 20
-
-
-@pytest.mark.parametrize("where", ["written", "compared"])
-async def test_the_log_keeps_to_a_mean_size_of_entry(unshared: LocalLedger, where: str) -> None:
-    """etcd keeps the entries since its snapshot and 5,000 more, whether or not they applied. They
-    must not take over a sixteenth of the quota. Only a fixed excess may await its padding."""
-    large, kept = b"x" * (2 << 20), int(str(_FIXED_FLAGS["snapshot-count"])) + 5000
-    async with Store(unshared.settings_of("registry")) as rogue, asyncio.timeout(2 * PATIENCE_S):
-        key = layout.CHAINS + rogue.name
-        change = Change({key: 1}, {key: large})
-        if where == "compared":
-            change = Change({key: 1}, {key: b"x"}, {key: large})
-        batch, sent = through_log([_transaction(change, bytes(8))]), 0
-        while sent < 40:
-            with contextlib.suppress(Unavailable):
-                await call_once(rogue.replicas[0].keys.Txn, batch, PATIENCE_S)
-                sent += 1
-    async with Store(unshared.settings) as keeper:
-        entries = (await keeper.replicas[0].status()).raftIndex
-    unshared.kill(0, 1, 2)
-    segments = Disk(unshared.replicas[0].folder).data.glob("member/wal/*.wal")
-    logged_bytes = sum(each.read_bytes().count(b"x") for each in segments)
-    assert logged_bytes > 36 * len(large)
-    most_bytes = entries * quota_bytes() // 16 // kept + (20 << 20)
-    assert logged_bytes < most_bytes, f"{entries} entries took {logged_bytes >> 20} MiB"
 
 
 async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger) -> None:
@@ -402,20 +350,35 @@ async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger
     assert not left, f"{left} made-up machines are on the books"
 
 
-@known_bug("L3", "on one replica's word alone")
-async def test_a_replica_cannot_erase_a_charge_through_its_own_etcd(unshared: LocalLedger) -> None:
-    """No gate stands there, and the other two apply whatever a member puts in the log."""
-    async with Store(unshared.settings_of("gateway")) as gateway:
-        assert await enter(gateway, BOOK) != [None]
-        with Disk(unshared.replicas[0].folder).short_socket_path() as path:
-            async with grpc.aio.insecure_channel(f"unix:{path}") as etcd:
-                await rpc.KVStub(etcd).DeleteRange(rpc.DeleteRangeRequest(key=RECORD.encode()))
-        assert await gateway.get(RECORD), "on one replica's word alone"
+async def test_a_replica_cannot_erase_a_charge(tmp_path: Path) -> None:
+    """Not under its own certificate. tests/seats has two that put such calls in their blocks."""
+    with LocalLedger(tmp_path, is_for_tests=False) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        await publish_keys(ledger)
+        async with Store(ledger.settings_of("gateway")) as gateway:
+            assert await enter(gateway, BOOK) != [None]
+            reply = await changed_calls.send(ledger.folder(0), changed_calls.put(RECORD, None))
+            assert reply == Refusal(Reason.NO_RIGHT, "a replica writes nothing")
+            assert await gateway.get(RECORD), "on one replica's word alone"
 
 
 def test_an_issuer_cannot_spend_a_balance_on_a_draw_that_no_member_made() -> None:
     spent = step({ACCOUNT: (Group(10, 0), Group(10, 10)), DRAW: (None, Transfer("a", 10))})
     assert not is_allowed("issuer", spent), "on the issuer's word alone"
     mandate = records.Mandate((BOOK.holder.public,), has_short_codes=False)
-    spent.compare.extend(step({MANDATE: (mandate, None), records.FLOOR: (None, None)}).compare)
+    compared = step({MANDATE: (mandate, None), records.FLOOR: (None, None)})
+    spent.versions.update(compared.versions)
+    spent.values.update(compared.values)
     assert not is_allowed("issuer", spent), "on the issuer's word alone"
+
+
+async def test_a_write_that_only_the_gate_of_0_5_0_allows_is_not_applied(unshared):
+    """That gate knew of no stubs. Now every seat checks each call, whoever has passed it on."""
+    async with Store(unshared.settings) as store:
+        await enter(store, BOOK)
+        await fold_settled_records(store, 2**32)
+        assert ((await take_audit(store)).charged, await store.get(RECORD)) == (1, None)
+        again = part_of(Change({RECORD: 0}, {RECORD: encode(BOOK.record())}), bytes(8))
+        await changed_calls.send(unshared.settings_of("gateway").credentials, Batch([again]))
+        assert (await take_audit(store)).charged == 1, "it is charged twice"

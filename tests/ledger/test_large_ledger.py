@@ -7,16 +7,13 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
-from aetcd import rpc
 
-from blindpair.base.codec import encode
-from blindpair.ledger import backup, layout, records, rights, shapes
+from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.books import books
 from blindpair.ledger.charging import write_batch
-from blindpair.ledger.credentials import OFFICE
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import Store, StoreSettings, span_of
+from blindpair.ledger.store import Store
 from blindpair.net.links import split_address
 from blindpair.protocol.tickets import OPENS_AFTER_S, Members
 from blindpair_lab.bench.books import Book
@@ -28,8 +25,8 @@ from tests.support.ledger import LocalLedger
 @pytest.fixture
 async def ledger(tmp_path: Path) -> AsyncIterator[LocalLedger]:
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         yield ledger
 
 
@@ -39,8 +36,7 @@ def committee() -> Members:
 
 async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> None:
     """A member chooses its tokens' ids by grinding holder keys, and has 16 tickets for each.
-    64 neighbouring records then pay 4,096 machines, which is more than etcd allows in a
-    transaction."""
+    64 neighbouring records then pay 4,096 machines."""
     books = {TokenId(0, bytes(3) + os.urandom(29)): Book.made_up() for _ in range(64)}
     async with Store(ledger.settings) as store:
         for number, now_s in enumerate(OPENS_AFTER_S):
@@ -48,6 +44,7 @@ async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> N
             await write_batch(store, uses, now_s)
         await Accounts(store).raise_floor(1)
         for _ in range(40):
+            await store.put("a block", b"")  # as each gateway's batch is, in a federation
             await asyncio.sleep(1)
             if not (left := await store.list(records.TOKENS)):
                 break
@@ -72,36 +69,30 @@ async def line(address: str, mbit_s: float) -> AsyncIterator[str]:
         yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
+@contextlib.asynccontextmanager
+async def office_behind(ledger: LocalLedger, mbit_s: float) -> AsyncIterator[Store]:
+    async with contextlib.AsyncExitStack() as stack:
+        seats = [
+            (await stack.enter_async_context(line(each.client, mbit_s)), each.key)
+            for each in ledger.config.replicas
+        ]
+        quorum = await stack.enter_async_context(ledger.line(ledger.settings_of("office")))
+        quorum.seats.follow(seats)
+        yield await stack.enter_async_context(Store(ledger.settings, quorum))
+
+
 async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -> None:
     """5,000 tokens are 3.5 MB, which take three seconds at 10 Mbit/s."""
     async with Store(ledger.settings) as store:
         for _ in range(10):
             await enter(store, *(Book.made_up() for _ in range(500)))
-    async with contextlib.AsyncExitStack() as stack:
-        lines = [await stack.enter_async_context(line(a, 10)) for a in ledger.settings.replicas]
-        slow = StoreSettings(tuple(lines), ledger.settings_of("office").credentials)
-        async with Store(slow, ledger.settings.replicas) as office:
-            await office.revision()
-            await copy_of(office)
-
-
-async def test_an_office_on_a_slow_line_can_restore_a_full_page(ledger: LocalLedger) -> None:
-    """It takes two seconds at 1 Mbit/s."""
-    key, page = f"{layout.NOTICES}{0:064}/0", os.urandom(layout.PAGE_BYTES)
-    async with contextlib.AsyncExitStack() as stack:
-        lines = [await stack.enter_async_context(line(a, 1)) for a in ledger.settings.replicas]
-        slow = StoreSettings(tuple(lines), ledger.settings_of("office").credentials)
-        async with Store(slow, ledger.settings.replicas) as office:
-            await Restore([{records.TOTALS: encode(records.Totals()), key: page}]).run(office)
-    async with Store(ledger.settings) as store:
-        assert (await backup.read(store, layout.NOTICES)) == {key: page}
+    async with office_behind(ledger, 10) as office:
+        await office.revision()
+        await copy_of(office)
 
 
 @pytest.mark.parametrize("prefix", [layout.NOTICES, layout.UPHELD, records.TOKENS])
 def test_full_pages_reach_an_office_on_a_home_line_in_time(prefix: str) -> None:
     """A flood of complaints fills every registry's. The line of 10 Mbit/s has time to spare."""
-    first, end = span_of(prefix)
-    request = rpc.RangeRequest(key=first, range_end=end, limit=1000)
-    shapes.check_range(rights.Caller(OFFICE, ""), request)
     (kind,) = (kind for kind in layout.KINDS if kind.prefix == prefix)
-    assert request.limit * kind.most_bytes * 8 / 10e6 < backup.PAGE_TIMEOUT_S / 2
+    assert (books._PAGE_BYTES + kind.most_bytes) * 8 / 10e6 < backup.PAGE_TIMEOUT_S / 2

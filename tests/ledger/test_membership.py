@@ -1,36 +1,37 @@
-"""A certificate counts only while the signed configuration has its holder, on every port."""
+"""A certificate counts only while the signed configuration has its holder."""
 
 import asyncio
 import contextlib
-import ssl
 from collections.abc import AsyncIterator
 from pathlib import Path
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.ledger import layout
-from blindpair.ledger.connection import Replica, call_once
+from blindpair.ledger import wire
+from blindpair.ledger.calls import Amend, Batch, Denied, Proof, Refusal
 from blindpair.ledger.credentials import (
     Authority,
     Credentials,
     Holder,
     consent,
     holder_in,
-    replica_name,
 )
-from blindpair.ledger.membership import CONFIG_FILE, Membership, Proof
-from blindpair.ledger.store import Store
-from blindpair.net.links import split_address
+from blindpair.ledger.dialling import NUMBER_BYTES
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.net.folder import Folder
+from blindpair.net.links import Links
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Config, Registry
-from blindpair.protocol.roster import Certificate, RosterVersion, SignedRoster, sign_version
+from blindpair.protocol.roster import Certificate, RosterVersion, sign_version
+from tests.seats.test_calls import is_let_in
+from tests.support.books import BareLedger, Member
 from tests.support.ledger import PATIENCE_S, LocalLedger
-from tests.support.one_write import patiently
+from tests.support.ledger_faults import seated
+from tests.support.waiting import patiently
 
 NEW_REGISTRY = Signer(bytes(32))
 
@@ -38,25 +39,23 @@ NEW_REGISTRY = Signer(bytes(32))
 @pytest.fixture
 async def running(tmp_path: Path) -> AsyncIterator[LocalLedger]:
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         yield ledger
 
 
-def amended(ledger: LocalLedger) -> Config:
-    """The registry has a new key, the last replica moves, and no gateway or issuer is left."""
+def amended(ledger):
+    """The registry has a new key, and no gateway or issuer is left."""
     config = ledger.config
-    *kept, last = config.replicas
     return replace(
         config,
         previous=amendments.lineage(config),
         registries=(Registry(NEW_REGISTRY.public, "127.0.0.1:1", "registry"),),
-        replicas=(*kept, replace(last, client="127.0.0.1:2")),
         groups=tuple(replace(group, roles=()) for group in config.groups),
     )
 
 
-def proof(ledger: LocalLedger, registry: Signer | None = None, signers: int = 99) -> Proof:
+def proof(ledger, registry: Signer | None = None, signers: int = 99) -> Proof:
     config, signatures = amended(ledger), dict[str, str]()
     for signer in list(ledger.signers.values())[:signers]:
         signatures |= amendments.sign(signer, config)
@@ -71,149 +70,141 @@ def registry_of(config: Config) -> Holder:
     return holder_in(config, "registry", "registry", config.registries[0].key)
 
 
-def test_an_amendment_admits_once_it_is_signed_and_bars_once_it_is_in_force(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    with LocalLedger(tmp_path) as ledger:
-        folder, config = Path(ledger.replicas[0].folder), ledger.config
-        old, new = registry_of(config), registry_of(amended(ledger))
-        gateway, issuer = (holder_in(config, role, role) for role in ("gateway", "issuer"))
+def test_an_amendment_admits_once_it_is_signed_and_bars_once_it_is_in_force(tmp_path):
+    ledger = BareLedger(tmp_path)
+    new = Member(ledger, registry_of(amended(ledger)), tmp_path / "office", tmp_path / "new")
+    old, gateway, issuer = ledger.registry, ledger.gateway, ledger.issuer
 
-        def admitted(membership: Membership) -> set[Holder]:
-            return set(filter(membership.admits, (old, new, gateway, issuer)))
+    def admitted():
+        everyone = (old, new, gateway, issuer)
+        return {each for each in everyone if not isinstance(each.ask(Batch([])), Refusal)}
 
-        membership = Membership(folder)
-        with pytest.raises(PeerFault):
-            membership.take(proof(ledger, signers=config.threshold - 1))
-        assert admitted(membership) == {old, gateway, issuer}
-        membership.take(proof(ledger))
-        with pytest.raises(PeerFault):
-            membership.take(proof(ledger, ledger.signers["registry"]))
-        assert admitted(membership) == admitted(Membership(folder)) == {old, new, gateway, issuer}
-        membership.take(proof(ledger, NEW_REGISTRY))
-        assert admitted(membership) == {new, gateway}  # It has answers in hand.
-        monkeypatch.setattr("time.monotonic", lambda: 1e12)
-        assert admitted(membership) == admitted(Membership(folder)) == {new}
-        (folder / CONFIG_FILE).write_bytes(encode(config))
-        membership.reread()
-        membership.take(Proof(amendments.extend(None, config, {}), None))
-        assert admitted(membership) == {new}
+    assert isinstance(old.ask(Amend(proof(ledger, signers=ledger.config.threshold - 1))), Refusal)
+    assert admitted() == {old, gateway, issuer}
+    old.ask(Amend(proof(ledger)))
+    assert isinstance(old.ask(Amend(proof(ledger, ledger.signers["registry"]))), Refusal)
+    assert admitted() == {old, new, gateway, issuer}
+    new.ask(Amend(proof(ledger, NEW_REGISTRY)))
+    assert admitted() == {new, gateway}  # It has answers in hand.
+    ledger.wait(2 * ledger.config.rules.deadline_s)
+    assert admitted() == {new}
+    new.ask(Amend(Proof(amendments.extend(None, ledger.config, {}), None)))
+    assert admitted() == {new}
 
 
-async def commits(ledger: LocalLedger, folder: str | Path, at: int = 0) -> bool:
-    """Only a commit or a refusal is an answer. One call has a second, and must dial in it too."""
-    replica = Replica(ledger.settings.replicas[at], Credentials(folder))
+async def is_served(folder: str | Path) -> bool:
+    """Only a reply or a refusal is an answer."""
 
     async def ask() -> bool:
         try:
-            await replica.commit_nothing()
-        except Unavailable as error:
-            if "PERMISSION_DENIED" not in str(error):
-                raise
+            await store.revision()
+        except Denied:
             return False
         return True
 
-    try:
+    async with Store(StoreSettings(str(folder))) as store:
         return await patiently(ask)
-    finally:
-        await replica.close()
 
 
-@contextlib.asynccontextmanager
-async def dialled(
-    ledger: LocalLedger, address: str, folder: str | Path
-) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-    tls = Credentials(folder).among_replicas(server=False)
-    reader, writer = await asyncio.open_connection(
-        *split_address(address), ssl=tls, server_hostname=replica_name(ledger.settings.replicas[0])
-    )
-    with contextlib.closing(writer):
-        yield reader, writer
-
-
-async def answers(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bool:
-    with contextlib.suppress(ssl.SSLError, ConnectionError):
-        writer.write(b"GET /version HTTP/1.1\r\nHost: ledger\r\n\r\n")
-        async with asyncio.timeout(PATIENCE_S):
-            return bool(await reader.read(1 << 16))
-    return False
-
-
-async def open_ports(ledger: LocalLedger, folder: str | Path) -> list[bool]:
-    found, addresses = [await commits(ledger, folder)], ledger.replicas[0].advertised
-    for address in (addresses.supervisor, addresses.peers[0]):
-        async with dialled(ledger, address, folder) as link:
-            found.append(await answers(*link))
-    return found
-
-
-async def test_a_replica_that_only_the_office_approved_is_served_on_no_port(
+async def test_a_replica_that_only_the_office_approved_is_not_served(
     running: LocalLedger, tmp_path: Path
 ) -> None:
-    seated = running.config.replicas[2]
+    """Nor is another key, for which the office has only the signature on the group's own."""
+    seated, folder = running.config.replicas[2], tmp_path / "applicant"
     signers, stranger, place = running.signers, Signer.generate(), seated.client.encode()
+    papers, office = Credentials(folder), Authority(Path(running.settings.credentials))
+    key, own = papers.public_key(), holder_in(running.config, "ledger", seated.operator, place)
+    running.inform(folder)
     for holder, signer in (
         (holder_in(running.config, "ledger", "issuer", place), signers["issuer"]),
-        (holder_in(running.config, "ledger", seated.operator, b"127.0.0.1:2"), signers["keeper-2"]),
+        (own._replace(place=b"127.0.0.1:2"), signers["keeper-2"]),
         (Holder("ledger", seated.operator, stranger.public, place), stranger),
-        (holder_in(running.config, "ledger", seated.operator, place), stranger),
     ):
-        papers, office = Credentials(tmp_path / "applicant"), Path(running.settings.credentials)
-        signature = consent(signer, "ledger", key := papers.public_key())
-        papers.install(Authority(office).certify_replica(key, holder, signature, []))
-        assert await open_ports(running, tmp_path / "applicant") == [False] * 3
-    assert await open_ports(running, running.replicas[2].folder) == [True] * 3
+        papers.install(office.certify_replica(key, holder, consent(signer, "ledger", key)))
+        assert not await is_served(folder)
+    on_its_own = consent(signers["keeper-2"], "ledger", Credentials(running.folder(2)).public_key())
+    for signature in (consent(stranger, "ledger", key), on_its_own):
+        papers.install(office.certify_replica(key, own, signature))
+        assert not await is_let_in(running, folder)
+    assert await is_served(running.folder(2))
 
 
-async def test_a_rewound_replica_serves_no_former_client(running: LocalLedger) -> None:
-    """No registry reaches it. It has only what one of them has left in the ledger."""
-    former, shown = running.settings_of("issuer").credentials, proof(running, NEW_REGISTRY)
-    assert shown.certificate
-    async with Store(running.settings) as store:
-        roster = SignedRoster(b"", shown.certificate, shown.chain)
-        await store.put(layout.HANDOVERS + "0" * 64, b"junk")
-        await store.put(layout.HANDOVERS + "1" * 64, encode(roster))
-    running.kill(0)
-    running.start(0)
-    await running.serving(0)
-    assert not await commits(running, former)
+async def test_rewound_replicas_serve_no_former_client(tmp_path: Path) -> None:
+    """No registry reaches them. They have only the blocks of the others."""
+    async with seated(tmp_path) as rig:
+        ledger, former = rig.ledger, rig.ledger.settings_of("issuer").credentials
+        for index in (0, 1):
+            rig.back_up(index)
+        async with Store(ledger.settings_of("registry")) as store:
+            await patiently(lambda: store.amend(proof(ledger, NEW_REGISTRY)))
+        ledger.kill(0, 1, 5, 6)
+        for index in (0, 1):
+            rig.rewind(index)
+        ledger.start(0, 1)
+        assert not await is_served(former)
 
 
 async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_them(
     running: LocalLedger, tmp_path: Path
 ) -> None:
-    new, leaver = tmp_path / "new", running.replicas[2].folder
-    old = running.settings_of("registry").credentials
+    new, old = tmp_path / "new", running.settings_of("registry").credentials
     office, holder = Authority(Path(running.settings.credentials)), registry_of(amended(running))
     office.admit_client(new, holder, running.signers["registry"])
     running.inform(new)
-
-    async def show(proof: Proof) -> None:
-        for address in running.settings.replicas:
-            replica = Replica(address, Credentials(new))
-            await call_once(replica.amend, encode(proof), PATIENCE_S)
-            await replica.close()
-
-    assert not await commits(running, new)
-    await show(proof(running))
-    assert await commits(running, new)
-    assert await commits(running, old)
-    async with dialled(running, running.replicas[0].advertised.peers[0], leaver) as link:
-        assert await answers(*link)
-        await show(proof(running, NEW_REGISTRY))
-        assert not await answers(*link)
-    await running.serving(0, 1)
-    assert await commits(running, new)
-    assert not await commits(running, old)
-    assert await open_ports(running, leaver) == [False] * 3
+    async with Store(StoreSettings(str(new))) as store:
+        assert not await is_served(new)
+        await patiently(lambda: store.amend(proof(running)))
+        assert await is_served(new)
+        assert await is_served(old)
+        await patiently(lambda: store.amend(proof(running, NEW_REGISTRY)))
+    assert await is_served(new)
+    assert not await is_served(old)
 
 
-@pytest.mark.parametrize("is_in_force", [False, True])
-def test_an_amendment_that_met_a_full_disk_is_saved_later(tmp_path, is_in_force):
+async def speaks_as_a_seat(ledger: LocalLedger, signer: Signer, to: int) -> bool:
+    seat = ledger.config.replicas[to]
+    with (
+        await Links(signer).dial(seat.client, seat.key, PATIENCE_S) as link,
+        contextlib.suppress(Unavailable),
+    ):
+        link.post((1).to_bytes(NUMBER_BYTES) + encode(wire.AskBlocks(1)))
+        return bool(await link.receive(PATIENCE_S))
+    return False
+
+
+async def test_a_former_replica_is_no_seat_even_to_a_rewound_one(tmp_path: Path) -> None:
+    async with seated(tmp_path) as rig:
+        ledger, folder = rig.ledger, rig.ledger.folder(2)
+        former = Folder(folder).signer()
+        rig.back_up(0)
+        ledger.kill(2)
+        assert await speaks_as_a_seat(ledger, former, to=0)
+        await rig.replace_seat(2)
+        await rig.whole()
+        ledger.kill(0)
+        rig.rewind(0)
+        ledger.start(0)
+        await ledger.serving(0)
+        assert not await speaks_as_a_seat(ledger, former, to=0)
+        assert not await is_served(folder)
+
+
+async def test_no_other_key_is_believed_at_a_seats_address(tmp_path: Path) -> None:
+    """Whatever its certificate: so neither a former replica nor the office can answer calls that
+    are diverted to it."""
     with LocalLedger(tmp_path) as ledger:
-        membership = Membership(folder := Path(ledger.replicas[0].folder))
-        with mock.patch("tempfile.mkstemp", side_effect=OSError):
-            membership.take(proof(ledger, NEW_REGISTRY) if is_in_force else proof(ledger))
-        assert Membership(folder).versions != membership.versions
-        membership.reread()
-        assert Membership(folder).versions == membership.versions
+        seat, heard, hung_up = ledger.config.replicas[2], [], asyncio.Event()
+
+        async def listen(link) -> None:
+            try:
+                heard.append(await link.receive())
+            finally:
+                hung_up.set()
+
+        for signer in (Signer.generate(), Folder(ledger.folder(2)).signer()):
+            async with Links(signer).serve(seat.client, listen), ledger.line():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(PATIENCE_S if signer.public == seat.key else 2):
+                        await hung_up.wait()
+            assert bool(heard) == (signer.public == seat.key)
+            hung_up.clear()

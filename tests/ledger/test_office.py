@@ -1,11 +1,10 @@
-"""The office's commands, as the guides give them, on five real replicas."""
+"""The office's commands, as the guides give them, on seven real replicas."""
 
 import asyncio
 import contextlib
 import re
 import shutil
-import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -15,19 +14,26 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.issuer.folder import IssuerFolder, amend_members
 from blindpair.issuer.members import code_hash
+from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.charging import Found, Void
+from blindpair.ledger.audit import take_audit
+from blindpair.ledger.books import Terms
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.credentials import Authority
+from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.store import ABSENT
+from blindpair.ledger.survey import serves
+from blindpair.ops import amendments, new_ledger
+from blindpair.ops.backups import Backup, writing
 from blindpair.ops.group import GroupFolder, _cover_code
 from blindpair.ops.office import Office
-from blindpair.protocol.tickets import Record
-from blindpair_lab.bench.books import Book
-from tests.support.apart import GROUPS, Apart, command
-from tests.support.charges import enter
+from blindpair.ops.status import own_standing
+from blindpair.protocol.amendments import extend
+from tests.support.apart import GROUPS, Apart
+from tests.support.kills import despite_kills
 from tests.support.waiting import wait_until
 
-KEEPERS = ("alder", "birch", "cedar", "gorse", "hazel")
+KEEPERS = tuple(group for group, roles in GROUPS.items() if "ledger" in roles)
 REPLICAS = tuple(f"{group}/ledger" for group in KEEPERS)
 
 
@@ -42,22 +48,28 @@ def apart(tmp_path: Path) -> Iterator[Apart]:
         yield apart
 
 
-def start_replicas(apart: Apart) -> None:
-    def answers() -> bool:
-        with contextlib.suppress(Unavailable):
-            return bool(apart.office("balances"))
-        return False
+def start_replicas(apart: Apart, keepers: Sequence[str] = KEEPERS) -> None:
+    def all_serve() -> bool:
+        own = (own_standing(GroupFolder(apart.root / group)) for group in keepers)
+        return all(serves(asyncio.run(each)) for each in own)
 
-    for group in KEEPERS:
+    for group in keepers:
         apart.accept(group)
-    apart.start(*REPLICAS)
-    wait_until(answers)
+    apart.start(*(f"{group}/ledger" for group in keepers))
+    wait_until(all_serve)
 
 
 def begin_restoring(apart: Apart) -> None:
-    """The runbook's steps 1 and 2. They need five groups, so step 3 may be a day later."""
+    """The runbook's steps 1 and 2. They need seven groups, so step 3 may be a day later."""
     apart.office("new-ledger", "--yes")
-    apart.stop(*REPLICAS)
+    apart.stop(*apart.running)
+    for group in KEEPERS:
+        apart.accept(group)
+
+
+def restore(apart: Apart, *files: Path) -> None:
+    """Its steps 3 and 4."""
+    apart.office("restore", *files)
     start_replicas(apart)
 
 
@@ -70,7 +82,7 @@ def test_the_daily_backup_does_not_destroy_the_one_that_is_being_restored(apart:
     begin_restoring(apart)
     with contextlib.suppress(BlindpairError):
         apart.office("backup", file)  # "Saved", of an empty ledger, over the only copy
-    apart.office("restore", file)
+    restore(apart, file)
     assert left(apart) == 1000
 
 
@@ -82,7 +94,7 @@ def test_the_last_backup_of_another_ledger_outlasts_the_daily_ones(apart: Apart)
     latest = file.read_bytes()
     shutil.rmtree(apart.root / "office/grants")
     begin_restoring(apart)
-    apart.office("restore", older)
+    restore(apart, older)
     for _ in range(3):
         apart.office("backup", file)
     kept = [each.read_bytes() for each in apart.root.glob("accounts.backup.*")]
@@ -96,7 +108,7 @@ def test_a_grant_made_just_before_the_restore_is_refused_or_kept(apart: Apart) -
     begin_restoring(apart)
     with contextlib.suppress(BlindpairError):
         apart.office("grant", "alder", 500, "--reference", "june")
-    apart.office("restore", file)
+    restore(apart, file)
     apart.office("grant", "alder", 500, "--reference", "june")  # as the runbook says
     assert left(apart) == 1500
 
@@ -107,7 +119,7 @@ def test_the_daily_backup_restores_and_the_status_knows_its_age(apart: Apart) ->
     (file,) = (apart.root / "office/backups").iterdir()
     assert apart.status().figures["backup_age_hours"] == 0
     begin_restoring(apart)
-    apart.office("restore", file)
+    restore(apart, file)
     assert left(apart) == 1000
 
 
@@ -121,7 +133,7 @@ def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> N
     except BlindpairError as error:
         if "barred now" not in str(error):
             return
-    apart.office("restore", file)
+    restore(apart, file)
 
     async def payer() -> str:
         async with Office(apart.root / "office").store() as store:
@@ -148,7 +160,7 @@ def test_a_restore_keeps_the_codes_made_and_revoked_since_the_backup(apart: Apar
     apart.office("revoke", stolen)
     for each in (file, before_any):
         begin_restoring(apart)
-        apart.office("restore", each)
+        restore(apart, each)
         assert payers_at_a_new_issuer(apart) == {code_hash(stolen): "", code_hash(later): "alder"}
 
 
@@ -160,7 +172,7 @@ def test_an_old_copy_of_the_offices_folder_revives_no_code(apart: Apart) -> None
     shutil.rmtree(apart.root / "office")
     copy.rename(apart.root / "office")
     begin_restoring(apart)
-    apart.office("restore", file)
+    restore(apart, file)
     assert payers_at_a_new_issuer(apart) == {code_hash(stolen): ""}
 
 
@@ -182,19 +194,21 @@ def test_a_mistyped_code_is_never_reported_as_revoked(apart: Apart) -> None:
 def test_a_restore_brings_no_retired_key_back_and_voids_no_other(apart: Apart) -> None:
     """A key's number can be above the clock: `token_key_floor` may be amended up to 2^32."""
     office, floor = Office(apart.root / "office"), 2_000_000_000
-
-    async def spend(*, raises_floor: bool) -> list[Found]:
-        async with office.store() as store:
-            if raises_floor:
-                await Accounts(store).raise_floor(floor)
-            return await enter(store, Book.made_up(floor - 1), Book.made_up(floor))
-
-    asyncio.run(spend(raises_floor=True))
     apart.office("backup", file := apart.root / "accounts.backup")
+    rows = dict(Backup(file).items())
+    with writing(file) as draft:
+        draft.update(rows | {records.FLOOR: encode(floor)})
     begin_restoring(apart)
-    apart.office("restore", file)
-    retired, current = asyncio.run(spend(raises_floor=False))
-    assert (retired, type(current)) == (Void.EXPIRED, Record)
+    restore(apart, file)
+    apart.office("backup", file)
+    begin_restoring(apart)
+    restore(apart, file)
+
+    async def stored_floor() -> int:
+        async with office.store() as store:
+            return (await take_audit(store)).floor
+
+    assert asyncio.run(stored_floor()) == floor
     assert office.bundle().token_key_floor == floor
 
 
@@ -232,18 +246,86 @@ def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_pa
     assert "cedar/ledger" not in office.bundle().certificates
 
 
-def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart) -> None:
-    """A new ledger needs all five groups, and replacing one needs a ledger for the amendment."""
+def test_a_backup_can_be_restored_while_two_groups_are_away(apart: Apart) -> None:
+    """One of them then comes back, and never hears that the last ledger was given up."""
     apart.office("backup", file := apart.root / "accounts.backup")
     apart.office("new-ledger", "--yes")
     apart.stop(*REPLICAS)
-    for group in ("alder", "birch", "gorse", "hazel"):
+    for group in KEEPERS[2:]:
         apart.accept(group)
-        with contextlib.chdir(apart.root):
-            command("write-off", apart.root / group / "ledger/settings.toml", 2)
-        apart.start(f"{group}/ledger")
-    time.sleep(20)
     apart.office("restore", file)
+    start_replicas(apart, KEEPERS[2:])
+    assert left(apart) == 1000
+    start_replicas(apart, KEEPERS[:1])
+    apart.stop(REPLICAS[-1])
+    apart.office("grant", "alder", 1)
+    assert left(apart) == 1001
+
+
+def test_a_restore_seats_the_successors_of_three_that_are_gone_for_good(apart: Apart) -> None:
+    apart.office("backup", file := apart.root / "accounts.backup")
+    apart.stop(*REPLICAS)
+    for group in GROUPS:
+        apart.accept(group)
+    genesis = Office(apart.root / "office").config
+    amendments.hand_to(apart.root / "alder/registry", extend(None, genesis, {}), ())  # as if it ran
+    successors = {"hazel": "maple", "reeds": "nettle", "sedge": "osier"}
+    for gone, new in successors.items():
+        apart.apply(new, GROUPS[gone])
+        apart.office("admit", application := apart.root / new / f"{new}.application")
+        apart.accept(new)
+        shutil.rmtree(apart.root / gone)
+        apart.amend(f"leave={gone}", f"join={application}")
+    apart.group("alder", "salvage", salvage := apart.root / "alder.salvage")
+    apart.office("new-ledger", "--yes")
+    keepers = [successors.get(group, group) for group in KEEPERS]
+    for group in keepers:
+        apart.accept(group)
+    apart.office("restore", file, salvage)
+    start_replicas(apart, keepers)
+    assert left(apart) == 1000
+
+
+def test_a_restore_that_is_killed_at_any_write_can_be_repeated(apart: Apart) -> None:
+    apart.office("backup", file := apart.root / "accounts.backup")
+    apart.office("grant", "alder", 500)
+    shutil.rmtree(apart.root / "office/grants")
+    bundle, salvage = apart.root / "office/federation.bundle", apart.root / "alder.salvage"
+    apart.stop(*REPLICAS)
+    kills = despite_kills("office", "new-ledger", "--yes", "--dir", apart.root / "office")
+    for group in KEEPERS:
+        kills += despite_kills("group", "accept", bundle, "--dir", apart.root / group)
+    kills += despite_kills("group", "salvage", salvage, "--dir", apart.root / "alder")
+    kills += despite_kills("office", "restore", file, salvage, "--dir", apart.root / "office")
+    for group in KEEPERS:
+        kills += despite_kills("group", "accept", bundle, "--dir", apart.root / group)
+    start_replicas(apart)
+    assert (left(apart), kills > 100) == (1500, True)
+
+
+def test_a_seat_checks_the_ledger_that_a_restore_gives_it(apart: Apart) -> None:
+    apart.office("backup", file := apart.root / "accounts.backup")
+    begin_restoring(apart)
+    apart.office("restore", file)
+    office, sent = Office(apart.root / "office"), apart.root / "office/new-ledger"
+    honest = office.bundle()
+    sent.rename(elsewhere := apart.root / "elsewhere")
+    with pytest.raises(BlindpairError, match="also needs the office's folder"):
+        apart.accept("alder")
+    elsewhere.rename(sent)
+
+    first, *others = (config := office.config).replicas
+    terms = Terms(Authority(office.path).pem)
+    for group, forged in (
+        ("alder", (config, replace(terms, is_for_tests=True))),
+        ("alder", (replace(config, groups=config.groups[:-1]), terms)),
+        ("dunes", (replace(config, replicas=(replace(first, key=bytes(32)), *others)), terms)),
+    ):
+        with new_ledger.restored(sent / "restored", apart.root, *forged) as checkpoint:
+            succession_from(checkpoint).save(office.path)
+        office.issue(honest)
+        with pytest.raises(BlindpairError, match="not the one that the federation's seats"):
+            apart.accept(group)
 
 
 def test_a_group_that_has_left_can_no_longer_draw_on_the_cover_account(apart: Apart) -> None:
@@ -275,7 +357,7 @@ def test_a_group_that_takes_cover_up_again_can_draw_again(apart: Apart) -> None:
     (office.path / "config").write_bytes(encode(replace(before, groups=groups)))
     apart.office("balances")  # The office bars it again, and the backup is from before that.
     begin_restoring(apart)
-    apart.office("restore", file)
+    restore(apart, file)
     assert payer_of_cover(apart) is None
 
 
@@ -294,10 +376,10 @@ def test_what_came_after_the_backup_is_restored_from_a_replicas_disk(apart: Apar
     apart.office("grant", "alder", 500)
     shutil.rmtree(apart.root / "office/grants")
     begin_restoring(apart)
-    for group in KEEPERS[:3]:  # A write is on three of the five disks.
+    for group in KEEPERS[:3]:  # A write is on five of the seven disks.
         apart.group(group, "salvage", apart.root / f"{group}.salvage")
-    for _ in range(2):  # as if the first had been killed at its very end
-        apart.office("restore", file, *apart.root.glob("*.salvage"))
+    apart.office("restore", file, *apart.root.glob("*.salvage"))  # as if killed at its very end
+    restore(apart, file, *apart.root.glob("*.salvage"))
     assert left(apart) == 1500
 
 
@@ -307,11 +389,11 @@ def test_a_later_grant_needs_no_repeat_and_a_late_salvage_does_not_double_it(apa
     begin_restoring(apart)
     for group in KEEPERS[:3]:
         apart.group(group, "salvage", apart.root / f"{group}.salvage")
-    apart.office("restore", file)
+    restore(apart, file)
     assert left(apart) == 1007
     apart.office("backup", file)
     begin_restoring(apart)
-    apart.office("restore", file, *apart.root.glob("*.salvage"))
+    restore(apart, file, *apart.root.glob("*.salvage"))
     assert left(apart) == 1007
 
 

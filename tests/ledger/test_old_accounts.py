@@ -4,6 +4,7 @@ That release wrote `stored_by_0.4.0.json`: every value in a ledger, its backup, 
 audit found. The tokens have an attempt of each status, and one more token has only a bar.
 """
 
+import contextlib
 import json
 from collections import Counter
 from collections.abc import AsyncIterator
@@ -16,13 +17,14 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store
 from blindpair.ops.backups import Backup
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, MEMBERS
+from tests.support.backups import first_rows
 from tests.support.charges import enter, issued, publish_keys
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 STORED = json.loads(Path(__file__).with_name("stored_by_0.4.0.json").read_bytes())
@@ -37,8 +39,8 @@ CUT_SHORT = 4  # of those answers
 @pytest.fixture
 async def new(tmp_path: Path) -> AsyncIterator[LocalLedger]:
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         yield ledger
 
 
@@ -89,20 +91,27 @@ async def test_an_old_record_is_spent_and_an_old_bar_is_ignored(
     assert (await take_audit(store)).payouts == before + Counter(MEMBERS * LENGTH)
 
 
-async def test_an_old_backup_is_restored(new: LocalLedger, tmp_path: Path) -> None:
-    async with Store(new.settings_of("office")) as office:
-        (file := tmp_path / "backup").write_bytes(bytes.fromhex(STORED["backup"]))
-        assert await Restore([Backup(file)]).run(office) == 1
+@contextlib.asynccontextmanager
+async def restored_from(folder: Path, backup: str) -> AsyncIterator[Store]:
+    (file := folder / "backup").write_bytes(bytes.fromhex(backup))
+    with LocalLedger(folder, rows=first_rows(Restore([Backup(file)]))) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with Store(ledger.settings_of("office")) as office:
+            yield office
+
+
+async def test_an_old_backup_is_restored(tmp_path: Path) -> None:
+    async with restored_from(tmp_path, STORED["backup"]) as office:
         await assert_whole(office)
-        assert (await take_audit(office)).excess == FOUND["charged"] + 80
+        audit = await take_audit(office)
+    assert (audit.floor, audit.excess) == (1, FOUND["charged"] + 80)
 
 
-async def test_a_backup_that_0_5_0_wrote_is_restored(new: LocalLedger, tmp_path: Path) -> None:
+async def test_a_backup_that_0_5_0_wrote_is_restored(tmp_path: Path) -> None:
     """The file also has what that release's own audit found in it."""
     stored = json.loads(Path(__file__).with_name("backup_by_0.5.0.json").read_bytes())
-    (file := tmp_path / "backup").write_bytes(bytes.fromhex(stored["backup"]))
-    async with Store(new.settings_of("office")) as office:
-        await Restore([Backup(file)]).run(office)
+    async with restored_from(tmp_path, stored["backup"]) as office:
         audit, expected = await take_audit(office), stored["audit"]
         assert len(await Codes(office).list()) == 2
     assert {key.hex(): shares for key, shares in audit.payouts.items()} == expected.pop("payouts")

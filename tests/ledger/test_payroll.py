@@ -7,13 +7,13 @@ from blindpair.base.codec import encode
 from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
 from tests.support.charges import seat, signed_roster
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 GONE, PRESENT, EARLY, MADE_UP = (
@@ -24,8 +24,8 @@ GONE, PRESENT, EARLY, MADE_UP = (
 async def test_a_fold_pays_whoever_was_ever_seated_or_worked_before_the_lists(tmp_path):
     since_s = int(time.time())
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
             forged = signed_roster(ledger, 0, signer="gateway", seated=MADE_UP)
             await store.put(layout.HANDOVERS + "0" * 64, forged)
@@ -50,5 +50,5 @@ def test_a_restore_keeps_a_payout_that_only_a_lesser_copy_has_opened():
     paid, opened = map(records.payout_key, PRESENT[:2])
     furthest = {records.TOTALS: encode(records.Totals(charged=1)), paid: encode(7)}
     lesser = {records.TOTALS: encode(records.Totals()), paid: encode(0), opened: encode(0)}
-    values = Restore([furthest, lesser])._values
+    values = Restore([furthest, lesser]).values
     assert (values[paid], values[opened]) == (encode(7), encode(0))

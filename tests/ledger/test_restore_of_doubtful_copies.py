@@ -14,12 +14,12 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.backup import read
 from blindpair.ledger.codes import REVOKED, Codes
-from blindpair.ledger.folding import fold_settled_records
 from blindpair_lab.bench.books import Book
 from tests.ledger.test_backup import restored
-from tests.ledger.test_office import KEEPERS, REPLICAS, apart, begin_restoring, left, start_replicas
+from tests.ledger.test_office import KEEPERS, REPLICAS, apart, begin_restoring, left, restore
 from tests.support.backups import copy_of
 from tests.support.charges import enter
+from tests.support.folds import fold_settled_records
 from tests.support.known_bugs import known_bug
 
 __all__ = ["apart"]
@@ -133,18 +133,19 @@ def test_a_thiefs_work_stays_undone(apart):
     shutil.rmtree(apart.root / "office/grants")  # The office knows nothing of it.
     amend_members(issuer := apart.root / "dunes/issuer", {"theirs": "alder", "leaked": REVOKED})
     begin_restoring(apart)
-    apart.office("restore", backup)
+    restore(apart, backup)
     for group in (*KEEPERS, "dunes"):
         apart.accept(group)
     codes = read_members(issuer)
 
     apart.office("new-ledger", "--yes")
     apart.stop(*REPLICAS)
-    shutil.rmtree(apart.root / "alder/ledger/replica")
-    start_replicas(apart)
+    shutil.rmtree(apart.root / "alder/ledger/disk")
+    for group in KEEPERS:
+        apart.accept(group)
     with contextlib.suppress(BlindpairError):
         apart.group("alder", "salvage", apart.root / "alder.salvage")
-    apart.office("restore", backup, *apart.root.glob("*.salvage"))
+    restore(apart, backup, *apart.root.glob("*.salvage"))
     assert (left(apart), codes) == (1000, {"leaked": REVOKED})
 
 
@@ -154,12 +155,12 @@ def test_a_second_try_at_a_restore_salvages_the_ledger_that_was_lost(apart):
     apart.office("grant", "alder", 500)
     shutil.rmtree(apart.root / "office/grants")
     begin_restoring(apart)
-    apart.office("restore", backup)
+    restore(apart, backup)
     begin_restoring(apart)
-    apart.office("restore", backup)
+    restore(apart, backup)
     apart.office("grant", "alder", 30)
     shutil.rmtree(apart.root / "office/grants")
     begin_restoring(apart)
     apart.group("alder", "salvage", salvage := apart.root / "alder.salvage")
-    apart.office("restore", backup, salvage)
+    restore(apart, backup, salvage)
     assert left(apart) == 1530

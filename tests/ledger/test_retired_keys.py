@@ -5,11 +5,12 @@ import time
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import Void
-from blindpair.ledger.folding import SETTLED_AFTER_S, fold_retired_epoch, fold_settled_records
+from blindpair.ledger.folding import SETTLED_AFTER_S
 from blindpair.ledger.store import Store
 from blindpair.protocol import rotation
 from blindpair.protocol.tickets import Record
 from tests.support.charges import enter, issued, publication, publish_keys, token_key
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.ledger import LocalLedger
 
 
@@ -24,8 +25,8 @@ def test_a_roster_lists_the_last_keys_that_were_retired():
 async def test_a_charged_token_keeps_its_tickets_until_it_is_folded(tmp_path):
     stubbed, whole, unspent = books = issued(), issued(), issued()
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         await publish_keys(ledger)
         async with (
             Store(ledger.settings_of("gateway")) as gateway,
@@ -37,7 +38,6 @@ async def test_a_charged_token_keeps_its_tickets_until_it_is_folded(tmp_path):
             await fold_settled_records(keeper, time.time() + SETTLED_AFTER_S)
             await enter(gateway, whole)
             await Accounts(keeper).raise_floor(1)
-            assert await fold_retired_epoch(keeper, 86400)
             assert await enter(gateway, unspent) == [Void.EXPIRED]
             *paid, refused = await enter(gateway, *books, number=1)
             assert [(type(each), each.stub.number) for each in paid] == [(Record, 2)] * 2

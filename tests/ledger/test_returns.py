@@ -8,24 +8,24 @@ from collections import Counter
 from fractions import Fraction
 from pathlib import Path
 from random import Random
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import astuple, replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import backup, folding, records, returning
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import read_audit, take_audit
-from blindpair.ledger.folding import fold_retired_epoch, fold_settled_records
 from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store, Transaction
 from blindpair.ops.commands import office
 from blindpair_lab.bench.books import LENGTH, Book
-from tests.support.backups import copy_of
+from tests.support import folds
+from tests.support.backups import copy_of, put_back, rows_of
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 
@@ -44,7 +44,7 @@ async def used(store, epoch, draws, charges):
 
 
 async def restored(*copies, floor=0):
-    await Restore(copies).run(store := PaperStore(), floor)
+    await put_back(store := PaperStore(), Restore(copies), floor)
     return store
 
 
@@ -121,7 +121,7 @@ async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_d
 
 
 async def test_a_fold_that_is_killed_at_any_write_or_has_a_rival_returns_the_same(monkeypatch):
-    monkeypatch.setattr(folding, "_PAYEES_BYTES", 300)
+    monkeypatch.setattr(folds, "_AT_ONCE", 2)
     start = await used(PaperStore(), 0, (7, 5, 3), 4)
     await Accounts(start).raise_floor(1)
     expected = returns_in(await retire(PaperStore(start.values()), 1))
@@ -190,6 +190,33 @@ async def test_a_late_salvage_is_merged_though_one_ledger_has_folded_a_retired_k
         audit = await retire(merged, 1)
         assert (audit.drawn, audit.charged, audit.paid) == (84, 31, 31 * LENGTH)
         assert (returns_in(audit), audit.unspent, audit.violations()) == ((15, 5), 33, [])
+
+
+@pytest.mark.parametrize("lost_draws", [0, 4, 400])
+@pytest.mark.parametrize("is_crowded", [False, True])
+async def test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_folded(
+    lost_draws, is_crowded
+):
+    """By the rows that the later ledger began with. That one's fold stops after each write."""
+    lost = await used(PaperStore(), 0, (30, 10), 20)
+    start = rows_of(Restore([await copy_of(lost)]))
+    await (later := PaperStore()).overwrite(start)
+    await used(await used(lost, 0, (0, lost_draws), 3), 1, (8,), 2)
+    await used(await used(later, 0, (6,), 5), 1, (0, 9), 1)
+    if is_crowded:
+        await fold_settled_records(later, 2**32)
+    await Accounts(later).raise_floor(1)
+    is_cut = True
+    while is_cut:
+        is_cut = await cut_short(later, 1, fold_retired_epoch(later))
+        copies = await copy_of(lost), await copy_of(later)
+        await put_back(merged := PaperStore(), Restore(copies, last_start=start), 1)
+        audit = await retire(merged, 1)
+        assert (audit.drawn, audit.charged, audit.paid) == (63 + lost_draws, 31, 31 * LENGTH)
+        assert (audit.unspent, audit.violations()) == (14, [])
+        assert audit.returned - audit.returns.unpaid == 18 + lost_draws
+    with pytest.raises(BadInput, match="cannot be merged"):
+        Restore(copies)
 
 
 async def test_so_are_draws_that_only_the_smaller_ledgers_return_could_pay_for():
@@ -288,7 +315,6 @@ async def test_the_audit_catches(planted, complaint):
 
 
 def test_the_office_is_told_that_a_groups_return_is_an_average(monkeypatch, capsys):
-    monkeypatch.setattr(office, "_office", lambda _: SimpleNamespace(is_ledger_closed=False))
     monkeypatch.setattr(office, "_in_ledger", lambda *_, **__: {"alder": Group(100, 30, 15)})
     office.balances(Path())
     table, note = capsys.readouterr()

@@ -1,27 +1,25 @@
 """Each role tries every way into the ledger that its certificate might open, on real replicas."""
 
-import asyncio
-import contextlib
 import os
 import time
-from collections.abc import AsyncIterator, Iterator
-from pathlib import Path
+from collections.abc import Iterator
 from typing import Any
 
-import grpc
 import pytest
-from aetcd import rpc
 
 from blindpair.base.codec import encode
-from blindpair.ledger import records, stubs
+from blindpair.ledger import records, stubs, wire
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.calls import Batch, Denied, Listing, Part, Reason, Refusal, Watch, needs_block
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.credentials import Credentials, replica_name
-from blindpair.ledger.store import ABSENT, Change, Store
+from blindpair.ledger.quorum import Quorum
+from blindpair.ledger.store import ABSENT, Change, Store, part_of
 from blindpair.ops.sites import LEDGER_CLIENTS
 from blindpair_lab.bench.books import Book
-from tests.support.etcd_calls import transaction as _transaction
-from tests.support.ledger import LocalLedger
+from tests.seats.test_calls import is_let_in
+from tests.support.changed_calls import in_a_block
+from tests.support.ledger import PATIENCE_S, LocalLedger
+from tests.support.waiting import patiently
 
 RECORD = records.token_key(records.TokenId(0, bytes(32)))
 SHEET = stubs.sheet_key(records.TokenId.from_key(RECORD))
@@ -29,41 +27,32 @@ ACCOUNT, DRAW = "accounts/group/alder", f"accounts/draw/0/{0:064}"
 OWN_PREFIX = {"issuer": b"codes/", "registry": b"registry/", "gateway": b"status/gateway/"}
 
 
-@contextlib.asynccontextmanager
-async def dial(ledger: LocalLedger, role: str) -> AsyncIterator[Any]:
-    papers = Credentials(Path(ledger.settings_of(role).credentials))
-    files = (papers.trusted_replicas, papers.key, papers.certificate)
-    tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
-    options = [("grpc.ssl_target_name_override", replica_name(ledger.settings.replicas[0]))]
-    await ledger.serving(0)
-    async with grpc.aio.secure_channel(ledger.settings.replicas[0], tls, options) as channel:
-        yield channel
+def dial(ledger: LocalLedger, role: str) -> Any:
+    return ledger.line(ledger.settings_of(role))
 
 
-async def is_refused(call: Any) -> bool:
-    try:
-        await call
-    except grpc.aio.AioRpcError as error:
-        return error.code() in (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNIMPLEMENTED)
-    return False
+async def is_refused(line: Quorum, request: Any) -> bool:
+    """A read must be, both at each seat's desk and in a block."""
 
+    async def is_denied() -> bool:
+        try:
+            await line.call(request, 1.0)
+        except Denied as denial:
+            return denial.reason is Reason.NO_RIGHT
+        return False
 
-def nested(transaction: Any) -> Any:
-    return rpc.TxnRequest(success=[rpc.RequestOp(request_txn=transaction)])
+    reply = await in_a_block(line, request)
+    is_refused = isinstance(reply, Refusal) and reply.reason is Reason.NO_RIGHT
+    assert needs_block(request) or await patiently(is_denied) == is_refused
+    return is_refused
 
 
 def ways_to_read(key: bytes, end: bytes) -> Iterator[Any]:
-    read = rpc.RequestOp(request_range=rpc.RangeRequest(key=key, range_end=end))
-    count = rpc.RequestOp(request_range=rpc.RangeRequest(key=key, range_end=end, count_only=True))
-    delete = rpc.DeleteRangeRequest(key=key, range_end=end, prev_kv=True)
-    for plain in (
-        rpc.TxnRequest(success=[read]),
-        rpc.TxnRequest(success=[count]),
-        rpc.TxnRequest(failure=[read]),
-        rpc.TxnRequest(compare=[rpc.Compare(key=key, range_end=end)]),
-        rpc.TxnRequest(failure=[rpc.RequestOp(request_delete_range=delete)]),
-    ):
-        yield from (plain, nested(plain), nested(nested(plain)))
+    yield from (Listing(key, end), Listing(key, end, is_count=True))
+    if (name := key.decode()) == RECORD:
+        for part in (Part(reads=[name]), Part({name: 1}), Part({name: 1}, {name: b""})):
+            yield Batch([part])
+        yield Batch([Part(reads=[name], writes={name: None})])
 
 
 def put(key: str) -> Any:
@@ -79,7 +68,7 @@ def put(key: str) -> Any:
     expect = dict.fromkeys([RECORD, SHEET, records.FLOOR] if key == RECORD else values, ABSENT)
     if key in (ACCOUNT, DRAW):
         expect |= {records.MANDATES + "alder": ABSENT, records.FLOOR: ABSENT}
-    return nested(_transaction(Change(expect, writes, before), bytes(8)))
+    return Batch([part_of(Change(expect, writes, before), bytes(8))])
 
 
 @pytest.mark.parametrize("role", sorted(LEDGER_CLIENTS))
@@ -92,20 +81,17 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
         (b"accounts/token/0", b"accounts/token/9"),
         (b"accounts/floor", b"accounts/z"),
         (b"accounts/draw/", own + b"x"),
-        (b"\0", b"\0"),
-        (b"/", b"\0"),
-        (own, b"\0"),
+        (b"\0", b"\xff"),
+        (b"/", b"\xff"),
+        (own, b"\xff"),
     ]
     if role != "gateway":
-        ranges.append((RECORD.encode(), b""))
-    async with dial(ledger, role) as channel, dial(ledger, "office") as office:
-        keys = rpc.KVStub(channel)
+        ranges.append((RECORD.encode(), RECORD.encode() + b"\0"))
+    async with dial(ledger, role) as line, dial(ledger, "office") as office:
         for key, end in ranges:
-            plain = rpc.RangeRequest(key=key, range_end=end)
-            assert await is_refused(keys.Range(plain))
-            assert not await is_refused(rpc.KVStub(office).Range(plain))
-            for transaction in ways_to_read(key, end):
-                assert await is_refused(keys.Txn(transaction)), transaction
+            assert not await is_refused(office, Listing(key, end))
+            for request in ways_to_read(key, end):
+                assert await is_refused(line, request), encode(request)
 
 
 @pytest.mark.parametrize(
@@ -133,34 +119,32 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
     ],
 )
 async def test_a_key_has_one_writer(ledger: LocalLedger, key: str, writer: str | None) -> None:
-    for role in (*LEDGER_CLIENTS, "relay"):
-        async with dial(ledger, role) as channel:
-            name = Credentials(ledger.settings_of(role).credentials).name()
-            call = rpc.KVStub(channel).Txn(put(key.format(name=name)))
-            assert await is_refused(call) == (role != writer)
+    for role in LEDGER_CLIENTS:
+        async with dial(ledger, role) as line:
+            assert await is_refused(line, put(key.format(name=line.name))) == (role != writer)
     async with await ledger.empty_store():
         pass
 
 
+async def test_a_relay_gets_no_link(ledger: LocalLedger) -> None:
+    assert await is_let_in(ledger, ledger.settings_of("issuer").credentials)
+    assert not await is_let_in(ledger, ledger.settings_of("relay").credentials)
+
+
 @pytest.mark.parametrize("role", sorted(LEDGER_CLIENTS))
-async def test_a_client_can_neither_watch_nor_manage(ledger: LocalLedger, role: str) -> None:
-    watch = rpc.WatchRequest(create_request=rpc.WatchCreateRequest(key=b"\0", range_end=b"\0"))
-    async with dial(ledger, role) as channel:
-        keys, upkeep = rpc.KVStub(channel), rpc.MaintenanceStub(channel)
-        calls = [
-            rpc.WatchStub(channel).Watch(iter([watch])).read(),
-            upkeep.Snapshot(rpc.SnapshotRequest()).read(),
-            upkeep.Status(rpc.StatusRequest()),
-            upkeep.HashKV(rpc.HashKVRequest()),
-            keys.Put(rpc.PutRequest(key=RECORD.encode(), prev_kv=True)),
-            keys.DeleteRange(rpc.DeleteRangeRequest(key=RECORD.encode(), prev_kv=True)),
-            keys.Compact(rpc.CompactionRequest(revision=1)),
-            rpc.LeaseStub(channel).LeaseGrant(rpc.LeaseGrantRequest(TTL=5)),
-            rpc.ClusterStub(channel).MemberRemove(rpc.MemberRemoveRequest(ID=1)),
-            rpc.ClusterStub(channel).MemberUpdate(rpc.MemberUpdateRequest(ID=1)),
-            upkeep.MoveLeader(rpc.MoveLeaderRequest(targetID=1)),
-        ]
-        assert await asyncio.gather(*map(is_refused, calls)) == [True] * len(calls)
+async def test_a_client_can_neither_watch_the_tokens_nor_copy_the_books(
+    ledger: LocalLedger, role: str
+) -> None:
+    watches = [Watch(0, prefixes=(it,)) for it in (records.TOKENS, records.ROOT, "a")]
+    watches += [Watch(0, (RECORD,))] * (role != "gateway")
+    async with dial(ledger, role) as line:
+        for watch in watches:
+            with pytest.raises(Denied):
+                await line.call(watch, PATIENCE_S)
+        seat = line.seats.by_key[ledger.config.replicas[0].key]
+        piece = wire.AskPiece(ledger.succession.ledger, 1)
+        for request in (wire.AskStanding(), wire.AskBlocks(1), piece):
+            assert await seat.ask(request, bytes) in (None, encode(None))
 
 
 async def test_an_issuer_can_do_its_own_work(ledger: LocalLedger) -> None:

@@ -1,6 +1,9 @@
-"""What was confirmed after the last backup is read off the one replica's disk that is left."""
+"""What was confirmed after the last backup is read off the one seat's disk that is left."""
 
-import struct
+import contextlib
+import random
+import shutil
+import sqlite3
 
 import pytest
 
@@ -9,57 +12,100 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.replica import wal
-from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.codes import Codes
 from blindpair.ledger.salvage import salvage
 from blindpair.ledger.store import Store
 from blindpair_lab.bench.books import Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter
+from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.ledger import LocalLedger
 
 
 @pytest.fixture
 async def doomed(tmp_path):
     with LocalLedger(tmp_path) as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         yield ledger
 
 
-def furthest_disk(ledger):
-    ledger.kill(0, 1, 2)
-    disks = [Disk(ledger.replicas[at].folder) for at in range(3)]
-
-    def reach(disk):
-        found = (sorted(disk.data.glob(f"member/{it}/*.{it}")) for it in ("wal", "snap"))
-        return wal.read_log(*([each.read_bytes() for each in files] for files in found)).reach
-
-    return max(disks, key=reach)
+@contextlib.contextmanager
+def journal_of(disk):
+    with contextlib.closing(sqlite3.connect(disk / "journal/journal.db")) as database, database:
+        yield database
 
 
-async def test_all_is_read_though_the_log_never_heard_that_its_last_write_was_committed(doomed):
-    async with Store(doomed.settings) as store:
+def furthest_disks(ledger):
+    ledger.kill(*ledger.everyone)
+    heights = {}
+    for disk in (ledger.folder(at) / "disk" for at in ledger.everyone):
+        with journal_of(disk) as journal:
+            heights[disk] = journal.execute("select max(height) from entries").fetchone()
+    return [disk for disk in heights if heights[disk] == max(heights.values())]
+
+
+def salvaged(ledger, disk):
+    found = {}
+    assert salvage(disk, ledger.succession.first, found, disk.with_name("scratch"))
+    return found
+
+
+async def used(ledger):
+    async with Store(ledger.settings) as store:
+        await Codes(store).put({"member's": "alder"})
         await Accounts(store).grant("alder", 5, b"")
         await Accounts(store).draw("alder", 2, b"", 0)
         await enter(store, Book.made_up())
+        await fold_settled_records(store, 2**32)
+        await enter(store, Book.made_up())
         await Accounts(store).grant("the-last", 7, b"")
-        expected = await copy_of(store)
-    disk = furthest_disk(doomed)
-    [segment] = disk.data.glob("member/wal/*.wal")
-    log, grant = segment.read_bytes(), encode(records.Transfer("the-last", 7))
-    end = next(start for start, _ in wal._frames(log) if start > log.index(grant))
-    segment.write_bytes(log[: end - struct.calcsize("Q")].ljust(len(log), b"\0"))
-    # As if the database had not yet been written at all.
-    for each in (disk.database, *disk.data.glob("*-db")):
-        each.unlink()
-
-    assert await salvage(disk.root, found := {}, disk.root.with_name("scratch"))
-    assert read_audit(0, found) == read_audit(0, expected)
+        return await copy_of(store)
 
 
-async def test_a_sound_disk_is_read_though_more_tokens_were_spent_than_drawn(doomed, tmp_path):
+async def test_all_is_read_though_a_power_cut_took_the_books_and_the_last_blocks(doomed):
+    """Blocks are not synced, but a seat syncs the one that it votes for."""
+    expected, found = await used(doomed), []
+    for disk in furthest_disks(doomed):
+        shutil.rmtree(disk / "books")
+        with journal_of(disk) as journal:
+            journal.execute("delete from entries where height = (select max(height) from entries)")
+        found.append(salvaged(doomed, disk))
+    assert expected in found
+
+
+async def test_all_is_read_from_the_books_alone(doomed):
+    expected, found = await used(doomed), []
+    for disk in furthest_disks(doomed):
+        shutil.rmtree(disk / "checkpoints")
+        (disk / "journal/journal.db").write_bytes(b"rot" * 4096)
+        found.append(salvaged(doomed, disk))
+    assert expected in found
+
+
+async def test_no_flipped_bit_reaches_a_salvage(doomed):
+    """In any name or value of the books, which the checkpoint and the blocks then stand in for."""
+    expected, disk, draws = await used(doomed), furthest_disks(doomed)[0], random.Random(1)
+    (file,) = disk.glob("books/*.db")
+    sqlite3.connect(file).execute("pragma wal_checkpoint(truncate)").connection.close()
+    sound, flips = file.read_bytes(), 0
+    for text in (it for key, value in expected.items() for it in (key.encode(), value)):
+        if len(text) > 4 and text in sound:
+            damaged = bytearray(sound)
+            at, bit = draws.randrange(len(text)), 1 << draws.randrange(8)
+            for start in (it for it in range(len(sound)) if sound.startswith(text, it)):
+                damaged[start + at] ^= bit
+            file.write_bytes(damaged)
+            assert salvaged(doomed, disk) == expected
+            flips += 1
+    assert flips > 15
+    shutil.rmtree(disk / "checkpoints")
+    file.write_bytes(sound.replace(b"member's", b"member'r"))
+    with pytest.raises(BadInput, match="checksum"):
+        salvaged(doomed, disk)
+
+
+async def test_a_sound_disk_is_read_though_more_tokens_were_spent_than_drawn(doomed):
     """As after a grant that a restore lost, or when an issuer has minted."""
     async with Store(doomed.settings) as store:
         await Accounts(store).grant("alder", 1, b"")
@@ -68,13 +114,12 @@ async def test_a_sound_disk_is_read_though_more_tokens_were_spent_than_drawn(doo
         await fold_retired_epoch(store)
         expected = read_audit(0, await copy_of(store))
     assert expected.minted == 1
-    assert await salvage(furthest_disk(doomed).root, found := {}, tmp_path / "scratch")
-    assert read_audit(0, found) == expected
+    assert read_audit(0, salvaged(doomed, furthest_disks(doomed)[0])) == expected
 
 
-async def test_accounts_that_do_not_add_up_are_refused(doomed, tmp_path):
+async def test_accounts_that_do_not_add_up_are_refused(doomed):
     async with Store(doomed.settings) as store:
         await Accounts(store).grant("alder", 5, b"")
         await store.put(records.GROUPS + "alder", encode(records.Group(5 + 2**20)))
     with pytest.raises(BadInput, match="do not add up"):
-        await salvage(furthest_disk(doomed).root, {}, tmp_path / "scratch")
+        salvaged(doomed, furthest_disks(doomed)[0])

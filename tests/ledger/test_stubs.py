@@ -7,16 +7,14 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import records, rights, shapes, stubs
+from blindpair.ledger import records, rights, stubs
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
-from blindpair.ledger.shapes import TokenKeys, vet
-from blindpair.ledger.store import Change
+from blindpair.ledger.store import Change, part_of
+from blindpair.ledger.vetting import keys_in
 from blindpair.protocol.tickets import TICKETS, NotNow, Stub, Ticket, enter, follows
 from blindpair_lab.bench.books import MEMBERS
-from tests.support.charges import issued, publication
-from tests.support.etcd_calls import transaction as _transaction
+from tests.support.charges import is_vetted, issued, publication
 
 BOOK = issued()
 STUB = BOOK.record(charged_at_s=100).stub
@@ -51,14 +49,11 @@ def test_tokens_that_share_a_sheet_keep_their_own_stubs():
 
 
 async def passes_the_gate(record, versions):
-    keys = TokenKeys(None, None)
-    keys.add(publication(0))
     sheet = {SHEET: bytes(8) + stubs.added(None, BOOK.id, STUB)} if versions.get(SHEET) else {}
     change = Change({RECORD: 0, records.FLOOR: 0, **versions}, {RECORD: encode(record)}, sheet)
-    batch = through_log([_transaction(change, bytes(8))])
-    parts = shapes.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
-    await vet(batch, parts, keys, 5000)
-    return bool(shapes.read_batch(batch)[0].writes)
+    part = part_of(change, bytes(8))
+    rights.check_batch(rights.Caller(Holder("gateway", "alder"), ""), [part], 5000)
+    return is_vetted(part, keys_in(publication(0)), 5000)
 
 
 @pytest.mark.parametrize(

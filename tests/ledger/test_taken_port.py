@@ -1,7 +1,7 @@
 import contextlib
 import socket
 
-from blindpair.ledger.node import Settings
+from blindpair.ledger.seat.node import Settings
 from blindpair.net.links import split_address
 from blindpair.ops.sites import read_settings
 from tests.support.apart import GROUPS, Apart
@@ -14,7 +14,7 @@ def test_a_replica_whose_port_is_taken_says_so(tmp_path):
             apart.apply(group, roles)
         apart.found()
         apart.accept("alder")
-        address = read_settings(tmp_path / "alder/ledger/settings.toml", Settings).listen.client
+        address = read_settings(tmp_path / "alder/ledger/settings.toml", Settings).listen
         with socket.create_server(split_address(address)):
             apart.start("alder/ledger")
             assert apart.running["alder/ledger"].wait(PATIENCE_S)

@@ -1,27 +1,24 @@
-"""What the gate lets a gateway with changed code write in a token's record. No replica runs."""
+"""What the books let a gateway with changed code write in a token's record. No replica runs."""
 
-from collections.abc import Iterator, Sequence
 from typing import Any
 
 import pytest
-from aetcd import rpc
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import layout, records, rights, shapes
-from blindpair.ledger.connection import through_log
+from blindpair.ledger import layout, records, rights
+from blindpair.ledger.books import members
+from blindpair.ledger.calls import Batch, Part
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.shapes import TokenKeys, vet
-from blindpair.ledger.store import Change
+from blindpair.ledger.store import Change, part_of
 from blindpair.ledger.stubs import sheet_key
 from blindpair.protocol.tickets import CLOCK_SLACK_S, Record
 from blindpair_lab.bench.books import MEMBERS, Book
-from tests.support.charges import issued, signed_roster
-from tests.support.etcd_calls import transaction as _transaction
-from tests.support.ledger import LocalLedger
+from tests.support.books import BareLedger
+from tests.support.charges import is_vetted, issued, signed_roster
 
 NOW_S = 10
 ID = bytes(8)  # what a stored value begins with
@@ -32,41 +29,25 @@ CHARGED, RETRIED = BOOK.record(CHARGE), BOOK.record(CHARGE, RETRY)
 
 
 class Gate:
-    def __init__(self, ledger: LocalLedger) -> None:
-        self.ledger, self.rosters_read = ledger, 0
-        self._handovers: dict[bytes, Any] = {}
-        self._keys = TokenKeys(self._look, lambda: ledger.config)
-        self.leave("first", signed_roster(ledger, 0, 1))
+    def __init__(self, ledger: BareLedger) -> None:
+        self.ledger = ledger
+        self.leave(signed_roster(ledger, 0, 1))
 
-    def leave(self, name: str, roster: bytes) -> None:
-        key = (layout.HANDOVERS + name).encode()
-        revision = 1 + max((each.mod_revision for each in self._handovers.values()), default=0)
-        page = rpc.RangeResponse()
-        self._handovers[key] = page.kvs.add(key=key, value=ID + roster, mod_revision=revision)
+    def leave(self, roster: bytes, machine: str = "") -> None:
+        registry = self.ledger.member("registry", machine)
+        registry.ask(Batch([Part(writes={layout.HANDOVERS + registry.name: ID + roster})]))
 
-    async def passes(self, *transactions: Any, now_s: int = NOW_S) -> list[bool]:
-        """Whether each would still write, as etcd is sent it."""
-        batch = through_log(transactions)
-        parts = shapes.check_batch(rights.Caller(Holder("gateway", "alder"), ""), batch)
-        await vet(batch, parts, self._keys, now_s)
-        return [bool(part.writes) for part in shapes.read_batch(batch)]
-
-    async def _look(self, request: Any) -> Sequence[Any]:
-        if request.keys_only:
-            return list(self._handovers.values())
-        self.rosters_read += 1
-        return [self._handovers[request.key]]
-
-
-@pytest.fixture(scope="module")
-def stopped(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalLedger]:
-    with LocalLedger(tmp_path_factory.mktemp("ledger")) as ledger:
-        yield ledger
+    async def passes(self, *parts: Part, now_s: int = NOW_S) -> list[bool]:
+        """Whether each would write, if the ledger held what it compares."""
+        rights.check_batch(rights.Caller(Holder("gateway", "alder"), ""), parts, now_s)
+        with self.ledger.books._reading() as draft:
+            keys = members.token_keys(draft)
+        return [is_vetted(part, keys, now_s) for part in parts]
 
 
 @pytest.fixture
-def gate(stopped: LocalLedger) -> Gate:
-    return Gate(stopped)
+def gate(tmp_path) -> Gate:
+    return Gate(BareLedger(tmp_path))
 
 
 def write(token: TokenId, old: object, new: object, floor: int | None = None) -> Any:
@@ -74,7 +55,7 @@ def write(token: TokenId, old: object, new: object, floor: int | None = None) ->
     versions = {name: int(each is not None) for name, each in seen.items()}
     values = {name: ID + encode(each) for name, each in seen.items() if each is not None}
     value = new if isinstance(new, bytes) else encode(new)
-    return _transaction(Change(versions, {key: value}, values), ID)
+    return part_of(Change(versions, {key: value}, values), ID)
 
 
 def charge(book: Book, floor: int | None = None) -> Any:
@@ -140,27 +121,19 @@ async def test_a_good_record_cannot_carry_a_bad_one(gate: Gate) -> None:
     writes = {records.token_key(it.id): encode(it.record()) for it in (BOOK, Book.made_up())}
     sheets = (sheet_key(TokenId.from_key(key)) for key in writes)
     both = Change(dict.fromkeys([*writes, *sheets, records.FLOOR], 0), writes)
-    assert await gate.passes(_transaction(both, ID)) == [False]
+    assert await gate.passes(part_of(both, ID)) == [False]
 
 
 @pytest.mark.parametrize("sign", [1, -1])
-async def test_a_misdated_charge_sends_its_gateway_to_another_replica(
-    gate: Gate, sign: int
-) -> None:
+async def test_a_misdated_charge_refuses_its_whole_batch(gate: Gate, sign: int) -> None:
     misdated = BOOK.record(charged_at_s=1000 + sign * (CLOCK_SLACK_S + 1))
     with pytest.raises(PeerFault, match="clock"):
         await gate.passes(write(BOOK.id, None, misdated), now_s=1000)
 
 
 async def test_keys_are_learnt_only_from_rosters_that_the_registries_signed(gate: Gate) -> None:
-    gate.leave("garbled", b"junk")
-    gate.leave("forged", signed_roster(gate.ledger, 1, 2, signer="gateway"))
+    gate.leave(b"junk", "garbled")
+    gate.leave(signed_roster(gate.ledger, 1, 2, signer="gateway"), "forged")
     assert await gate.passes(charge(issued(2)), charge(BOOK)) == [False, True]
-    gate.leave("first", signed_roster(gate.ledger, 1, 2))
+    gate.leave(signed_roster(gate.ledger, 1, 2))
     assert await gate.passes(charge(issued(2))) == [True]
-
-
-async def test_made_up_keys_do_not_have_the_rosters_read_again(gate: Gate) -> None:
-    for _ in range(10):
-        assert await gate.passes(charge(Book.made_up()), charge(Book.made_up())) == [False] * 2
-    assert gate.rosters_read == 1

@@ -12,7 +12,7 @@ import signal
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -61,7 +61,8 @@ def founding_commands(lenders: Sequence[str] = LENDERS) -> list[list[str]]:
     text = GUIDE.read_text().partition("## 5.")[0]
     shown = [line.split()[1:] for line in text.splitlines() if line.startswith("    blindpair ")]
     shown = [words for words in shown if words[1] != "apply" or words[2] in (*GROUPS, *lenders)]
-    groups_that = {"accept": (*GROUPS, *lenders), "--dir": GROUPS}  # the second is `run --dir`
+    groups_that: dict[str, Iterable[str]]
+    groups_that = {"accept": dict.fromkeys((*GROUPS, *lenders)), "--dir": GROUPS}  # `run --dir`
     return [
         [group if word == "alder" else word for word in words]
         for words in shown
@@ -164,7 +165,7 @@ def _publication(apart: Apart) -> Publication:
 def test_each_group_gives_three_commands_and_makes_one_exchange(apart: Apart) -> None:
     commands = founding_commands()
     by_folder = Counter(words[words.index("--dir") + 1] for words in commands)
-    usual = {"office": 1} | dict.fromkeys(GROUPS, 3) | dict.fromkeys(LENDERS, 2)
+    usual = {"office": 1} | dict.fromkeys(LENDERS, 2) | dict.fromkeys(GROUPS, 3)
     assert by_folder == usual | {"dunes": 4}  # which also writes the questions for its cover
     carried = {word for words in commands for word in words if "/" in word}
     assert carried == {"*/*.application", "office/federation.bundle"}
@@ -230,10 +231,10 @@ def test_a_wallet_outlives_one_rotation(apart: Apart) -> None:
 def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -> None:
     wait_until(lambda: not apart.status().problems)
     apart.stop("cedar")
-    shutil.rmtree(apart.root / "cedar" / "ledger" / "replica")
-    wait_until(lambda: apart.status().figures["ledger_replicas"] == 4)
+    shutil.rmtree(apart.root / "cedar" / "ledger" / "disk")
+    wait_until(lambda: apart.status().figures["ledger_replicas"] == 6)
     apart.status("office", "--page", page := apart.root / "status.html")
-    assert "Only 4 of the ledger" in page.read_text()
+    assert "Only 6 of the ledger" in page.read_text()
     assert "No registry answers at: cedar." in page.read_text()
     assert apart.status("cedar").problems.keys() == {"ledger", "registry", "judge"}
     apart.supervise("cedar")
@@ -242,10 +243,10 @@ def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -
 
 def test_a_replica_without_its_certificate_stops_no_other_role(apart: Apart) -> None:
     """As when an amendment gives a group a seat, and the group has forgotten `group accept`."""
-    judge = apart.pid("hazel/judge")
+    judge, seat = apart.pid("hazel/judge"), apart.pid("hazel/ledger")
     (apart.root / "hazel/ledger/ledger-certificate.pem").unlink()
     assert "group accept" in apart.status("hazel").problems["certificate"]
-    wait_until(lambda: "the ledger stopped" in apart.said("hazel"))
+    wait_until(lambda: apart.pid("hazel/ledger") != seat)  # It votes without one.
     time.sleep(4)  # The supervisor looks at its replica every three seconds.
     assert (apart.running["hazel"].poll(), apart.pid("hazel/judge")) == (None, judge)
     apart.accept("hazel")
@@ -329,15 +330,15 @@ def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apar
         apart.office("restore", copy)
 
     _replace_ledger(apart)
-    wait_until(lambda: _is_reachable(apart, "office"))
     assert not _is_reachable(apart, "alder/gateway")  # although its group has the latest bundle
     apart.office("restore", copy)
+    for group in GROUPS:
+        apart.accept(group)
+    wait_until(lambda: _is_reachable(apart, "office"))
     after = _audit(apart)
     assert (after.charged, after.payouts) == (before.charged, before.payouts)
     assert (after.violations(), _credit(after)) == ([], _credit(before))
 
-    for group in GROUPS:
-        apart.accept(group)
     wait_until(lambda: not apart.status().problems)
     assert _ask(apart, member).epoch == spent.epoch
     assert _publication(apart).token_keys == keys
@@ -384,8 +385,7 @@ def _replace_ledger(apart: Apart) -> None:
 
 
 def _store(apart: Apart, folder: str) -> Store:
-    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
-    return Store(StoreSettings(replicas, str(Path(apart.root, folder))))
+    return Store(StoreSettings(str(Path(apart.root, folder))))
 
 
 def _is_reachable(apart: Apart, folder: str) -> bool:
@@ -404,10 +404,8 @@ def test_the_status_weighs_the_real_ledger(apart: Apart, monkeypatch: pytest.Mon
 
 
 def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: Apart) -> None:
-    exported = set()
-    for group, role in [("alder", r) for r in ("supervisor", "registry", "gateway")] + [
-        ("dunes", "cover")
-    ]:
+    exported, roles = set(), ("supervisor", "registry", "gateway", "ledger")
+    for group, role in [("alder", r) for r in roles] + [("dunes", "cover")]:
         address = GroupFolder(apart.root / group).metrics_listen(role)
         with urllib.request.urlopen(f"http://{address}/metrics") as reply:
             exported |= set(re.findall(r"# TYPE (\w+)", reply.read().decode()))
@@ -416,8 +414,7 @@ def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: 
 
 
 async def _may_use_ledger(apart: Apart, node: str) -> bool:
-    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
-    async with Store(StoreSettings(replicas, str(apart.root / node))) as store:
+    async with Store(StoreSettings(str(apart.root / node))) as store:
         with contextlib.suppress(Unavailable):
             return bool(await store.revision())
     return False
@@ -434,11 +431,11 @@ def test_a_new_group_takes_over_a_registry_and_a_replica(apart: Apart) -> None:
     assert "+ replicas: 'maple'" in shown
     command("amendment", "publish", amendment, "--dir", apart.root / "maple")
     apart.supervise("maple")
-    wait_until(lambda: "Serving" in apart.said("maple"))  # Only a replica that commits says so.
+    wait_until(lambda: "it serves" in apart.said("maple"))  # Only a seated replica says so.
     wait_until(lambda: apart.said("cedar").rpartition("RoleStarted")[2].count("RoleExited") >= 3)
     roster = asyncio.run(Office(apart.root / "office").roster())
     seats = [each.operator for each in roster.config.replicas]
-    assert seats == ["alder", "birch", "maple", "gorse", "hazel"]
+    assert seats == ["alder", "birch", "maple", "gorse", "hazel", "reeds", "sedge"]
     assert roster.listing.publication.token_key_floor >= keys > 0
     for role in ("ledger", "registry"):
         assert asyncio.run(_may_use_ledger(apart, f"maple/{role}"))

@@ -17,6 +17,11 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.signing import Signer
+from blindpair.ledger.books import Terms, first_checkpoint
+from blindpair.ledger.calls import Seats
+from blindpair.ledger.credentials import Authority
+from blindpair.ledger.seat.founding import succession_from
+from blindpair.ledger.succession import Succession
 from blindpair.net.folder import Folder
 from blindpair.ops import founding, sign_in, volunteering
 from blindpair.ops.group import GroupFolder
@@ -176,7 +181,7 @@ def test_a_later_group_makes_the_same_exchange_and_disturbs_nobody(tmp_path: Pat
     assert elms.duties() == ["gateway"]
 
 
-def test_a_replica_that_joins_starts_empty_and_the_others_learn_its_address(tmp_path: Path) -> None:
+def test_a_replica_that_joins_starts_empty_and_knows_the_founders(tmp_path: Path) -> None:
     apart = applied(tmp_path)
     apart.found()
     apart.apply("elms", "ledger")
@@ -184,26 +189,43 @@ def test_a_replica_that_joins_starts_empty_and_the_others_learn_its_address(tmp_
     alder, cedar, elms = folders = [GroupFolder(tmp_path / n) for n in ("alder", "cedar", "elms")]
     genesis = Office(tmp_path / "office").config
     joining = founding.config_of("", [alder.application, elms.application], genesis.rules)
-    replicas = (*genesis.replicas[:2], joining.replicas[1])
+    replicas = (*genesis.replicas[:2], joining.replicas[1], *genesis.replicas[3:])
     amended = replace(genesis, groups=(*genesis.groups, joining.groups[1]), replicas=replicas)
     for group in folders:
         apart.accept(group.path.name)
         (group.path / "config").write_bytes(encode(amended))
-        group.follow_replicas()
     elms.prepare("ledger")
     assert ("ledger" in cedar.duties(), elms.duties()) == (False, ["ledger"])
-    assert not (elms.path / "ledger" / "replica").exists()
-    assert "index = 2" in (elms.path / "ledger" / "settings.toml").read_text()
-    for role in ("ledger", "registry", "gateway"):
-        assert replicas[2].client in (alder.path / role / "settings.toml").read_text()
+    assert not (elms.path / "ledger" / "disk").exists()
+    assert Succession.read(elms.path / "ledger").seats == Seats.of(genesis)
+
+
+def test_a_founder_refuses_a_ledger_that_the_office_has_filled_or_seated(tmp_path: Path) -> None:
+    apart = applied(tmp_path)
+    apart.found()
+    office = Office(tmp_path / "office")
+    genesis, terms = office.config, Terms(Authority(office.path).pem)
+    first, *others = genesis.replicas
+    usurped = replace(genesis, replicas=(replace(first, key=bytes(32)), *others))
+    for group, arguments in (
+        ("alder", (genesis, terms, [("accounts/group/thief", 1, bytes(9))])),
+        ("alder", (genesis, replace(terms, is_for_tests=True), [])),
+        ("dunes", (usurped, terms, [])),
+    ):
+        first_checkpoint(tmp_path / "first", *arguments, revision=1)
+        succession_from(tmp_path / "first").save(office.path)
+        office.issue(office.bundle())
+        with pytest.raises(BadInput, match="not the one that the federation's seats"):
+            apart.accept(group)
+        assert not list((tmp_path / group).glob("*/ledger-seats"))
 
 
 def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) -> None:
     ledger = founded.root / "cedar" / "ledger"
-    shutil.rmtree(ledger / "replica")
+    shutil.rmtree(ledger / "disk")
     (ledger / "settings.toml").write_text("edited")
     founded.accept("cedar")
-    assert not (ledger / "replica").exists()  # and so it does not claim to be a founding one
+    assert not (ledger / "disk").exists()  # and so it does not claim to be a founding one
     assert (ledger / "settings.toml").read_text() == "edited"
 
 
@@ -254,7 +276,7 @@ def test_every_group_makes_the_same_launcher(founded: Apart) -> None:
 
 def test_a_federation_that_could_never_seat_four_groups_is_not_founded(tmp_path: Path) -> None:
     apart = applied(tmp_path)
-    for group in LENDERS[1:]:
+    for group in set(LENDERS[1:]).difference(GROUPS):
         apart.group(group, "apply", group)
     with pytest.raises(BadInput, match="at least 4 groups must be able to invite volunteers"):
         apart.office("found", "test", *tmp_path.glob("*/*.application"), "--pilot")

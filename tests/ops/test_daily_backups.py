@@ -10,7 +10,9 @@ from blindpair.ledger import records
 from blindpair.ops import daily_backups
 from blindpair.ops.backups import writing
 from blindpair.ops.status import Status, assess_backups
+from tests.support.federation import Federation
 
+CONFIG = Federation().config
 MONDAY, DAY_S = date(2027, 1, 4), 86400
 TOKEN = records.token_key(records.TokenId(0, bytes(32)))
 
@@ -33,7 +35,7 @@ def days_in(folder):
 
 def run(folder, days, values):
     for day in days:
-        daily_backups.thin_out(daily_backups.check(save(folder, day, values)))
+        daily_backups.thin_out(daily_backups.check(save(folder, day, values), CONFIG))
 
 
 def test_the_last_week_is_kept_and_one_of_each_week_before(tmp_path):
@@ -66,7 +68,7 @@ def test_another_ledgers_copy_and_other_files_are_never_deleted(tmp_path):
 def test_a_copy_of_unsound_accounts_is_kept_but_fails_its_check(tmp_path, change, flaw):
     file = save(tmp_path, 0, accounts("a") | change)
     with pytest.raises(Unavailable, match=flaw):
-        daily_backups.check(file)
+        daily_backups.check(file, CONFIG)
     assert file.exists()
 
 
@@ -74,7 +76,7 @@ def test_a_copy_that_the_disk_has_damaged_fails_its_check(tmp_path):
     file = save(tmp_path, 0, accounts("a"))
     file.write_bytes(file.read_bytes().replace(b"alder", b"elder"))
     with pytest.raises(BadInput, match="damaged"):
-        daily_backups.check(file)
+        daily_backups.check(file, CONFIG)
 
 
 @pytest.mark.parametrize(

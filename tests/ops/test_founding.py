@@ -25,6 +25,7 @@ MODEL = catalogue.load("tiny")
 RULES = with_model(Rules("", bytes(32)), MODEL)
 ROLES = [
     *["ledger", "judge", "judge"] * 3,
+    *["ledger"] * 4,
     "registry",
     "gateway",
     "issuer",

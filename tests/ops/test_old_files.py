@@ -7,6 +7,7 @@ import os
 import re
 import shlex
 import shutil
+import stat
 import tomllib
 from pathlib import Path
 
@@ -15,7 +16,6 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
-from blindpair.ledger.replica.disk import Disk
 from blindpair.net.folder import Folder
 from blindpair.net.keeper import Keeper
 from blindpair.net.member import read_config
@@ -78,30 +78,23 @@ def test_a_copy_from_before_a_new_role_is_told_how_to_get_it_back(apart: Apart) 
     assert (larch / "ledger/ledger-certificate.pem").exists()
 
 
-def test_a_replica_that_is_emptied_during_a_restore_still_founds(apart: Apart) -> None:
-    Office(apart.root / "office").close_ledger()
-    apart.accept("alder")
-    shutil.rmtree(apart.root / "alder/ledger/replica")
-    GroupFolder(apart.root / "alder").prepare("ledger")
-    assert Disk(apart.root / "alder/ledger").state().is_new
-
-
 def test_a_founding_that_a_full_disk_cut_short_can_be_run_again(tmp_path, monkeypatch) -> None:
     apart, sync, room = Apart(tmp_path), os.fsync, [0]
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
-    for group in LENDERS:
+    for group in set(LENDERS).difference(GROUPS):
         apart.group(group, "apply", group)
     words = ("found", "test", *sorted(tmp_path.glob("*/*.application")), "--pilot")
 
     def fsync(descriptor: int) -> None:
-        room[0] -= 1
-        if room[0] == -1:
+        is_file = stat.S_ISREG(os.fstat(descriptor).st_mode)  # A folder's sync needs no room.
+        room[0] -= is_file
+        if is_file and room[0] == -1:
             raise OSError(errno.ENOSPC, "No space left on device")
         sync(descriptor)
 
     monkeypatch.setattr(os, "fsync", fsync)
-    for syncs in itertools.count(0, 2):
+    for syncs in itertools.count():
         room[0] = syncs
         with contextlib.suppress(OSError):
             apart.office(*words)

@@ -3,9 +3,11 @@
 import contextlib
 import errno
 import os
-import re
 import socket
 
+from msgspec.structs import replace
+
+from blindpair.ledger.succession import Succession
 from blindpair.net.links import split_address
 from blindpair.ops import roles
 from blindpair.ops.office import Office
@@ -31,8 +33,11 @@ def test_a_gateway_and_an_issuer_that_run_without_the_ledger_are_named(tmp_path)
             for node in nodes:
                 apart.running[node].kill()
                 apart.running[node].wait()
-                settings = tmp_path / node / "settings.toml"
-                settings.write_text(re.sub(r":7400\b", ":7398", settings.read_text()))
+                first = Succession.read(tmp_path / node).first
+                seats = first.head.seats.members
+                wrong = tuple((at.replace(":7400", ":7398"), key) for at, key in seats)
+                head = replace(first.head, seats=replace(first.head.seats, members=wrong))
+                Succession(replace(first, head=head)).save(tmp_path / node)
                 (tmp_path / node / "status.json").unlink()
             apart.start(*nodes)
 

@@ -78,11 +78,7 @@ def with_strangers(config: Config) -> Config:
 
 
 def seats_for(*names: str) -> Edit:
-    added = (
-        Replica(name, f"{name}.test:1", f"{name}.test:2", (f"{name}.test:3", f"{name}.test:4"))
-        for name in names
-    )
-    seats = tuple(added)
+    seats = tuple(Replica(name, f"{name}.test:1", key=name.encode().ljust(32)) for name in names)
     return lambda config: replace(config, replicas=(*config.replicas, *seats))
 
 
@@ -103,6 +99,7 @@ ALWAYS_UNSOUND: dict[str, tuple[Edit, str]] = {
     "registries of no group": (with_strangers, "not a group"),
     "too few judges": (group("larch", roles=()), "role judge"),
     "two replicas": (lambda c: replace(c, replicas=c.replicas[:2]), "ledger"),
+    "a seat without a key": (entry("replicas", "cedar", key=b""), "has no key"),
     "two replicas of one group": (entry("replicas", "cedar", operator="birch"), "two of the"),
     "a relay in the clear": (group("dunes", relay_url="http://dunes.test"), "https"),
     "a mirror with no URL": (group("holly", mirror_url=""), "https"),
@@ -227,7 +224,6 @@ def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
     ("edit", "complaint"),
     [
         (changed(page=b"old"), "must change too"),
-        (seats_for("olive"), "later amendment"),
         (rules(reach_tokens=1024), "misdescribe"),
         (rules(is_pilot=False), "pilot"),
         (changed(retires_launchers=False), "launchers are retired"),

@@ -19,7 +19,7 @@ from tests.ops.test_apart import GUIDE, _ask, _follow_the_guide
 from tests.support.apart import GROUPS, LENDERS, PHRASES, Apart, command
 from tests.support.waiting import wait_until
 
-GUIDES_LENDERS = re.findall(r"(?m)group apply (\w+) --dir \w+$", GUIDE.read_text())
+GUIDES_LENDERS = re.findall(r"(?m)group apply (\w+) --dir \w+(?: .* ledger)?$", GUIDE.read_text())
 
 
 def applied(root: Path, lenders: int, **changes: str) -> Apart:
@@ -57,8 +57,8 @@ def test_nine_lending_groups_make_only_a_pilot(tmp_path: Path) -> None:
     assert "PILOT" in apart.accept("alder")
 
 
-def test_four_replicas_are_too_few_even_for_a_pilot(tmp_path: Path) -> None:
-    with pytest.raises(BadInput, match="at least 5 groups must run a ledger"):
+def test_six_replicas_are_too_few_even_for_a_pilot(tmp_path: Path) -> None:
+    with pytest.raises(BadInput, match="at least 7 groups must run a ledger"):
         applied(tmp_path, 4, hazel="judge").found()
 
 
@@ -155,7 +155,7 @@ def test_the_guides_federation_serves_only_once_ten_groups_really_lend(tmp_path:
         wait_until(lambda: apart.status().figures.get("lending_groups") == 9)
         assert "10 groups" in apart.status().problems["volunteers"]
         join(GUIDES_LENDERS[9])
-        wait_until(lambda: apart.status().figures["ledger_replicas"] == 5)
+        wait_until(lambda: apart.status().figures["ledger_replicas"] == 7)
         apart.office("grant", "alder", 100)
         wait_until(lambda: not apart.status().problems)
         assert 0 < (apart.status().figures["percent_read_by_two_groups"] or 0) < 40

@@ -11,7 +11,6 @@ import pytest
 from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
-from blindpair.ledger.replica.disk import Disk
 from blindpair.net.folder import Folder
 from blindpair.ops import roles, volunteering
 from blindpair.ops.commands.main import app
@@ -54,14 +53,6 @@ def held_by_a_frozen_process(folder):
         assert it.stdout
         assert it.stdout.readline()
         yield
-
-
-def test_a_second_write_off_adds_to_the_first(apart):
-    apart.accept("alder")
-    folder = apart.root / "alder/ledger"
-    for seat in "34":
-        subprocess.run([*COMMAND, "write-off", folder / "settings.toml", seat], check=True)
-    assert Disk(folder).written_off == {3, 4}, "the first was taken back"
 
 
 def test_a_new_name_neither_takes_over_a_machines_keys_nor_deletes_them(apart, ana):

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Totals
 from blindpair.gateway.metrics import LastHour
+from blindpair.ledger.wire import Standing, State
 from blindpair.ops.odds import Coalition, draw_roster
 from blindpair.ops.status import Status, assess_answers, assess_cover, assess_ledger, assess_roster
 from blindpair_lab.bench.odds import FULL, PILOT
@@ -65,25 +66,36 @@ def test_a_boastful_pair_does_not_swell_the_capacity() -> None:
     assert status.figures["seats"] == 70
 
 
+def standings(*sizes: int) -> dict[str, Standing | None]:
+    """A seat of size 0 is away."""
+    found = (Standing(State.SERVING, 0, 1, 0, (), None, it) if it else None for it in sizes)
+    return {f"keeper-{at}": each for at, each in enumerate(found)}
+
+
+def test_two_seats_cannot_make_the_ledger_seem_large() -> None:
+    assess_ledger(status := Status("test"), standings(10**10, 10**10, *[10**6] * 5))
+    assert (status.problems, status.figures["ledger_mb"]) == ({}, 1)
+
+
 @pytest.mark.parametrize(("ledger_mb", "warns"), [(700, False), (1200, True)])
 def test_a_ledger_that_has_grown_large_calls_for_a_rotation(ledger_mb: int, warns: bool) -> None:
-    assess_ledger(status := Status("test"), [ledger_mb * 10**6] * 5)
+    assess_ledger(status := Status("test"), standings(*[ledger_mb * 10**6] * 7))
     assert ("ledger_size" in status.problems) == warns
 
 
 @pytest.mark.parametrize(
     ("up", "seats", "words"),
     [
-        (5, 5, {}),
-        (4, 5, {"ledger": "4 of the ledger's 5 replicas answer."}),
-        (3, 5, {"ledger": "One more restart would stop it."}),
-        (2, 5, {"ledger": "new questions are refused."}),
-        (3, 3, {"ledger_seats": "Add 2 more, with one amendment for each."}),
-        (2, 4, {"ledger": "refused.", "ledger_seats": "Add 1 more, with one amendment for each."}),
+        (7, 7, {}),
+        (6, 7, {"ledger": "6 of the ledger's 7 replicas serve."}),
+        (5, 7, {"ledger": "One more restart would stop it."}),
+        (4, 7, {"ledger": "new questions are refused."}),
+        (6, 8, {"ledger": "One more restart would stop it."}),
+        (6, 9, {"ledger": "new questions are refused."}),
     ],
 )
 def test_the_ledger_is_judged_by_its_own_seats(up: int, seats: int, words: dict[str, str]) -> None:
-    assess_ledger(status := Status("test"), [10**6] * up + [0] * (seats - up))
+    assess_ledger(status := Status("test"), standings(*[10**6] * up, *[0] * (seats - up)))
     assert status.problems.keys() == words.keys()
     assert all(status.problems[name].endswith(words[name]) for name in words)
 

@@ -94,9 +94,8 @@ def test_the_relays_group_cannot_read_a_token_and_its_committee(apart: Apart) ->
     token = _ask(apart)
 
     async def read() -> list[object]:
-        replicas = tuple(each.client for each in GroupFolder(apart.root / "dunes").config.replicas)
         with contextlib.suppress(BlindpairError, OSError):
-            async with Store(StoreSettings(replicas, str(second / "ledger"))) as store:
+            async with Store(StoreSettings(str(second / "ledger"))) as store:
                 return [(await take_audit(store)).tokens[token].entries[0].ticket.members]
         return []
 

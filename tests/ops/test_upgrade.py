@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from importlib.metadata import version
 from pathlib import Path
@@ -17,23 +17,25 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from blindpair.base.errors import BadInput, NotUpgraded, Refused, Unavailable
+from blindpair.base.errors import BadInput, NotUpgraded, Refused
 from blindpair.client.client import Client
 from blindpair.client.mirror import follow
 from blindpair.client.purse import Purse
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.survey import serves
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.member import State, background, read_status
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from blindpair.ops.sign_in import read_card
+from blindpair.ops.status import own_standing
 from blindpair.protocol.roster import Publication
 from tests.support.apart import LENDERS, Apart, command
 from tests.support.drivers import chromium
 from tests.support.earlier_release import EarlierRelease
+from tests.support.kills import despite_kills
 from tests.support.network import COMMAND, blindpair
 from tests.support.waiting import PATIENCE_S, eventually, wait_until
 
@@ -42,6 +44,7 @@ pytestmark = pytest.mark.story
 GUIDE = (Path(__file__).parents[2] / "docs/guides/upgrading.md").read_text()
 INSTALL = f"install blindpair {version('blindpair')}"
 SERVERS = ("alder", "birch", "cedar", "dunes", "gorse", "hazel", "larch", "holly")
+KEEPERS = ("alder", "birch", "cedar", "gorse", "hazel", "larch", "reeds")  # At first, three.
 PEOPLE = ("ana", "ben", "cy", "di")
 RULES = ("--rule=epoch_s=5", "--rule=cover_floor=0")  # Cover would spoil the counts of answers.
 TINY = catalogue.load("tiny-0.4")  # An upgrade leaves the model as it is.
@@ -77,13 +80,43 @@ def run_here(apart: Apart, words: list[str]) -> str:
         return command(*words, *["--yes"] * (words[1] == "sign"))
 
 
-def renew_registries(apart: Apart, groups: list[str]) -> list[str]:
-    """By the guide. Returns the proposal that then takes the place of the usual one."""
-    *steps, propose = commands_in(GUIDE, "## Retire", "## On a local")
-    for group, words in itertools.product(groups, steps):
-        run_here(apart, [word.replace("birch", group) for word in words])
-    assert propose[-len(groups) :] == [f"join={each}/{each}.application" for each in groups]
-    return propose
+BACKUP, EXPORT, APPLY, PROPOSE, SIGN, UPGRADE, ACCEPT, RUN, REJOIN, STATUS = commands_in(
+    GUIDE, "## From", "## Grow"
+)
+GROW = commands_in(GUIDE, "## Grow", "## Retire")
+(RENEW,) = commands_in(GUIDE, "## Retire", "## On a local")
+
+
+def step(
+    apart: Apart, words: list[str], groups: Sequence[str], *, killed: Sequence[str] = ()
+) -> None:
+    """The `killed` groups' command is killed at each of its writes in turn, and run again."""
+    for group in groups:
+        own = [group if word in ("alder", "birch") else word for word in words]
+        if group in killed:
+            with contextlib.chdir(apart.root):
+                assert despite_kills(*own) > 3
+        else:
+            run_here(apart, own)
+
+
+def apply_for_seat(apart: Apart, words: list[str], group: str) -> None:
+    before = GroupFolder(apart.root / group).application
+    own = {
+        words[2]: group,
+        words[words.index("--host") + 1]: before.host or apart.new_host(),
+        words[-1]: ",".join(("ledger", *before.roles)),
+    }
+    run_here(apart, [own.get(word, word) for word in words])
+
+
+def proposal(groups: Sequence[str]) -> list[str]:
+    return [*PROPOSE[:-1], *(PROPOSE[-1].replace("alder", group) for group in groups)]
+
+
+def upgrade_at_the_office(apart: Apart) -> None:
+    files = (sorted(apart.root.glob(word)) if "*" in word else [word] for word in UPGRADE)
+    step(apart, [str(each) for some in files for each in some], ["office"], killed=["office"])
 
 
 @pytest.fixture(scope="module")
@@ -198,38 +231,52 @@ def test_before_the_upgrade_the_new_release_says_what_to_do(apart: Apart, before
 
 
 def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: EarlierRelease) -> None:
-    backup, propose, sign, publish, run, rejoin, status = commands_in(GUIDE, "## From", "## Grow")
-    earlier.output(*backup, within=apart.root)
+    earlier.output(*BACKUP, within=apart.root)
+    with pytest.raises(BadInput, match="stop it first"):
+        run_here(apart, EXPORT)
     apart.stop("alder")
     apart.stop(*SERVERS[1:])
+    step(apart, EXPORT, KEEPERS[:3], killed=["cedar"])
+    with pytest.raises(BadInput, match="at least 7 groups"):
+        run_here(apart, proposal(KEEPERS[:3]))
+    for group in KEEPERS[3:]:
+        apply_for_seat(apart, APPLY, group)
     with pytest.raises(BadInput, match="2 more run `blindpair group renew-registry`"):
-        run_here(apart, propose)
-    propose = renew_registries(apart, ["birch", "cedar", "gorse"])
+        run_here(apart, proposal(KEEPERS))
+    step(apart, RENEW, ["birch", "cedar", "gorse"], killed=["cedar"])
     no_sockets = shutil.ignore_patterns("sockets")
     shutil.copytree(apart.root / "birch", before.saved / "birch", ignore=no_sockets)
 
     apart.program = COMMAND
-    apart.supervise("holly")  # too early, and it will never publish
+    apart.supervise("holly")  # too early, and it will never accept the bundle
     wait_until(lambda: "AwaitingUpgrade" in apart.said("holly"))
-    shown = run_here(apart, propose)
+    shown = run_here(apart, proposal(KEEPERS))
     assert "protocol_version: 5 -> 8" in shown
     assert "engine_version: 15 -> 16" in shown
     assert "The page is the one in your release" in shown
     assert "pilot" in shown
     with pytest.raises(BadInput, match="groups must sign"):
-        run_here(apart, publish)
-    for group in (*SERVERS, *LENDERS)[-7:]:
-        run_here(apart, for_group(sign, group))
-    for group in (*SERVERS[:-1], *LENDERS):
-        run_here(apart, for_group(publish, group))
-    for group in SERVERS[:-1]:
-        apart.spawn(group, *run[:-1], apart.root / group)
+        apart.office("upgrade", apart.root / "upgrade.amendment")
+    step(apart, SIGN, (*SERVERS, *LENDERS)[-7:])
+    files = (
+        Path("upgrade.amendment"),
+        Path("alder/alder.export"),
+        *apart.root.glob("*/*.application"),
+    )
+    with pytest.raises(BadInput, match="2 of the 3 old replicas must agree"):
+        apart.office("upgrade", *(apart.root / each for each in files))
+    upgrade_at_the_office(apart)
+    step(apart, ACCEPT, (*SERVERS[:-1], *LENDERS), killed=["cedar", "gorse"])
+    for group in (*SERVERS[:-1], "reeds"):
+        apart.spawn(group, *RUN[:-1], apart.root / group)
+    assert not [*apart.root.glob("*/ledger/former-*"), *apart.root.glob("*/.*/")]
+    assert list(apart.root.glob("cedar/ledger/replica-before-upgrade/*/member/wal/*.wal"))
 
     for person in ("ana", "ben", "cy"):
         assert apart.running.pop(person).wait(PATIENCE_S) == 1
         assert INSTALL in apart.said(person)
-        apart.spawn(person, *rejoin[:-1], apart.root / person)
-    wait_until(lambda: apart.status(status[-1]).problems.keys() == {"ledger_seats"})
+        apart.spawn(person, *REJOIN[:-1], apart.root / person)
+    wait_until(lambda: not apart.status(STATUS[-1]).problems)
 
 
 def test_the_accounts_and_token_keys_are_as_they_were(apart: Apart, before: Before) -> None:
@@ -272,7 +319,7 @@ async def test_a_saved_launcher_is_retired_for_a_new_one(apart: Apart, before: B
         await driver.until("document.body.dataset.state === 'changed'")
 
 
-async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None:
+async def test_it_grows_under_load(apart: Apart, before: Before) -> None:
     charged, gateway = (await audit(apart)).charged, apart.pid("alder/gateway")
     answers, refusals = list[bool](), list[Refused]()
     config = read_card(before.saved / "federation.card").config
@@ -295,9 +342,11 @@ async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None
                 await asyncio.sleep(1)
 
         async with background(arrive()):
-            for group, roles in (("gorse", "ledger,registry,judge"), ("hazel", "ledger,judge")):
+            for group in ("sedge", "pines"):
                 so_far = len(answers)
-                await asyncio.to_thread(add_seat, apart, group, roles)
+                apply_for_seat(apart, GROW[0], group)
+                apart.supervise(group)
+                await asyncio.to_thread(add_seat, apart, group)
                 await eventually(lambda: len(answers) > so_far + 3)  # noqa: B023
     found = await audit(apart)
     assert all(answers)
@@ -306,27 +355,17 @@ async def test_it_grows_to_five_under_load(apart: Apart, before: Before) -> None
     assert (found.charged, list(found.violations())) == (charged + len(answers), [])
 
 
-def add_seat(apart: Apart, group: str, roles: str) -> None:
-    own = {"ledger,registry,judge": roles, "gorse.example.org": host_of(apart, group)}
-    for line in commands_in(GUIDE, "## Grow", "## Retire"):
-        words = [own.get(word, word.replace("gorse", group)) for word in line]
-        signers = (group, *LENDERS, "alder", "birch") if words[1] == "sign" else ("alder",)
-        for each in signers:
+def add_seat(apart: Apart, group: str) -> None:
+    for words in ([word.replace("sedge", group) for word in line] for line in GROW[1:]):
+        signers = dict.fromkeys((group, *LENDERS, "alder", "birch", "cedar"))
+        for each in signers if words[1] == "sign" else ("alder",):
             run_here(apart, for_group(words, each))
     # The office dials and believes a seat only once it has heard of it, as by `status`.
     wait_until(lambda: apart.status() and asyncio.run(commits(apart, group)))
 
 
-def host_of(apart: Apart, group: str) -> str:
-    return GroupFolder(apart.root / group).application.host
-
-
 async def commits(apart: Apart, group: str) -> bool:
-    address = GroupFolder(apart.root / group).application.addresses("ledger")["client"]
-    with contextlib.suppress(Unavailable):
-        async with Store(StoreSettings((address,), str(apart.root / "office"))) as store:
-            return bool(await store.revision())
-    return False
+    return serves(await own_standing(GroupFolder(apart.root / group)))
 
 
 def test_a_token_from_before_is_spent_without_two_of_the_first_replicas(
@@ -351,12 +390,11 @@ def test_a_total_stop_is_survived_by_a_folder_that_knows_only_three_seats(
     wait_until(lambda: not apart.status().problems)
     tokens = asyncio.run(audit(apart)).tokens
     apart.stop("alder")
-    apart.stop(*SERVERS[1:])
+    apart.stop(*(others := [*SERVERS[1:], "reeds", "sedge", "pines"]))
     shutil.rmtree(apart.root / "birch")
     shutil.copytree(before.saved / "birch", apart.root / "birch")
     apart.accept("birch")
-    run_here(apart, ["amendment", "publish", "upgrade.amendment", "--dir", "birch"])
-    apart.supervise(*SERVERS)
+    apart.supervise("alder", *others)
     wait_until(lambda: not apart.status().problems)
     assert asyncio.run(audit(apart)).tokens == tokens
 
@@ -368,9 +406,8 @@ def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: B
     for group in keepers:
         apart.accept(group)
     apart.supervise(*keepers)
-    wait_until(lambda: asyncio.run(commits(apart, "alder")))
     apart.office("restore", apart.root / "accounts.backup")
-    for group in SERVERS:
+    for group in {*SERVERS, *keepers}:
         apart.accept(group)
     wait_until(lambda: not apart.status().problems)
     assert (apart.office("balances"), apart.office("payouts")) == (before.balances, before.payouts)

@@ -8,32 +8,37 @@ import time
 
 import pytest
 
-from blindpair.base.errors import BadInput, NotUpgraded, Unavailable
+from blindpair.base.errors import BadInput, NotUpgraded
 from blindpair.client.purse import Purse
-from blindpair.ledger import records
 from blindpair.ledger.charging import write_batch
+from blindpair.ledger.etcd import exports
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.ops.amendments import stored_chain
 from blindpair.ops.group import GroupFolder
-from blindpair.ops.office import Office
 from blindpair.protocol.amendments import roots_of
 from blindpair.protocol.launching import Proof
 from blindpair.protocol.tickets import Entry, Receipt, Ticket, Use, pay
 from blindpair_lab.bench.books import MEMBERS
 from tests.ops.test_upgrade import (
-    GUIDE,
+    ACCEPT,
+    APPLY,
+    BACKUP,
+    EXPORT,
     INSTALL,
     PEOPLE,
     QUESTION,
+    RENEW,
+    SIGN,
+    apply_for_seat,
     audit,
-    commands_in,
     commits,
-    for_group,
     join,
-    renew_registries,
+    proposal,
     run_here,
+    step,
+    upgrade_at_the_office,
 )
 from tests.support.apart import GROUPS, LENDERS, Apart, command
 from tests.support.drivers import chromium
@@ -46,8 +51,8 @@ ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
 KEEPERS = [group for group, roles in GROUPS.items() if "ledger" in roles]
 REGISTRIES = [group for group, roles in GROUPS.items() if "registry" in roles]
 CHANGED_PAGE = b"<body><script>document.body.dataset.state = 'ran'</script>"
-LATE = "hazel"  # Its replica goes on running the old release.
-BACKUP, PROPOSE, SIGN, PUBLISH, *_ = commands_in(GUIDE, "## From", "## Grow")
+LATE = "hazel"  # It stops first, and takes the last step once the others serve.
+NEW_SEATS = KEEPERS[5:]
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.5.0+fixes", "0.6.0"])
@@ -97,9 +102,9 @@ class Life:
         apart = self.apart
         apart.program = self.old.command
         for group, roles in GROUPS.items():
-            self.run(
-                "group", "apply", group, "--dir", group, "--run", roles, "--host", apart.new_host()
-            )
+            if group not in NEW_SEATS:
+                options = ("--run", roles, "--host", apart.new_host())
+                self.run("group", "apply", group, "--dir", group, *options)
         for group in LENDERS:
             self.run("group", "apply", group, "--dir", group)
         rules = (
@@ -118,7 +123,7 @@ class Life:
             self.run("group", "invite", person, "--dir", apart.inviter(person))
         for name in ("federation.card", "launcher.html"):
             shutil.copy(apart.root / "alder" / name, apart.root)
-        apart.supervise(*GROUPS)
+        apart.supervise(*(group for group in GROUPS if group not in NEW_SEATS))
         for person in PEOPLE:
             join(apart, person)
 
@@ -146,47 +151,52 @@ class Life:
 
     def upgrade(self):
         apart, punctual = self.apart, [group for group in GROUPS if group != LATE]
+        apart.stop(LATE, "cedar")
+        self.insist("office", "grant", "birch", 7, "--reference=last", "--dir=office")
+        self.accounts[0] = self.run("office", "balances", "--dir=office")
         self.run(*BACKUP)
         apart.stop("alder")
-        apart.stop(*punctual[1:])
+        apart.stop(*(group for group in GROUPS if group in apart.running))
         apart.program = COMMAND
-        self.old_keys, propose = self.registries_keys(), PROPOSE
+        self.old_keys = self.registries_keys()
         if self.old.protocol == 6:
-            propose = renew_registries(apart, REGISTRIES[1:])
+            step(apart, RENEW, REGISTRIES[1:])
         else:
             with pytest.raises(BadInput, match="only for upgrading"):
-                run_here(apart, ["group", "renew-registry", "--dir=birch"])
-        assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, propose)
-        for words in (SIGN, PUBLISH):
-            for group in (*punctual, *LENDERS):
-                run_here(apart, for_group(words, group))
+                run_here(apart, RENEW)
+        step(apart, EXPORT, KEEPERS[:5])
+        self.withhold_the_last_grant("gorse")
+        for group in NEW_SEATS:
+            apply_for_seat(apart, APPLY, group)
+        assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, proposal(KEEPERS))
+        step(apart, SIGN, (*punctual, *LENDERS))
+        upgrade_at_the_office(apart)
+        step(apart, ACCEPT, (*punctual, *LENDERS))
         apart.supervise(*punctual)
         for person in PEOPLE:
             assert apart.running.pop(person).wait(PATIENCE_S) == 1
             assert INSTALL in apart.said(person)
             apart.spawn(person, "join", "--dir", apart.root / person)
-        wait_until(lambda: asyncio.run(self.serves("alder")))
-        assert not asyncio.run(self.serves(LATE))
-        apart.stop(LATE)
-        run_here(apart, for_group(PUBLISH, LATE))
+        wait_until(lambda: asyncio.run(commits(apart, "alder")))
         apart.supervise(LATE)
+        step(apart, ACCEPT, [LATE])
         wait_until(self.is_well)
+
+    def withhold_the_last_grant(self, liar):
+        """Only three replicas have it. One signs an export that ends where an early one does."""
+        root = self.apart.root
+        config, file = GroupFolder(root / liar).config, root / liar / f"{liar}.export"
+        early = exports.Export(root / LATE / f"{LATE}.export", config)
+        assert early.extent.last < exports.Export(file, config).extent.committed
+        exports.write(
+            file, config, liar, Folder(root / liar).signer(), early.extent, early.writes()
+        )
 
     def registries_keys(self):
         """All that are in their folders."""
         folders = (self.apart.root / group / "registry" for group in REGISTRIES)
         files = (file for each in folders for file in each.glob("*.key"))
         return [Folder(it.parent).signer(it.stem) for it in files if it.stat().st_size == 32]
-
-    def store(self, keeper, caller):
-        address = GroupFolder(self.apart.root / keeper).application.addresses("ledger")["client"]
-        return Store(StoreSettings((address,), str(self.apart.root / caller)))
-
-    async def serves(self, keeper):
-        with contextlib.suppress(Unavailable):
-            async with self.store(keeper, "office") as store:
-                return bool(await store.get(records.GROUPS + "alder"))
-        return False
 
     def check_the_accounts(self):
         assert [self.apart.office(it) for it in ("balances", "payouts")] == self.accounts
@@ -239,8 +249,7 @@ class Life:
         receipt = Receipt(0, last.length)
         ticket = Ticket.signed(holder, last.number + 1, 16, MEMBERS, first.mark, receipt)
         use = Use(record.token, record.holder, Entry(ticket, bytes(8)))
-        replicas = tuple(each.client for each in Office(self.apart.root / "office").config.replicas)
-        async with Store(StoreSettings(replicas, str(self.apart.root / "alder/gateway"))) as store:
+        async with Store(StoreSettings(str(self.apart.root / "alder/gateway"))) as store:
             found = await write_batch(store, {token: use}, int(time.time()))
         assert pay(found[token]) == dict(pay(record)) | dict.fromkeys(MEMBERS, 16)
         assert (await audit(self.apart)).violations() == []
@@ -252,7 +261,6 @@ class Life:
         for group in KEEPERS:
             apart.accept(group)
         apart.supervise(*KEEPERS)
-        wait_until(lambda: asyncio.run(commits(apart, "alder")))
         apart.office("restore", apart.root / "accounts.backup")
         for group in GROUPS:
             apart.accept(group)

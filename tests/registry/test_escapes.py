@@ -149,7 +149,7 @@ async def running(
     folder: Path, rules: dict[str, float] | None = None, **limits: Any
 ) -> AsyncIterator[tuple[World, LocalLedger]]:
     with LocalLedger(folder / "ledger") as ledger:
-        ledger.start(0, 1, 2)
+        ledger.start(*ledger.everyone)
         await ledger.leader()
         store = ledger.settings
         async with Registries(folder, store, **(rules or {})) as registries:

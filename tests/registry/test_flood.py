@@ -16,7 +16,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer
 from blindpair.ledger import layout
-from blindpair.ledger.replica.etcd import quota_bytes
+from blindpair.ledger.books import Terms
 from blindpair.ledger.store import Store
 from blindpair.protocol.directory import MAX_REVOCATIONS_PER_GROUP
 from blindpair.protocol.notices import MAX_SPARED, revoke
@@ -110,7 +110,7 @@ async def test_a_flood_of_complaints_leaves_a_registry_room_for_its_rosters(
         items += [os.urandom(900) for _ in range(count)]
         await pages.add(items)
         now_s += archive.WRITE_S
-    assert written_bytes / now_s * 360 < quota_bytes() / 10
+    assert written_bytes / now_s * 360 < Terms(b"").quota_bytes / 10
 
 
 async def test_a_notice_that_moves_to_another_page_is_always_on_one(

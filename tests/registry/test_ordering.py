@@ -8,11 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import layout, rights, shapes
-from blindpair.ledger.connection import through_log
+from blindpair.ledger import layout, rights
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.dated import SLACK_S, dated
-from blindpair.ledger.store import ABSENT, Change, Entry, Store
+from blindpair.ledger.store import ABSENT, Change, Entry, Store, part_of
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.notices import Ground
 from blindpair.protocol.roster import Publication
@@ -21,7 +20,6 @@ from blindpair.registry.attendance import Attendance
 from blindpair.registry.ordering import WRITE_S, _name, order, places
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import derive_listing
-from tests.support.etcd_calls import transaction as _transaction
 from tests.support.known_bugs import known_bug
 from tests.support.quarrels import Town
 
@@ -44,7 +42,7 @@ class Gate:
         return await self.commit(Change({key: version}, {key: value}))
 
     async def commit(self, change: Change) -> bool:
-        shapes.check_batch(self._caller, through_log([_transaction(change, bytes(8))]))
+        rights.check_batch(self._caller, [part_of(change, bytes(8))], time.time())
         [(key, value)] = change.write.items()
         assert value
         if holds := change.expect[key] == self._slots.get(key, Entry(b"", ABSENT)).version:

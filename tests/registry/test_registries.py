@@ -226,14 +226,14 @@ async def test_an_eviction_spreads_without_the_ledger_and_outlasts_every_wipe(
     await world.until_serving(sibling)
     cheater, verdict = world.volunteers[0], world.verdict(world.volunteers[0])
     await world.registries.until_all_have(world.roster.epoch)
-    ledger.kill(0, 1)
+    ledger.kill(0, 1, 2)
     await world.judges[0].follower.report(verdict)
     await world.until(lambda: not world.directory.is_serving(key(cheater)), EXCLUSION_S)
     assert world.directory.is_serving(key(sibling))
     await world.registries.stop(0, 1, 2)
     assert world.roster.is_serving(key(sibling))
 
-    ledger.start(0, 1)
+    ledger.start(*ledger.everyone)
     world.registries.start(0, 1, 2)
     await ledger.leader()
     async with asyncio.timeout(PATIENCE_S), Store(ledger.settings) as store:
@@ -302,12 +302,12 @@ async def test_a_gateway_hears_of_a_suspension_without_the_ledger(
     world: World, ledger: LocalLedger
 ) -> None:
     victim, liar, *others = world.volunteers
-    ledger.kill(0, 1)
+    ledger.kill(0, 1, 2)
     await world.complain(victim, liar)
     await world.until(lambda: not world.directory.is_serving(key(liar)), EXCLUSION_S)
     assert world.roster.is_serving(key(liar))
     assert all(world.directory.is_serving(key(each)) for each in others)
-    ledger.start(0, 1)
+    ledger.start(*ledger.everyone)
     await ledger.leader()
 
 
@@ -400,7 +400,7 @@ async def test_a_letter_is_passed_on_only_while_the_partner_cannot_be_removed(
     await world.until(
         lambda: all(world.roster.epoch in it.follower.directory.rosters for it in (host, partner))
     )
-    ledger.kill(0, 1)
+    ledger.kill(0, 1, 2)
     await host.follower.pass_on(key(partner), b"open it")
     assert await partner.follower.letters.get() == (key(host), b"open it")
     await world.registries.stop(key(partner))
@@ -412,7 +412,7 @@ async def test_a_letter_is_passed_on_only_while_the_partner_cannot_be_removed(
     with pytest.raises(Unavailable):
         await asyncio.wait_for(keep_writing(), PATIENCE_S)
     assert partner.follower.letters.empty()
-    ledger.start(0, 1)
+    ledger.start(*ledger.everyone)
     await ledger.leader()
 
 

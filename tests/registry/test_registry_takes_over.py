@@ -50,8 +50,7 @@ async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> Non
             await network.start(await network.add("volunteer", operator))
         volunteers = (await office.roster()).listed(Role.VOLUNTEER)
         victims = [each.key for each in volunteers if each.group != liar.operator]
-        replicas = tuple(each.client for each in office.config.replicas)
-        async with Store(StoreSettings(replicas, str(liar.folder))) as store:
+        async with Store(StoreSettings(str(liar.folder))) as store:
             for victim in victims:
                 for ground in (Ground.BREACH, Ground.CONFLICT, Ground.SILENT_PARTNER):
                     await plant(store, made_up_complaint(victim, ground))

@@ -59,7 +59,7 @@ async def started(root: Path, name: str, ledger: Ledger) -> Node:
         config=str(root / "config"),
         listen="",
         publication="",
-        store=StoreSettings((), ""),
+        store=StoreSettings(""),
     )
     node = Node(settings, cast(Store, ledger))
     await node._sign_evictions()

@@ -28,16 +28,14 @@ from blindpair.protocol.receipts import is_paid, sign_reply
 from blindpair_lab.bench.books import MEMBERS
 from blindpair_lab.cheating.seats import EMBEZZLES
 from tests.support.charges import enter, issued, signed_roster
-from tests.support.ledger import PATIENCE_S
-from tests.support.one_write import patiently
+from tests.support.ledger import EVERYONE, PATIENCE_S, LocalLedger
 from tests.support.seat_trials import LIARS, WITH_LIARS
-from tests.support.seats import EVERYONE, LocalSeats
-from tests.support.waiting import eventually
+from tests.support.waiting import eventually, patiently
 
 
 @pytest.fixture(scope="module")
 def seats(tmp_path_factory):
-    with LocalSeats(tmp_path_factory.mktemp("seats"), WITH_LIARS, is_for_tests=False) as ledger:
+    with LocalLedger(tmp_path_factory.mktemp("seats"), WITH_LIARS, is_for_tests=False) as ledger:
         ledger.start(*EVERYONE)
         asyncio.run(ledger.serving(*EVERYONE))
         yield ledger
@@ -190,7 +188,7 @@ async def test_a_caller_that_floods_starves_no_other(seats):
 
 
 async def test_the_status_file_names_every_seat(seats):
-    everyone = dict.fromkeys(seats.settings.replicas, "serving")
+    everyone = {each.client: "serving" for each in seats.config.replicas}
     await eventually(lambda: (it := read_status(seats.folder(1))) and it.seats == everyone)
 
 

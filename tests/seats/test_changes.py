@@ -3,10 +3,8 @@
 from blindpair.ledger.store import Store
 from blindpair.ledger.succession import Succession
 from tests.seats.test_parts import pool_at
-from tests.support.ledger import PATIENCE_S
-from tests.support.one_write import patiently
-from tests.support.seats import EVERYONE, LocalSeats, patched
-from tests.support.waiting import eventually
+from tests.support.ledger import EVERYONE, PATIENCE_S, LocalLedger, patched
+from tests.support.waiting import eventually, patiently
 
 # Until it is killed, as if the power had failed between two writes.
 NEVER_APPENDS_THE_CHANGE = """
@@ -25,7 +23,7 @@ if not (folder / "started").exists():
 
 async def test_a_change_that_reached_only_the_file_of_seats_is_completed(tmp_path):
     """The leaver's vote is needed to decide that block again, and nobody links to it any more."""
-    with LocalSeats(tmp_path, patched(NEVER_APPENDS_THE_CHANGE)) as ledger:
+    with LocalLedger(tmp_path, patched(NEVER_APPENDS_THE_CHANGE)) as ledger:
         ledger.start(*EVERYONE)
         await ledger.serving(*EVERYONE)
         leaver, amendment = ledger.replicas[0], ledger.amend_seat(0)

@@ -13,11 +13,12 @@ from blindpair.ledger.credentials import Authority
 from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.store import Store
 from blindpair.ledger.wire import State
-from tests.support.ledger import PATIENCE_S
-from tests.support.one_write import VALUE, logged, patiently
+from tests.support.ledger import EVERYONE, MAY_BE_FULL, PATIENCE_S, patched
+from tests.support.ledger_faults import seated
+from tests.support.one_write import VALUE, logged
 from tests.support.seat_trials import assert_stopped
-from tests.support.seats import EVERYONE, MAY_BE_FULL, patched, seated
 from tests.support.slow_disks import can_slow_disks, slow_disks
+from tests.support.waiting import patiently
 
 
 async def put(rig, key="key", store=None):

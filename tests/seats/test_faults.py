@@ -10,12 +10,12 @@ from blindpair.ledger.seat.pool import CLOCK_SLACK_S
 from blindpair.ledger.store import Change, Store
 from blindpair.protocol.tickets import Record
 from tests.support.charges import enter, issued, publish_keys
-from tests.support.ledger_faults import FAULTS, endure
+from tests.support.ledger import EVERYONE, MAY_BE_FULL, patched
+from tests.support.ledger_faults import FAULTS, endure, seated
 from tests.support.ledger_storm import DAMAGES
 from tests.support.ledger_trials import storm, two_bad_disks, under_load
-from tests.support.one_write import patiently
 from tests.support.seat_trials import replace_seats
-from tests.support.seats import EVERYONE, MAY_BE_FULL, patched, seated
+from tests.support.waiting import patiently
 
 
 async def test_no_fault_loses_or_doubles_a_charge(tmp_path):

@@ -22,10 +22,11 @@ from blindpair.net.folder import Folder
 from blindpair.net.links import Links
 from tests.support import census
 from tests.support.forgery import Forger, type_of
-from tests.support.ledger import PATIENCE_S
-from tests.support.one_write import VALUE, patiently
+from tests.support.ledger import EVERYONE, PATIENCE_S
+from tests.support.ledger_faults import seated
+from tests.support.one_write import VALUE
 from tests.support.seat_trials import assert_unharmed
-from tests.support.seats import EVERYONE, seated
+from tests.support.waiting import patiently
 
 ROUNDS = 150
 
@@ -104,7 +105,7 @@ async def test_forged_messages_stop_no_seat_and_count_as_no_damage(tmp_path):
         forger = SeatForger(ledger)
         false_replies = itertools.cycle([*frames(wire.Word), *frames(list[Decision])][::-1])
         async with (
-            Links(forger.signer).serve(ledger.replicas[0].listen.client, reply_falsely),
+            Links(forger.signer).serve(ledger.replicas[0].listen, reply_falsely),
             Store(ledger.settings_of("gateway")) as gateway,
         ):
             key = REPORTS + gateway.name

@@ -10,10 +10,8 @@ from blindpair.ledger import layout, wire
 from blindpair.ledger.calls import Batch, Call, Part
 from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.store import Store
-from tests.support.ledger import PATIENCE_S
-from tests.support.one_write import patiently
-from tests.support.seats import EVERYONE, LocalSeats
-from tests.support.waiting import eventually
+from tests.support.ledger import EVERYONE, PATIENCE_S, LocalLedger
+from tests.support.waiting import eventually, patiently
 
 
 def peak_bytes(pid):
@@ -22,7 +20,7 @@ def peak_bytes(pid):
 
 async def test_a_large_reply_is_not_copied_for_all_who_wait_for_it_at_once(tmp_path):
     key = layout.AGENDAS + "registry:1"
-    with LocalSeats(tmp_path) as ledger:
+    with LocalLedger(tmp_path) as ledger:
         ledger.start(*EVERYONE)
         await ledger.serving(*EVERYONE)
         settings = ledger.settings_of("registry")

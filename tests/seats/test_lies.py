@@ -7,9 +7,10 @@ from functools import partial
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.store import Store
 from blindpair_lab.cheating.seats import LIES
+from tests.support.ledger_faults import seated
 from tests.support.ledger_storm import Storm
 from tests.support.ledger_trials import under_load
-from tests.support.one_write import VALUE, patiently
+from tests.support.one_write import VALUE
 from tests.support.seat_trials import (
     HONEST_ONES,
     WITH_LIARS,
@@ -18,7 +19,7 @@ from tests.support.seat_trials import (
     tell_lies,
     two_liars,
 )
-from tests.support.seats import seated
+from tests.support.waiting import patiently
 
 with_liars = partial(seated, program=WITH_LIARS)
 

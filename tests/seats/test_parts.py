@@ -34,7 +34,8 @@ from blindpair.ledger.succession import (
     keys_of,
 )
 from blindpair.net.member import background
-from tests.support.seats import LocalSeats, flip
+from tests.support.ledger import LocalLedger
+from tests.support.ledger_faults import flip
 from tests.support.waiting import eventually
 
 SIGNERS = [Signer(bytes([each]) * 32) for each in range(14)]
@@ -144,7 +145,7 @@ def test_the_journal_drops_only_blocks_well_before_its_checkpoint(tmp_path):
 
 def test_a_seat_is_founded_once(tmp_path):
     """Or a founder that had lost its disk would count as whole again."""
-    with LocalSeats(tmp_path) as ledger:
+    with LocalLedger(tmp_path) as ledger:
         disk = Disk(ledger.folder(0))
         first = (
             disk.path(Part.CHECKPOINTS).rename(tmp_path / "kept") / ledger.succession.ledger.hex()
@@ -241,8 +242,8 @@ def test_a_change_of_two_seats_or_one_that_leaves_no_quorum_waits(due, away):
 
 
 async def test_a_seat_that_is_alone_says_why_it_does_not_serve_and_stops_when_told(tmp_path):
-    with LocalSeats(tmp_path) as ledger, mock.patch("sys.setswitchinterval"):
-        settings = node.Settings(str(folder := ledger.folder(0)), ledger.settings.replicas[0])
+    with LocalLedger(tmp_path) as ledger, mock.patch("sys.setswitchinterval"):
+        settings = node.Settings(str(folder := ledger.folder(0)), ledger.replicas[0].listen)
         for _ in range(2):
             (folder / "status.json").unlink(missing_ok=True)
             async with background(node.run(settings)):

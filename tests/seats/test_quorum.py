@@ -25,7 +25,7 @@ from blindpair.ledger.wire import Order, Read, Word
 from blindpair.net.folder import Folder
 from blindpair.net.links import Links
 from blindpair.protocol.receipts import sign_reply
-from tests.support.seats import EVERYONE, LocalSeats
+from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.waiting import eventually
 
 READ, WRITE = Batch([Part(reads=["key"])]), Batch([Part(writes={"key": bytes(8)})])
@@ -68,10 +68,10 @@ class Script:
 @contextlib.asynccontextmanager
 async def scripted(folder, reply):
     async with contextlib.AsyncExitStack() as stack:
-        ledger = stack.enter_context(LocalSeats(folder))
+        ledger = stack.enter_context(LocalLedger(folder))
         script = Script(ledger, reply)
         for index, signer in enumerate(script.signers):
-            address = ledger.settings.replicas[index]
+            address = ledger.replicas[index].address
             serve = lambda link, index=index: script.serve(index, link)  # noqa: E731
             await stack.enter_async_context(Links(signer).serve(address, serve))
         yield await stack.enter_async_context(ledger.line()), script

@@ -34,8 +34,10 @@ GROUPS = {
     "hazel": "ledger,judge",
     "larch": "judge",
     "holly": "mirror",
+    "reeds": "ledger",
+    "sedge": "ledger",
 }
-LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no server, and only invite.
+LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no judge, so they may invite.
 PHRASES = [f"I have rented flat {number} for years. May they evict me?" for number in range(40)]
 
 
@@ -64,10 +66,11 @@ class Apart:
         self.group(group, "apply", group, "--run", roles, "--host", host or self.new_host(), *later)
 
     def found(self, *options: str, name: str = "test", is_pilot: bool = True) -> str:
-        """The `LENDERS` apply and accept here. The other groups do so for themselves."""
+        """The `LENDERS` accept here, and apply if they have not. The others do so themselves."""
         options += ("--pilot",) * is_pilot
         for group in LENDERS:
-            self.group(group, "apply", group)
+            if not (self.root / group).exists():
+                self.group(group, "apply", group)
         said = self.office("found", name, *sorted(self.root.glob("*/*.application")), *options)
         for group in LENDERS:
             self.accept(group)

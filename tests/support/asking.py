@@ -1,17 +1,44 @@
 """A client and a gateway in miniature: one attempt, sealed for a committee and read back."""
 
 import os
+import time
 from collections.abc import Mapping
+from typing import Any
+
+from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
 from blindpair.model import catalogue, reference
 from blindpair.mpc.asker import Asker
+from blindpair.protocol import receipts
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.config import Replica, Role
 from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Run, Tokens
-from blindpair.protocol.envelopes import Seat, Terms, open_tokens, seal_question
+from blindpair.protocol.envelopes import Part, Seat, Terms, open_tokens, seal_question
 from blindpair.protocol.roster import Roster
+from blindpair.protocol.tickets import Entry, Ticket
 
 MODEL = catalogue.load("tiny")
+KEEPERS = [Signer(bytes([200 + at]) * 32) for at in range(7)]
+
+
+def with_seats(config):
+    """A ledger whose receipts a test can make."""
+    seats = (Replica(f"seat{at}", f"seat:{at + 1}", key=it.public) for at, it in enumerate(KEEPERS))
+    return replace(config, replicas=tuple(seats))
+
+
+def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
+    entry = Entry(Ticket(0, length, members, mark or os.urandom(8), bytes(64)), nonce)
+    tree = receipts.Tree([receipts.stamp(entry, int(time.time()) - age_s)], b"")
+    signatures = {it.public: receipts.sign_reply(it, bytes(32), tree.root) for it in signers}
+    return tree.receipt(entry, bytes(32), signatures)
+
+
+def paid_run(part: Part, gateway: bytes, **receipt: Any) -> Run:
+    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), b"")
+    length = receipt.pop("length", terms.job.answer_length)
+    return Run(part, receipt_for(terms.committee.members, length, nonce, **receipt))
 
 
 class Asking:
@@ -34,11 +61,12 @@ class Asking:
         self.holder = Signer.generate()
         self.sealed = seal_question(terms, self.holder, keys, self.master, asker.masked_input)
         self.id = self.sealed.question.manifest.id()
+        self.gateway = min((each.key for each in roster.listed(Role.GATEWAY)), default=b"")
         self.ended: dict[Seat, Ended] = {}
         self.tokens: tuple[list[Tokens], list[Tokens]] = ([], [])
 
-    def run(self, seat: Seat) -> Run:
-        return Run(self.sealed.question.part(seat))
+    def run(self, seat: Seat, gateway: bytes = b"") -> Run:
+        return paid_run(self.sealed.question.part(seat), gateway or self.gateway)
 
     def hear(self, member: bytes, message: FromVolunteer) -> None:
         seat = Seat(self.committee.members.index(member))

@@ -23,8 +23,8 @@ from blindpair.ledger.store import Change, Store, StoreSettings
 from blindpair.net.member import background
 from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, loaded
-from tests.support.backups import copy_of
-from tests.support.ledger import LocalLedger
+from tests.support.backups import copy_of, first_rows
+from tests.support.ledger import LocalLedger, held_bytes
 
 _SLICE = 500
 _TOKENS_A_SECOND = 100
@@ -62,7 +62,7 @@ async def _copy_under_load(ledger: LocalLedger, count: int) -> dict[str, bytes]:
     begun = asyncio.Future[History]()
     async with Store(ledger.settings) as store:
         await fill(store, count)
-        _say(f"{count} tokens take {await store.size_bytes() // 10**6} MB")
+        _say(f"{count} tokens take {await held_bytes(store) // 10**6} MB")
         async with background(_spend(ledger.settings, begun)):
             history = await begun
             await asyncio.sleep(5)
@@ -92,15 +92,14 @@ async def _restart(ledger: LocalLedger, *indexes: int) -> None:
 
 async def _main(folder: Path, count: int) -> None:
     with LocalLedger(folder / "old") as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         values = await _copy_under_load(ledger, count)
         await _restart(ledger, 0, 1, 2)
-    with LocalLedger(folder / "new") as ledger:
-        ledger.start(0, 1, 2)
-        await ledger.serving(0, 1, 2)
+    with LocalLedger(folder / "new", rows=first_rows(Restore([values]))) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
-            await Restore([values]).run(store)
             audit = await take_audit(store)
     assert audit.violations() == []
     assert [audit.payouts[each] for each in MEMBERS] == [count * LENGTH] * len(MEMBERS)

@@ -18,7 +18,7 @@ KEEPERS = [f"keeper-{at}" for at in range(7)]
 
 
 def seat_of(name: str, key: bytes) -> Replica:
-    return Replica(name, f"{name}:1", f"{name}:2", (f"{name}:3", f"{name}:4"), key)
+    return Replica(name, f"{name}:1", key=key)
 
 
 def charge(book, use, at_s=START_S, floor=None) -> Part:
@@ -37,7 +37,7 @@ class Member:
         papers = Credentials(folder)
         self._ledger, self.name, self.sign = ledger, papers.name(), papers.signer()
         self.certificate = papers.certificate.read_bytes()
-        self.store = Store(StoreSettings((), ""), line=self)
+        self.store = Store(StoreSettings(""), line=self)
 
     def signed(self, request: Request, after: int | None = None) -> Call:
         after = self._ledger.head.height if after is None else after
@@ -56,6 +56,9 @@ class Member:
         if isinstance(reply := self.ask(request), Refusal):
             raise reply.error()
         return reply, False
+
+    def receipt(self, entry: object) -> None:
+        """No seat signs here."""
 
     async def close(self) -> None:
         pass
@@ -114,7 +117,7 @@ class BareLedger:
             pass
 
     async def publish(self, *epochs: int, **roster) -> None:
-        signed = signed_roster(self, *epochs, **roster)  # type: ignore[arg-type]
+        signed = signed_roster(self, *epochs, **roster)
         await self.registry.store.put(layout.HANDOVERS + self.registry.name, signed)
 
     async def enter(self, *books, number=0):

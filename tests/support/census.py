@@ -15,7 +15,7 @@ from blindpair.base.errors import BlindpairError
 from blindpair.mpc import host
 from blindpair.protocol import committee_messages
 
-FOR_SEATS = "is for the seats, which no federation runs yet; tests/seats/test_fuzz.py fuzzes it"
+FOR_SEATS = "is for the seats, and tests/seats/test_fuzz.py fuzzes it"
 
 # By the reason, names under `blindpair`: a type, or a module with all that is in it.
 NOT_FUZZED = {
@@ -25,6 +25,7 @@ NOT_FUZZED = {
         "ledger.agreement.messages.Certified",
         "ledger.agreement.messages.Saved",
         "ledger.books",
+        "ledger.etcd",
         "mpc.replay.Evidence",
         "mpc.sizes._LongJob",
         "protocol.enrolment.Credential",
@@ -64,8 +65,7 @@ NOT_FUZZED = {
         "volunteer.openings",
     ),
     "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
-    "is asked for only after an amendment": ("ledger.calls.Versions", "ledger.membership.Versions"),
-    "is sent to no member yet": ("protocol.receipts.LedgerReceipt",),
+    "is asked for only after an amendment": ("ledger.calls.Versions",),
     FOR_SEATS: (
         *(f"ledger.agreement.messages.{each}" for each in ("Certificate", "Packet", "Progress")),
         *(f"ledger.agreement.messages.{each}" for each in ("Proposal", "Status", "Vote")),

@@ -1,11 +1,14 @@
-"""Tokens that a ledger's gate will take from a gateway, without issuers or registries."""
+"""Tokens that a ledger will take from a gateway, without issuers or registries."""
 
+import contextlib
 import functools
 import time
 from collections.abc import Sequence
 
 from blindpair.base.codec import encode
-from blindpair.ledger import layout
+from blindpair.base.errors import ClientFault
+from blindpair.ledger import layout, vetting
+from blindpair.ledger.calls import Part
 from blindpair.ledger.charging import Found, write_batch
 from blindpair.ledger.store import Store
 from blindpair.protocol.config import Role
@@ -21,14 +24,8 @@ from blindpair.protocol.roster import (
     sign_version,
 )
 from blindpair_lab.bench.books import Book
-from tests.support.ledger import LocalLedger, patched
+from tests.support.ledger import LocalLedger
 from tests.support.tokens import mint
-
-
-def with_quota(quota_bytes: int, *more: str) -> str:
-    """A replica's program, for `LocalLedger`. `more` are statements to run before it starts."""
-    lines = ["from blindpair.ledger.replica import etcd", f"etcd._QUOTA_BYTES = {quota_bytes}"]
-    return patched("\n".join([*lines, *more]))
 
 
 @functools.cache
@@ -46,7 +43,7 @@ def publication(*epochs: int) -> Publication:
 
 
 def signed_roster(
-    ledger: LocalLedger,
+    ledger,
     *epochs: int,
     signer: str = "registry",
     seated: Sequence[bytes] = (),
@@ -73,6 +70,12 @@ async def seat(ledger: LocalLedger, *machines: bytes, since_s: int = 0) -> None:
     async with Store(ledger.settings_of("registry")) as registry:
         roster = signed_roster(ledger, 0, 1, seated=machines, since_s=since_s)
         await registry.put(layout.HANDOVERS + registry.name, roster)
+
+
+def is_vetted(part: Part, keys: vetting.Keys, now_s: float) -> bool:
+    with contextlib.suppress(ClientFault):
+        return vetting.vet(part, keys, now_s)
+    return False
 
 
 async def enter(store: Store, *books: Book, number: int = 0) -> list[Found]:

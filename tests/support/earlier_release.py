@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.ledger.replica.etcd import find_etcd
+from tests.support.etcd import find_etcd
 
 COMMITS = {
     "0.4.0": "81686506fc5f57698ead3a73f2c554987a5acbde",

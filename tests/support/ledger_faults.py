@@ -1,71 +1,43 @@
 """Faults for a ledger whose every port is behind the lab's forwarder.
 
-`ledger_trials.py` plays them at length.
+`seat_trials.py` plays them at length.
 """
 
 import asyncio
 import contextlib
-import itertools
 import os
 import random
 import re
 import shutil
 import signal
+import sqlite3
 import subprocess
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
-import grpc
-from aetcd import rpc
-
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import REDIAL_OPTIONS, Replica, Services, call_once
-from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.node import Addresses
-from blindpair.ledger.replica import wal
-from blindpair.ledger.replica.comparison import fingerprints
-from blindpair.ledger.replica.disk import Disk
-from blindpair.ledger.replica.settings import FULL_SEATS
-from blindpair.ledger.replica.wal import Log
-from blindpair.ledger.replica.witness import alert
+from blindpair.ledger.calls import WantCheckpoint
+from blindpair.ledger.seat.disk import Disk, Part
+from blindpair.ledger.seat.journal import Journal
+from blindpair.ledger.store import Store
+from blindpair.ledger.survey import serves
 from blindpair.net.links import split_address
 from blindpair_lab.bench.ledger_load import Findings, Load, loaded
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.processes import Process
 from blindpair_lab.local.wire import Forward, Partition
-from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
+from tests.support.ledger import HONEST, PATIENCE_S, SEATS, LocalLedger
+from tests.support.waiting import patiently
 
-EVERYONE = tuple(range(FULL_SEATS))
 PERIOD_S = 0.05  # far below a real gateway's, so that a fault always finds a write under way
-# A replica that misses so many entries is sent the leader's database. The leader keeps 5,000 before
-# its last snapshot, and 512 more may still be on their way to it when a short cut heals.
-BEYOND_THE_LOG = 6000
 
 
 class Rig:
+    one_way_s = 0.0
+
     def __init__(self, ledger: LocalLedger, wire: Helper) -> None:
         self.ledger, self._wire = ledger, wire
         self.cut_off: tuple[int, ...] = ()
-
-    def disk(self, index: int) -> Disk:
-        return Disk(self.ledger.replicas[index].folder)
-
-    def log(self, index: int) -> Log:
-        found = self.disk(index).read_log()
-        assert isinstance(found, Log), found
-        return found
-
-    def last_snapshot(self, index: int) -> int:
-        """After a restart, it sends its database to whoever lacks this entry."""
-        segments = map(Path.read_bytes, sorted(self.disk(index).data.glob("member/wal/*.wal")))
-        found = 0
-        with contextlib.suppress(wal.Damaged):  # A record is being written.
-            for kind, data in wal._records(segments):
-                found = wal._Fields(data).number(1) if kind == wal._SNAPSHOT else found
-        return found
-
-    def furthest(self) -> int:
-        return max(self.ledger.everyone, key=lambda index: self.log(index).reach)
 
     def restart(self, *indexes: int) -> None:
         self.ledger.kill(*indexes)
@@ -76,26 +48,11 @@ class Rig:
         root = self.disk(index).root
         shutil.rmtree(root.rename(root.with_name("wiped")))
 
-    def make_log_unreadable(self, index: int) -> None:
-        """Whoever reads that link gets the error that a bad sector gives."""
-        segment = max(self.disk(index).data.glob("member/wal/*.wal"))
-        segment.unlink()
-        segment.symlink_to("/proc/self/mem")
-
-    def holders_of(self, text: bytes) -> set[int]:
-        """Those that have it in a database, under any name."""
-        found = set()
-        for index in self.ledger.everyone:
-            for file in self.disk(index).root.rglob("*db"):
-                with contextlib.suppress(FileNotFoundError):
-                    found |= {index} if text in file.read_bytes() else set()
-        return found
-
     def back_up(self, index: int) -> None:
         root = self.disk(index).root
         shutil.rmtree(root.with_name("backup"), ignore_errors=True)
         self.ledger.send(signal.SIGSTOP, index)
-        shutil.copytree(root, root.with_name("backup"), ignore=shutil.ignore_patterns(*_LITTER))
+        shutil.copytree(root, root.with_name("backup"), ignore=_LITTER)
         self.ledger.send(signal.SIGCONT, index)
 
     def rewind(self, index: int) -> None:
@@ -103,33 +60,8 @@ class Rig:
         self.wipe(index)
         root.with_name("backup").replace(root)
 
-    def tear_log(self, index: int) -> None:
-        """Its last records are cut off, or zeroed."""
-        segment = max(self.disk(index).data.glob("member/wal/*.wal"))
-        whole = segment.read_bytes()
-        kept = whole.rstrip(b"\0")[: -random.randint(1, 20_000)]
-        segment.write_bytes(kept.ljust(random.choice((0, len(whole))), b"\0"))
-
-    def flip_log(self, index: int) -> None:
-        """Any one bit of its last records."""
-        segment = max(self.disk(index).data.glob("member/wal/*.wal"))
-        image = bytearray(segment.read_bytes())
-        end = len(image.rstrip(b"\0"))
-        image[random.randrange(max(0, end - 20_000), end)] ^= 1 << random.randrange(8)
-        segment.write_bytes(image)
-
-    def misspell(self, index: int, text: bytes) -> int:
-        """Flips one bit of `text` wherever its database has it, and says how often. That is in
-        place, so also under a running etcd."""
-        with self.disk(index).database.open("r+b", buffering=0) as database:
-            places = [found.end() - 1 for found in re.finditer(re.escape(text), database.read())]
-            for place in places:
-                database.seek(place)
-                database.write(bytes([text[-1] ^ 1]))
-        return len(places)
-
     @contextlib.contextmanager
-    def full(self, *indexes: int) -> Iterator[None]:
+    def _filled(self, *indexes: int) -> Iterator[None]:
         ballasts = [Path(self.ledger.replicas[index].folder, "ballast") for index in indexes]
         for ballast in ballasts:
             assert ballast.parent.is_mount()
@@ -147,82 +79,141 @@ class Rig:
         await self._wire.call(Partition(nodes))
         self.cut_off = indexes
 
-    @contextlib.asynccontextmanager
-    async def gates(self) -> AsyncIterator[dict[int, Replica]]:
-        settings = self.ledger.settings
-        papers = Credentials(settings.credentials)
-        gates = {at: Replica(address, papers) for at, address in enumerate(settings.replicas)}
-        try:
-            yield gates
-        finally:
-            for gate in gates.values():
-                await gate.close()
+    def disk(self, index: int) -> Disk:
+        return Disk(self.ledger.folder(index))
 
-    @contextlib.asynccontextmanager
-    async def etcd(self, index: int) -> AsyncIterator[Services]:
-        """Behind its gate."""
-        with self.disk(index).short_socket_path() as path:
-            async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as channel:
-                yield Services(channel)
+    def file(self, index: int, part: Part) -> Path:
+        """Of the books, or the journal."""
+        if part is Part.BOOKS:
+            return self.disk(index).books_file(self.ledger.succession.ledger)
+        return self.disk(index).path(part) / "journal.db"
 
-    async def commit_many(self, count: int, index: int) -> None:
-        async with self.etcd(index) as etcd:
-            while count > 0:
-                probes = (etcd.probe() for _ in range(min(count, 100)))
-                count -= sum(map(bool, await asyncio.gather(*probes)))
+    def settle(self, index: int, part: Part) -> Path:
+        """Moves a stopped seat's write-ahead log into the database."""
+        with contextlib.closing(sqlite3.connect(file := self.file(index, part))) as db:
+            db.execute("pragma wal_checkpoint(truncate)")
+        return file
 
-    async def write_unconfirmed(self, index: int) -> None:
-        """As one that was under way when its witnesses went."""
-        async with self.etcd(index) as etcd, asyncio.timeout(PATIENCE_S):
+    def flip_log(self, index: int) -> None:
+        """Any one bit of the journal's last records: in SQLite's log, or else in the database."""
+        log = Path(f"{self.file(index, Part.JOURNAL)}-wal")
+        image = log.read_bytes()
+        if len(image) > 32 and random.random() < 0.5:
+            file, end = log, min(len(image), image.rindex(image[16:24]) + 4096 + 16)  # by its salt
+            place = random.randrange(max(0, end - 20_000), end)
+        else:
+            with contextlib.suppress(sqlite3.DatabaseError):
+                self.settle(index, Part.JOURNAL)
+            image = (file := self.file(index, Part.JOURNAL)).read_bytes()
+            last = image.rindex(image.rstrip(b"\0")[-1:])
+            place = random.randrange(max(0, last - 20_000), last + 1)
+        flip(file, place, 1 << random.randrange(8))
+
+    def misspell(self, index: int, text: bytes, part: Part = Part.BOOKS) -> int:
+        count = 0
+        for file in self.disk(index).path(part).iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                for found in re.finditer(re.escape(text), file.read_bytes()):
+                    flip(file, found.end() - 1)
+                    count += 1
+        return count
+
+    @contextlib.contextmanager
+    def full(self, *indexes: int):
+        """Without `small_disks`, the seats' program must have `MAY_BE_FULL`."""
+        with contextlib.ExitStack() as stack:
+            for index in indexes:
+                if self.ledger.folder(index).is_mount():
+                    stack.enter_context(self._filled(index))
+                else:
+                    (mark := self.ledger.folder(index) / "full").touch()
+                    stack.callback(mark.unlink)
+            yield
+
+    async def forward(self, index: int) -> None:
+        seat = self.ledger.replicas[index]
+        public, private = (split_address(each)[1] for each in (seat.address, seat.listen))
+        await self._wire.call(Forward(str(index), public, private, self.one_way_s))
+
+    async def commit_many(self, count: int, index: int = 0) -> None:
+        """A hundred blocks are as good as more: a seat that lacks them needs a checkpoint."""
+        async with Store(self.ledger.settings) as store:
+            for _ in range(min(count, 100)):
+                await patiently(lambda: store.put("filling", bytes(500)))
+        if count:
+            await self.whole(*filter(self.ledger.is_running, self.ledger.everyone))
+
+    async def replace_seat(self, index: int) -> None:
+        """Its old process must have been killed, or taken out of the ledger's hands."""
+        amendment = self.ledger.amend_seat(index)
+        await self.forward(index)
+        self.ledger.start(index)
+        async with self.ledger.line() as line:
+            await patiently(lambda: line.call(amendment, 1.0))
+
+    async def whole(self, *indexes: int) -> None:
+        """Waits until all serve, and have written one later checkpoint from all of their books."""
+        indexes, ledger = indexes or self.ledger.everyone, self.ledger
+        async with asyncio.timeout(2 * PATIENCE_S), ledger.line() as line:
+            await ledger.serving(*indexes)
+            since = None
             while True:
                 with contextlib.suppress(Unavailable):
-                    await call_once(etcd.keys.Put, rpc.PutRequest(key=b"\xfd"))
+                    await line.call(WantCheckpoint(), 1.0)
+                found = await ledger.standings(line, *indexes)
+                if not all(map(serves, found)):
+                    since = None
+                elif since is None:
+                    since = max(each.height for each in found)
+                elif all(each.checkpoints[0].height > since for each in found):
                     return
+                await asyncio.sleep(0.3)
 
-    async def move_lead(self, index: int, to: int) -> None:
-        turns = itertools.count()
-        async with self.etcd(index) as etcd, asyncio.timeout(PATIENCE_S):
-            while await self.ledger.leader() != to:
-                with contextlib.suppress(Unavailable):
-                    await etcd.pass_lead(next(turns))
+    def journal(self, index: int) -> Journal:
+        """Of a seat that is stopped."""
+        return Journal(self.disk(index).path(Part.JOURNAL), self.ledger.succession.first)
 
-    async def whole(self) -> None:
-        """Waits until all serve, from equal databases. Rot that nobody has read shows only at the
-        hourly comparison, so this brings that forward."""
-        async with asyncio.timeout(2 * PATIENCE_S), self.gates() as gates:
-            while True:
-                await self.ledger.serving(*gates)
-                found = await fingerprints(gates)
-                if len(found) == len(gates) and len(set(found.values())) == 1:
-                    return
-                await asyncio.gather(*map(alert, gates.values()))
-                await asyncio.sleep(1)
+    def forks(self, *indexes: int) -> list[int]:
+        """The heights at which the journals of these stopped seats have different blocks."""
+        names: dict[int, set[bytes]] = {}
+        for index in indexes:
+            with contextlib.closing(self.journal(index)) as journal:
+                for height in range(1, journal.height + 1):
+                    for each in journal.since(height, 1):
+                        names.setdefault(height, set()).add(each.certificate.name)
+        return [height for height, each in names.items() if len(each) > 1]
 
 
-Rigging = Callable[[Path], contextlib.AbstractAsyncContextManager[Rig]]
-_LITTER = ("last-matched-db", "kept", "*.tmp", ".*")
+def flip(file: Path, place: int, bit: int = 1) -> None:
+    with file.open("r+b", buffering=0) as opened:
+        byte = os.pread(opened.fileno(), 1, place)
+        if byte:
+            os.pwrite(opened.fileno(), bytes([byte[0] ^ bit]), place)
 
 
 @contextlib.asynccontextmanager
-async def rigged(
-    folder: Path, program: str = SUPERVISED, seats: int = FULL_SEATS, serving: tuple[int, ...] = ()
+async def seated(
+    folder: Path, program: str = HONEST, one_way_s: float = 0.0, **options
 ) -> AsyncIterator[Rig]:
-    wire = await Helper.start("blindpair_lab.local.wire")
+    """At the end, no seat may have met a bug."""
+    forwarder = await Helper.start("blindpair_lab.local.wire")
     try:
-        with LocalLedger(folder, program, forwarded=True, seats=seats) as ledger:
-            for each in ledger.replicas:
-                for ports in zip(_ports(each.advertised), _ports(each.listen), strict=True):
-                    await wire.call(Forward(str(each.index), *ports))
+        with LocalLedger(folder, program, forwarded=True, **options) as ledger:
+            rig = Rig(ledger, forwarder)
+            rig.one_way_s = one_way_s
+            for index in ledger.everyone:
+                await rig.forward(index)
             ledger.start(*ledger.everyone)
-            await ledger.serving(*(serving or ledger.everyone))
-            yield Rig(ledger, wire)
+            await ledger.serving(*ledger.everyone)
+            yield rig
+            for said in map(ledger.said, ledger.everyone):
+                assert "Traceback" not in said and '"Bug"' not in said, said[-3000:]  # noqa: PT018
     finally:
-        await wire.stop()
+        await forwarder.stop()
 
 
-def _ports(addresses: Addresses) -> list[int]:
-    every = (addresses.client, addresses.supervisor, *addresses.peers)
-    return [split_address(address)[1] for address in every]
+_LITTER = shutil.ignore_patterns("*.tmp", ".*")
+Rigging = Callable[[Path], contextlib.AbstractAsyncContextManager[Rig]]
 
 
 async def progress(load: Load) -> None:
@@ -306,7 +297,7 @@ FAULTS: list[Fault] = [
 
 
 @contextlib.contextmanager
-def small_disks(folder: Path, seats: int = FULL_SEATS) -> Iterator[None]:
+def small_disks(folder: Path, seats: int = SEATS) -> Iterator[None]:
     """For `Rig.full`, a file system of its own for each replica. It needs root."""
     with contextlib.ExitStack() as mounts:
         for index in range(seats):
@@ -321,13 +312,12 @@ async def endure(
     folder: Path,
     faults: list[Fault],
     rate: float,
-    seats: int = FULL_SEATS,
-    rigging: Rigging | None = None,
+    rigging: Rigging = seated,
 ) -> Findings:
     random.seed(seed := os.environ.get("FAULT_SEED") or os.urandom(4).hex())
     print(f"FAULT_SEED={seed} draws the same victims")  # noqa: T201
     async with (
-        rigging(folder) if rigging else rigged(folder, seats=seats) as rig,
+        rigging(folder) as rig,
         loaded(rig.ledger.settings, rate, PERIOD_S) as load,
     ):
         for fault in faults:

@@ -1,4 +1,4 @@
-"""Arbitrary calls through the gate of a real ledger, under each role's certificate.
+"""Arbitrary calls to a real ledger, under each role's certificate.
 
 Run this module for a longer trial than the tests have time for:
 
@@ -11,30 +11,35 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 from typing import Any
 
-import grpc
 import msgspec
-from aetcd import rpc
-from google.protobuf.descriptor import FieldDescriptor
-from google.protobuf.message_factory import GetMessageClass
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.ledger import layout, records, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.calls import (
+    Amend,
+    Batch,
+    Listing,
+    Outcomes,
+    Part,
+    Refusal,
+    WantCheckpoint,
+    Watch,
+    decode_request,
+)
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.connection import GATE_SERVICE, Replica, through_log
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.folding import fold_retired_epoch
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.reports import HourlyReport, post_report, read_reports
-from blindpair.ledger.store import Change, Entry, Store
+from blindpair.ledger.store import Change, Entry, Store, part_of
 from blindpair.ops.accounts import verdicts
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import TICKETS, Members, Record, decode_record
@@ -42,8 +47,9 @@ from blindpair.registry.pages import Pages
 from blindpair_lab.bench.books import Book
 from blindpair_lab.local.processes import Process
 from tests.support.backups import copy_of
+from tests.support.changed_calls import in_a_block
 from tests.support.charges import issued, publish_keys, token_key
-from tests.support.etcd_calls import transaction as _transaction
+from tests.support.folds import fold_retired_epoch
 from tests.support.ledger import LocalLedger
 
 CLIENTS = ("gateway", "issuer", "registry")
@@ -52,11 +58,6 @@ _TOKENS = 12  # of the honest gateway's at a time, which the fuzzer has been sho
 _OTHERS = (f"{layout.STATEMENTS}other:0", f"{layout.VOTES}other:0/0")  # another registry's keys
 _GROUPS = ("alder", "birch")
 _NUMBERS = (0, 1, 2, 3, 4, 5, 48, 99, 300, -1, 2**31 - 1, 2**32 - 1, 2**62, 2**63 - 1, -(2**63))
-_METHODS = [
-    method
-    for service in rpc.TxnRequest.DESCRIPTOR.file.services_by_name.values()
-    for method in service.methods
-]
 State = dict[str, Entry]
 Books = dict[str, Book]  # by their records' keys. The fuzzer has every holder as its accomplice.
 
@@ -68,32 +69,28 @@ class Fuzzer:
         self._random, self._role, self._name, self._books = random, role, name, books
         self.state: State = {}
 
-    def call(self) -> tuple[str, bytes]:
-        random = self._random
+    def call(self) -> bytes:
+        random, request = self._random, object()
         if random.random() < 0.15:
-            method = random.choice(_METHODS)
-            message = self._filled(GetMessageClass(method.input_type)())
-            path = f"/{method.containing_service.full_name}/{method.name}"
+            watch = Watch(random.choice(_NUMBERS), *[(self._name_of_a_key(),)] * 2)
+            request = random.choice((watch, Amend(), WantCheckpoint(), ["amend", self._bytes()]))
         elif random.random() < 0.1:
             first = self._key()[: random.randint(0, 20)]
-            message = rpc.RangeRequest(key=first, range_end=first + b"\xff", serializable=True)
-            path = "/etcdserverpb.KV/Range"
+            request = Listing(first, first + b"\xff")
         else:
-            message = through_log([self._part() for _ in range(random.choice((1, 1, 1, 2, 3)))])
-            path = "/etcdserverpb.KV/Txn"
+            request = Batch([self._part() for _ in range(random.choice((1, 1, 1, 2, 3)))])
         if random.random() < 0.4:
-            self._set_a_field(random.choice(list(_nested(message))))
-        data = message.SerializeToString()
-        if random.random() < 0.01:
-            path = f"/{GATE_SERVICE}/Amend"
-        return path, self._garbled(data) if random.random() < 0.05 else data
+            with contextlib.suppress(OverflowError):
+                request = self._altered(msgspec.msgpack.decode(encode(request)))
+        return self._garbled(encode(request)) if random.random() < 0.05 else encode(request)
+
+    def _name_of_a_key(self) -> str:
+        return self._key().decode("latin-1")
 
     def _part(self) -> Any:
         random, writes = self._random, self._writes()
         if random.random() < 0.1:
-            keys = (self._key() for _ in range(random.choice((1, 3, 200))))
-            reads = (rpc.RequestOp(request_range=rpc.RangeRequest(key=key)) for key in keys)
-            return rpc.TxnRequest(success=reads)
+            return Part(reads=[self._name_of_a_key() for _ in range(random.choice((1, 3, 200)))])
         keys_read = [*writes, records.FLOOR] if self._role == "gateway" else list(writes)
         tokens = (key for key in writes if key.startswith(records.TOKENS) and layout.kind_of(key))
         keys_read += [stubs.sheet_key(records.TokenId.from_key(key)) for key in tokens]
@@ -110,7 +107,7 @@ class Fuzzer:
             before[key] = bytes(8) + (writes.get(key) or b"")
         if before and random.random() < 0.1:
             before.popitem()
-        return _transaction(Change(expect, writes, before), random.randbytes(8))
+        return part_of(Change(expect, writes, before), random.randbytes(8))
 
     def _writes(self) -> dict[str, bytes | None]:
         random, kind = self._random, self._kind()
@@ -161,6 +158,9 @@ class Fuzzer:
             altered = [self._altered(value[at])]
             middle = random.choice((altered, altered, altered, [], [value[at]] * 2))
             return [*value[:at], *middle, *value[at + 1 :]]
+        if isinstance(value, dict) and value:
+            key = random.choice(sorted(value))
+            return value | {random.choice((key, self._name_of_a_key())): self._altered(value[key])}
         if isinstance(value, bool):
             return not value
         if isinstance(value, int):
@@ -193,37 +193,6 @@ class Fuzzer:
         at = self._random.randint(0, len(data))
         added = self._random.choice((b"", b"/", b"\n", b"\xfe", self._random.randbytes(1)))
         return data[:at] + added + data[at + self._random.choice((0, 1, 1000)) :]
-
-    def _filled(self, message: Any, depth: int = 0) -> Any:
-        for _ in range(self._random.randint(0, 3)):
-            self._set_a_field(message, depth)
-        return message
-
-    def _set_a_field(self, message: Any, depth: int = 0) -> None:
-        if not message.DESCRIPTOR.fields or depth > 6:
-            return
-        field = self._random.choice(message.DESCRIPTOR.fields)
-        held = getattr(message, field.name)
-        if field.type == FieldDescriptor.TYPE_MESSAGE:
-            self._filled(held.add() if field.is_repeated else held, depth + 1)
-            return
-        value: object = self._random.choice(_NUMBERS)
-        if field.type == FieldDescriptor.TYPE_BYTES:
-            value = self._random.choice((self._key(), self._key(), b"\0", self._bytes()))
-        elif field.type == FieldDescriptor.TYPE_BOOL:
-            value = True
-        elif field.type == FieldDescriptor.TYPE_STRING:
-            value = "https://127.0.0.1:1"
-        with contextlib.suppress(ValueError):  # It is out of the field's range.
-            held.append(value) if field.is_repeated else setattr(message, field.name, value)
-
-
-def _nested(message: Any) -> Iterator[Any]:
-    yield message
-    for field, held in message.ListFields():
-        if field.type == FieldDescriptor.TYPE_MESSAGE:
-            for inner in held if field.is_repeated else [held]:
-                yield from _nested(inner)
 
 
 def _committee(random: Random) -> Members:
@@ -305,22 +274,18 @@ async def _read_everything(ledger: LocalLedger, honest: dict[str, Store]) -> Non
 
 
 async def _attack(ledger: LocalLedger, role: str, fuzzer: Fuzzer, tally: Counter[str]) -> None:
-    replica = Replica(ledger.settings.replicas[tally.total() % 3], _papers(ledger, role))
-    for _ in range(_ROUND_CALLS):
-        path, request = fuzzer.call()
-        if role == "ledger" and ".Cluster/" in path:
-            continue  # A replica may remove a member. Raft does not withstand one that lies.
-        try:
-            reply = await replica._channel.unary_unary(path)(request, timeout=5)
-        except grpc.aio.AioRpcError:
-            tally[f"{role} refused"] += 1
-            continue
-        tally[f"{role} served"] += 1
-        if path.endswith("/Txn"):
-            parts = rpc.TxnResponse.FromString(reply).responses
-            done = (each for part in parts for each in part.response_txn.responses)
-            tally[f"{role} wrote"] += any(each.HasField("response_put") for each in done)
-    await replica.close()
+    async def play(calls: list[bytes]) -> None:
+        for request in calls:
+            reply = await in_a_block(line, request)
+            tally[f"{role} {'refused' if isinstance(reply, Refusal) else 'served'}"] += 1
+            if isinstance(reply, Outcomes) and isinstance(batch := decode_request(request), Batch):
+                parts = zip(batch.parts, reply.parts, strict=True)
+                tally[f"{role} wrote"] += any(part.writes and it.holds for part, it in parts)
+
+    line = Quorum(_papers(ledger, role).key.parent)
+    calls = [fuzzer.call() for _ in range(_ROUND_CALLS)]
+    await asyncio.gather(*(play(calls[first::10]) for first in range(10)))
+    await line.close()
 
 
 def _papers(ledger: LocalLedger, role: str) -> Credentials:
@@ -331,10 +296,9 @@ def _papers(ledger: LocalLedger, role: str) -> Credentials:
 
 async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
     random, tally, books = Random(seed), Counter[str](), Books()
-    ledger.start(0, 1, 2)
-    await ledger.serving(0, 1, 2)
-    supervisors = [Process.of(ledger.pid(index)) for index in range(3)]
-    processes = [*supervisors, *(child for each in supervisors for child in each.descendants())]
+    ledger.start(*ledger.everyone)
+    await ledger.serving(*ledger.everyone)
+    processes = [Process.of(ledger.pid(index)) for index in ledger.everyone]
     async with contextlib.AsyncExitStack() as stack:
         honest = {
             role: await stack.enter_async_context(Store(ledger.settings_of(role)))
@@ -357,7 +321,7 @@ async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
                 await _attack(ledger, role, fuzzer, tally)
                 assert all(each.alive for each in processes), f"the {role} ended a replica"
                 await _read_everything(ledger, honest)
-                # A replica has the log itself, so only readers are held to it.
+                # A tester's replica may write anything, so only readers are held to it.
                 if role != "ledger":
                     check_nothing_went_back(role, before, await office.list(""), honest)
                     audit = await take_audit(office)
@@ -366,9 +330,9 @@ async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
         with contextlib.suppress(BlindpairError):
             await fold_retired_epoch(keeper)
     assert all(each.alive for each in processes)
-    ledger.kill(0, 1, 2)  # Each now applies the whole log again.
-    ledger.start(0, 1, 2)
-    await ledger.serving(0, 1, 2)
+    ledger.kill(*ledger.everyone)
+    ledger.start(*ledger.everyone)
+    await ledger.serving(*ledger.everyone)
     return tally
 
 

@@ -1,6 +1,6 @@
 """Overlapping random faults, with up to two bad disks at a time, under a check of every reply.
 
-Beside the load of charges, each writer counts up in a key of its own, through one replica. So a
+Beside the load of charges, each writer counts up in a key of its own. So a
 read must give a number between the last that was confirmed before it began and the last that was
 tried when it ended.
 """
@@ -15,28 +15,12 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.store import Entry, Store, StoreSettings, Transaction
+from blindpair.ledger.store import Entry, Store, Transaction
 from blindpair_lab.bench.ledger_load import Load
-from tests.support.ledger import patched
 from tests.support.ledger_faults import Rig, progress
 
-# A file named after one of a join's steps makes the replica die as it gets there.
-MAY_DIE_JOINING = """
-import os, pathlib
-def mortal(owner, name):
-    step = getattr(owner, name)
-    async def die_or_go_on(*arguments):
-        if (mark := pathlib.Path(settings.folder, name)).exists():
-            mark.unlink()
-            os.killpg(0, signal.SIGKILL)
-        return await step(*arguments)
-    setattr(owner, name, die_or_go_on)
-mortal(supervisor.Supervisor, "_take_seat")
-mortal(seating.Seating, "take_seat"), mortal(seating.Seating, "_promote")
-"""
-MORTAL = patched(MAY_DIE_JOINING)
-# It still has its own data; it has given that up; it has given up its vote too.
-COPYING, COPIED, UNSEATED = "_take_seat", "take_seat", "_promote"
+# A file of that name makes a seat die when it has fetched a block, or before it counts as whole.
+COPIED, UNSEATED = "take_seat", "_promote"
 DAMAGES = ("wiped", "rewound", "log bit", "database bit", "full")
 
 _FAULTS = ("kill", "kill", "kill two", "kill all", "pause", "cut", "cut two", "heal", "join dies")
@@ -98,7 +82,7 @@ class Storm:
             self._tried[key] = self._confirmed[key] + 1
             transaction.write[key] = b"count=%08d" % self._tried[key]
 
-        async with Store(StoreSettings((settings.replicas[index],), settings.credentials)) as store:
+        async with Store(settings) as store:
             while True:
                 with contextlib.suppress(Unavailable):
                     await self._check(store)

@@ -1,14 +1,4 @@
-"""The ledger's long trials, on real processes under load. The suite has a few of each.
-
-    python -m tests.support.ledger_trials              # all of them, in about half an hour
-    python -m tests.support.ledger_trials table        # every pair of disk faults
-    python -m tests.support.ledger_trials storm 200    # so many rounds of random faults
-    python -m tests.support.ledger_trials leader 20    # how long the leader's death delays a batch
-    python -m tests.support.ledger_trials idle         # the processor time of five idle replicas
-
-It needs root, to give each replica a small file system that can be filled. It runs one ledger for
-every two cores, prints a line for each trial, and keeps the logs of those that fail.
-"""
+"""Trials of a ledger under load. `seat_trials.py` runs them at length."""
 
 import asyncio
 import contextlib
@@ -21,22 +11,16 @@ import sys
 import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from blindpair.base.errors import Unavailable
-from blindpair.ledger.store import Store
 from blindpair_lab.bench.ledger_load import Load, loaded
-from blindpair_lab.local.processes import Process
-from tests.support.ledger import PATIENCE_S, LocalLedger
-from tests.support.ledger_faults import EVERYONE, Rig, Rigging, progress, rigged, small_disks
-from tests.support.ledger_storm import DAMAGES, MORTAL, Storm, spoil
+from tests.support.ledger import LocalLedger
+from tests.support.ledger_faults import Rig, Rigging, progress, seated
+from tests.support.ledger_storm import DAMAGES, Storm, spoil
 
 _RATE, _PERIOD_S = 40, 0.3
-_OLD_ENOUGH = 10_100  # entries, after which etcd sends a joiner its database and not its log
 _ROUNDS_PER_LEDGER = 10
-_MORTALS = partial(rigged, program=MORTAL)
 
 Trial = Callable[[Rig, Load], Awaitable[object]]  # It returns what it has to say.
 
@@ -65,25 +49,6 @@ async def two_bad_disks(damages: Sequence[str], is_total: bool, rig: Rig, load: 
         await progress(load)  # while the disks are still full
     await rig.whole()
     return f"served after {served_s:.1f} s, whole after {time.monotonic() - began_s:.1f} s"
-
-
-async def three_bad_disks(rig: Rig, load: Load) -> str:
-    """It stops and says why. Once one of them has room again, it goes on."""
-    ledger = rig.ledger
-    ledger.kill(*EVERYONE)
-    rig.wipe(0)
-    rig.disk(1).database.unlink()
-    with rig.full(2):
-        ledger.start(*EVERYONE)
-        async with asyncio.timeout(PATIENCE_S), Store(ledger.settings) as store:
-            while "wait_for_operator" not in ledger.said(4):  # noqa: ASYNC110
-                await asyncio.sleep(0.1)
-            with contextlib.suppress(Unavailable):
-                raise AssertionError(f"it serves, at revision {await store.revision()}")
-    assert all(f'"{flaw}"' in ledger.said(4) for flaw in ("empty", "damaged_database", "full"))
-    await progress(load)
-    await rig.whole()
-    return "stopped, named all three, and went on when one had room"
 
 
 async def storm(
@@ -121,9 +86,8 @@ async def _leader(count: int, rig: Rig, load: Load) -> str:
 
 async def idle_cores(ledger: LocalLedger, seconds: float) -> float:
     def used_s() -> float:
-        supervisors = [Process.of(ledger.pid(index)) for index in ledger.everyone]
-        every = [*supervisors, *(child for each in supervisors for child in each.descendants())]
-        stats = (Path(f"/proc/{each.pid}/stat").read_text().rpartition(")")[2] for each in every)
+        pids = map(ledger.pid, ledger.everyone)
+        stats = (Path(f"/proc/{each}/stat").read_text().rpartition(")")[2] for each in pids)
         return sum(sum(map(int, each.split()[11:13])) for each in stats) / os.sysconf("SC_CLK_TCK")
 
     before_s = used_s()
@@ -133,7 +97,7 @@ async def idle_cores(ledger: LocalLedger, seconds: float) -> float:
 
 @contextlib.asynccontextmanager
 async def under_load(
-    folder: Path, age: int = 0, rigging: Rigging = _MORTALS
+    folder: Path, age: int = 0, rigging: Rigging = seated
 ) -> AsyncIterator[tuple[Rig, Load]]:
     """At the end, the ledger must hold every write that it confirmed, and no other."""
     async with rigging(folder) as rig:
@@ -144,18 +108,6 @@ async def under_load(
             findings = await load.finish()
     assert findings.violations == [], findings
     assert findings.respends_refused
-
-
-async def _play(folder: Path, trial: Trial | None) -> str:
-    if trial is None:
-        with LocalLedger(folder, seats=len(EVERYONE)) as ledger:
-            ledger.start(*EVERYONE)
-            await ledger.serving(*EVERYONE)
-            return f"{[await idle_cores(ledger, 10) for _ in range(3)]} cores"
-    with small_disks(folder):
-        async with under_load(folder, _OLD_ENOUGH) as (rig, load):
-            said = await trial(rig, load)
-    return f"{said}; all {load.history.writes} confirmed charges kept, none doubled"
 
 
 def run_trial(name: str, play: Callable[[Path], Coroutine[object, object, object]]) -> bool:
@@ -172,12 +124,12 @@ def run_trial(name: str, play: Callable[[Path], Coroutine[object, object, object
     return has_passed
 
 
-def _trials(kind: str, count: int, first_seed: int) -> dict[str, Trial | None]:
+def _trials(kind: str, count: int, first_seed: int) -> dict[str, Trial]:
     if kind == "table":
         cells = itertools.product(
             itertools.combinations_with_replacement(DAMAGES, 2), (False, True)
         )
-        return {"three bad disks": three_bad_disks} | {
+        return {
             f"{' + '.join(pair)}, {'after a total stop' if is_total else 'while the others run'}":
             partial(two_bad_disks, pair, is_total)
             for pair, is_total in cells
@@ -185,20 +137,5 @@ def _trials(kind: str, count: int, first_seed: int) -> dict[str, Trial | None]:
     if kind == "storm":
         seeds = range(first_seed, first_seed + (count or 200) // _ROUNDS_PER_LEDGER)
         return {f"storm {seed}": partial(storm, seed, _ROUNDS_PER_LEDGER) for seed in seeds}
-    others: dict[str, Trial | None] = {"leader": partial(_leader, count or 20), "idle": None}
+    others: dict[str, Trial] = {"leader": partial(_leader, count or 20)}
     return {kind: others[kind]}
-
-
-def _main(kinds: str = "idle,leader,table,storm", count: str = "0", first_seed: str = "0") -> int:
-    passed: list[bool] = []
-    for kind in kinds.split(","):
-        trials = _trials(kind, int(count), int(first_seed))
-        with ProcessPoolExecutor((len(os.sched_getaffinity(0)) + 1) // 2) as pool:
-            plays = (partial(_play, trial=each) for each in trials.values())
-            passed += pool.map(run_trial, trials, plays)
-    sys.stdout.write(f"{sum(passed)} of {len(passed)} passed\n")
-    return not all(passed)
-
-
-if __name__ == "__main__":
-    sys.exit(_main(*sys.argv[1:]))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.store import ABSENT, Entry, Store
+from blindpair.ledger.store import ABSENT, Entry, Store, span_of
 
 
 class PaperStore(Store):
@@ -29,15 +29,15 @@ class PaperStore(Store):
         await asyncio.sleep(0)
         return list(map(self.entries.get, keys))
 
+    async def list(self, prefix, *_, **__):
+        return await self.between(*span_of(prefix))
+
     async def between(self, first, end, *_):
         return {key: self.entries[key] for key in self._keys(first, end)}
 
     async def count(self, first, end, _timeout_s):
         await asyncio.sleep(0)
         return len(self._keys(first, end))
-
-    async def first_key(self, first, end, _timeout_s):
-        return next(map(str.encode, self._keys(first, end)), None)
 
     async def commit(self, change):
         await asyncio.sleep(0)

@@ -20,12 +20,14 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Reason, Refusal
 from blindpair.protocol.tickets import NotNow, Record, Use
 from blindpair.volunteer.dealer import Dealing
+from blindpair.volunteer.trust import Trust
 from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.simulation import world
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.simulation.sketch import sketch_engine
 from blindpair_lab.workloads.workload import Ask
+from tests.support.rehearsal import RECEIPTS
 
 _enter = tickets.enter
 
@@ -69,13 +71,18 @@ def a_ticket_opens_3_s_early(schedule: Schedule) -> Schedule:
     return _with_a_thief(schedule)
 
 
-def a_used_ticket_runs_again(schedule: Schedule) -> Schedule:
-    """Its gateway takes any record for its own."""
-    saved = Core.saved
+def _take_any_receipt() -> None:
+    substitute(Trust, _use=lambda *_: True)
 
-    def mistake(core: Core, save: Any, found: Any, now_s: float) -> None:
+
+def a_used_ticket_runs_again(schedule: Schedule) -> Schedule:
+    """Its gateway takes any record for its own, and its committee any receipt."""
+    saved = Core.saved
+    _take_any_receipt()
+
+    def mistake(core: Core, save: Any, found: Any, _: Any, now_s: float) -> None:
         as_if = found and {name: _as_entered(use, save.at_s) for name, use in save.uses.items()}
-        saved(core, save, as_if, now_s)
+        saved(core, save, as_if, RECEIPTS, now_s)
 
     substitute(Core, saved=mistake)
     return _with_a_thief(schedule)
@@ -92,10 +99,11 @@ def a_retry_is_charged_afresh(_: object) -> None:
 
 def a_committee_starts_before_its_ticket_is_saved(_: object) -> None:
     saved = Core.saved
+    _take_any_receipt()
 
-    def assume(core: Core, save: Any, found: Any, now_s: float) -> None:
+    def assume(core: Core, save: Any, found: Any, _: Any, now_s: float) -> None:
         as_if = {name: _as_entered(use, save.at_s) for name, use in save.uses.items()}
-        saved(core, save, as_if if found is None else found, now_s)
+        saved(core, save, as_if if found is None else found, RECEIPTS, now_s)
 
     substitute(Core, saved=assume)
 
@@ -133,10 +141,10 @@ def the_ledger_pays_the_first_committee_for_all(_: object) -> None:
 def an_attempt_is_refused_after_its_ticket_has_left(_: object) -> None:
     saved = Core.saved
 
-    def refuse(core: Core, save: Any, found: Any, now_s: float) -> None:
+    def refuse(core: Core, save: Any, found: Any, receipts: Any, now_s: float) -> None:
         for attempt in core.writer._under_way[save]:
             core._refuse(attempt, Refusal(Reason.BUSY), now_s)
-        saved(core, save, found, now_s)
+        saved(core, save, found, receipts, now_s)
 
     substitute(Core, saved=refuse)
     substitute(Book, is_free=property(lambda book: not book.is_charged))
@@ -149,6 +157,12 @@ def a_usual_answer_comes_in_parts(schedule: Schedule) -> Schedule:
 
 
 def a_ticket_waits_for_a_slow_ledger(_: object) -> None:
+    writes_are_slow(_)
+    substitute(Core, read=lambda *_: None)
+
+
+def writes_are_slow(_: object) -> None:
+    """By itself this is no bug."""
     write = charging._write
 
     async def dawdle(*arguments: Any) -> Any:

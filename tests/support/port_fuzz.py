@@ -24,7 +24,6 @@ from pathlib import Path
 from random import Random
 from typing import Any, get_args
 
-import grpc
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -35,14 +34,13 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
 from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.calls import Proof
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.dated import dated
-from blindpair.ledger.membership import Proof
-from blindpair.ledger.replica import recovery, witness
+from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.reports import HourlyReport
 from blindpair.ledger.store import Store, StoreSettings, Transaction
-from blindpair.ledger.stubs import sheet_key
 from blindpair.model import catalogue, reference
 from blindpair.mpc.job import Side
 from blindpair.net import tls
@@ -82,6 +80,8 @@ from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
 from blindpair_lab.local.processes import die_with
 from tests.support import census
+from tests.support.asking import paid_run
+from tests.support.changed_calls import in_a_block
 from tests.support.forgery import Forger, Turncoat, type_of
 from tests.support.network import COMMAND, LocalNetwork
 from tests.support.waiting import PATIENCE_S
@@ -118,7 +118,6 @@ _IN_ACCOUNTS = (
         records.Unlisted,
         records.Mandate,
         Proof,
-        witness.Question,
     ),
 )
 _IN_REGISTRIES = (
@@ -145,12 +144,10 @@ class Node:
         return Turncoat(self.signer, credential, roster[self.signer.public])
 
     def store(self) -> Store:
-        return Store(StoreSettings(tuple(self.settings["store"]["replicas"]), str(self.dir)))
+        return Store(StoreSettings(str(self.dir)))
 
     def raw_ports(self) -> list[str]:
         listen = self.settings["listen"]
-        if self.role == "ledger":
-            return [listen["client"], listen["supervisor"], *listen["peers"]]
         others = (self.settings.get(name) for name in ("http_listen", "metrics_listen"))
         return [listen, *filter(None, others)]
 
@@ -216,40 +213,10 @@ class Fuzzer:
             self._restart(self._of("registry")[0])
             await self._beside_an_answer(partial(asyncio.sleep, 0.5), heartbeat.Update)
 
-    async def as_replica(self) -> None:
-        """The ledger does not withstand a replica that lies, so this comes after the last ask."""
-        node = self._of("ledger")[-1]
-        context = Credentials(node.dir).among_replicas(server=True)
-        reports = itertools.cycle(self._forger.covering(recovery.Report, in_one=True))
-        asked = asyncio.Event()
-
-        def report(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            self.reached["replica's impostor, asked"] += 1
-            writer.write(self._noted(next(reports)))
-            writer.close()
-            asked.set()
-
-        async def provoke() -> None:
-            """A replica that is serving asks for no reports. One that is starting does."""
-            asked.clear()
-            self._restart(self._of("ledger")[0])
-            await asyncio.wait_for(asked.wait(), PATIENCE_S)
-
-        self._kill(node)
-        address = split_address(node.settings["listen"]["supervisor"])
-        async with asyncio.timeout(PATIENCE_S):
-            while True:
-                with contextlib.suppress(OSError):  # until the port is free
-                    server = await asyncio.start_server(report, *address, ssl=context)
-                    break
-                await asyncio.sleep(0.1)
-        with contextlib.closing(server):
-            await self._until_sent(provoke, recovery.Report)
-            await asyncio.sleep(1)  # for the last to be read
-
     def left_out(self) -> list[str]:
         messages = map(census.name_of, census.to_be_fuzzed() - self.sent)
-        return sorted([*messages, *(k.prefix for k in layout.KINDS if k not in self.stored)])
+        unwritten = (k.prefix for k in layout.KINDS if k.writers and k not in self.stored)
+        return sorted([*messages, *unwritten])
 
     def check_health(self) -> None:
         nodes = control.status(self._network.layout).nodes
@@ -355,9 +322,8 @@ class Fuzzer:
             "stranger's TLS": tls.make_context(Signer.generate(), server=False),
         }
         if node.role == "ledger":
-            replica = Credentials(self._of("ledger")[-1].dir).among_replicas(server=False)
-            replica.check_hostname = False
-            contexts["replica's TLS"] = replica
+            seat = self._of("ledger")[-1].signer
+            contexts["replica's TLS"] = tls.make_context(seat, server=False)
         for _, (name, context) in itertools.product(range(self._rounds), contexts.items()):
             with contextlib.suppress(OSError):
                 await self._send_junk(port, context, f"{node.role} port, {name}")
@@ -526,11 +492,17 @@ class Fuzzer:
             for seat, link in links.items():
                 forger.take_as_example(question.part(seat))
                 with contextlib.suppress(Unavailable):
-                    link.post(encode(dispatch.Run(question.part(seat))))
+                    link.post(encode(self._run_of(question, seat)))
                     self._tell(link, dispatch.Run | dispatch.Dispute)
                     self._tell(link, dispatch.FromGateway)
             await asyncio.gather(*meddle())
             await asyncio.sleep(0.1)
+
+    def _run_of(self, question: Question, seat: Seat) -> dispatch.Run:
+        seats, gateway = [it.signer for it in self._of("ledger")], self._of("gateway")[-1].signer
+        run = paid_run(question.part(seat), gateway.public, signers=seats)
+        self._forger.take_as_example(run.receipt)
+        return run
 
     def _question(self, *, is_sound: bool) -> tuple[Question, dict[Seat, Link]]:
         adverts = [self._adverts.get(key, (None, bytes(8))) for key in self._committee.members]
@@ -697,28 +669,20 @@ class Fuzzer:
             self._of("issuer")[-1].store() as issuer,
             Office(self._network.layout.office).store() as office,
         ):
-            await self._call_gates(gateway)
+            await self._show_amendments()
             await self._write_beside_tokens(gateway, issuer, office)
             for _ in range(self._rounds // 2):
                 with contextlib.suppress(Refused, Unavailable):
                     await self._retry_on_forgery(caller, gateway)
 
-    async def _call_gates(self, store: Store) -> None:
-        """Only a replica may call a witness."""
-        async with self._as_a_replica() as own:
-            calls: list[tuple[Any, type]] = [(each.amend, Proof) for each in store.replicas]
-            calls += [(each.testify, witness.Question) for each in own.replicas]
-            for call, kind in calls:
-                for frame in self._plenty(kind):
-                    code = grpc.StatusCode.OK
-                    try:
-                        await call(frame, timeout=5)
-                    except grpc.aio.AioRpcError as error:
-                        code = error.code()
-                    assert code is not grpc.StatusCode.UNKNOWN, "the gate let an exception out"
-                    self.reached[f"ledger, {kind.__name__}: {code.name}"] += 1
-                    if code in (grpc.StatusCode.OK, grpc.StatusCode.PERMISSION_DENIED):
-                        self._noted(frame)
+    async def _show_amendments(self) -> None:
+        line = Quorum(self._of("gateway")[-1].dir)
+        for frame in self._plenty(Proof):
+            reply = await in_a_block(line, b"\x92" + encode("amend") + frame)
+            assert getattr(reply, "detail", "") != "a bug", "the books let an exception out"
+            self.reached[f"ledger, Proof: {type(reply).__name__}"] += 1
+            self._noted(frame)
+        await line.close()
 
     async def _write_beside_tokens(self, gateway: Store, issuer: Store, office: Store) -> None:
         rng, forger, name = self._rng, self._forger, self._rng.randbytes(32).hex()
@@ -755,23 +719,11 @@ class Fuzzer:
         await self._put(issuer, rotation.BALLOTS + issuer.name, signed, forger.encoded(ballot))
 
     async def _retry_on_forgery(self, caller: Caller, store: Store) -> None:
-        """One gateway enters a token's tickets, or a replica makes its record up.
-
-        The other gateway must read what they left.
-        """
+        """One gateway enters a token's tickets. The other must read what it left."""
         rng, token = self._rng, await self._take_token(caller)
         holder = self._forger.holder.public
         epoch = privacy_pass.keyring(self._roster.listing.publication).verify(token, holder)
         name = records.TokenId(epoch, token.id)
-        if (
-            layout.kind_of(sheet := sheet_key(name)) not in self.stored
-        ):  # Only a replica writes one.
-            async with self._as_a_replica() as replica:
-                await self._put(replica, sheet, b"no whole stub")
-        if rng.random() < 0.3:
-            async with self._as_a_replica() as replica:
-                made_up = self._forger.frame(tickets.Record)
-                await self._put(replica, records.token_key(name), made_up)
         for number in range(rng.randint(1, 5)):
             entry = tickets.Entry(self._ticket(number), rng.randbytes(tickets.NONCE_BYTES))
             at_s = rng.choice((0, int(time.time()), int(time.time()) + 20))
@@ -780,10 +732,6 @@ class Fuzzer:
                 if isinstance(record := found[name], tickets.Record) and entry in record.entries:
                     self.stored.add(layout.kind_of(records.token_key(name)))
         await self._submit(caller, token, is_sound=True, number=rng.choice((0, 1, 2, 15)))
-
-    def _as_a_replica(self) -> Store:
-        replicas = tuple(self._of("gateway")[-1].settings["store"]["replicas"])
-        return Store(StoreSettings(replicas, str(self._of("ledger")[-1].dir)))
 
     # Impostors, for what a node takes only on links that it has dialled
 
@@ -836,7 +784,7 @@ class Fuzzer:
             for seat, link in links.items():
                 with contextlib.suppress(Unavailable):
                     if not seat.is_host:
-                        link.post(encode(dispatch.Run(question.part(seat))))
+                        link.post(encode(self._run_of(question, seat)))
             await asyncio.sleep(1)
 
         async with self._impostor(host, answer):
@@ -954,7 +902,6 @@ async def fuzz(network: LocalNetwork, seed: int, rounds: int) -> Fuzzer:
                 await fuzzer.withdraw(mirror)
                 await _ask_honestly(network)
                 await fuzzer.restart_a_registry()
-                await fuzzer.as_replica()
             finally:
                 fuzzer.check_health()
     return fuzzer

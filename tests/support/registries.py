@@ -16,6 +16,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Publication
 from blindpair.registry import node
 from blindpair_lab.local.ports import LOOPBACK, Ports
+from tests.support.asking import with_seats
 from tests.support.federation import Federation
 
 PATIENCE_S = 60
@@ -25,6 +26,7 @@ class Registries:
     def __init__(self, folder: Path, store: StoreSettings, count: int = 3, /, **rules: Any) -> None:
         self._folder, self._store, self._ports = folder, store, Ports()
         self.federation = Federation([self._address() for _ in range(count)], **rules)
+        self.federation.config = with_seats(self.federation.config)
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._members = 0
         self.prepare: Prepare | None = None  # for the members that join from now on

@@ -15,6 +15,7 @@ from functools import partial
 from itertools import count
 from random import Random
 from typing import Any
+from unittest import mock
 
 from blindpair.base.errors import ClientFault, Refused
 from blindpair.base.signing import Signer
@@ -36,19 +37,23 @@ from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
 from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Cancel, FromGateway, FromVolunteer, Run
+from blindpair.protocol.dispatch import Cancel, FromGateway, FromVolunteer, Paid, Run
+from blindpair.protocol.envelopes import Part
 from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.volunteer.pace import Promise
 from blindpair_lab.simulation.sketch import continuation
+from tests.support.asking import receipt_for
 from tests.support.federation import Federation, operator_of
 from tests.support.stand_ins import Ledger, Volunteer, Work
 from tests.support.tokens import mint
 
 STEP_S = 0.25
 MOST_PARTS = 7
+_RECEIPT = receipt_for((bytes(32),) * 4, 1, bytes(8))  # No stand-in checks one.
+RECEIPTS = mock.MagicMock(__getitem__=lambda *_: _RECEIPT)
 
 
 @functools.cache
@@ -157,6 +162,7 @@ class Rehearsal:
         self.prosecutions: list[Prosecute] = []
         self.work: dict[Core, dict[bytes, Work]] = defaultdict(dict)
         self.deliver: Callable[[Core, FromGateway], None] = self._deliver  # to the volunteers
+        self._unpaid: dict[bytes, list[Part]] = defaultdict(list)
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
         self._order = count()
         self.run(1.0)
@@ -385,13 +391,23 @@ class Rehearsal:
                 elif isinstance(effect, Publish):
                     self.directory.add_notice(effect.notice, self.now_s)
 
+    def read(self, core: Core, save: Save) -> None:
+        """The first half of a write. Unless a test calls this, both come at once."""
+        core.read(save, {token: self.ledger.records.get(token) for token in save.uses}, self.now_s)
+
     def _save(self, core: Core, save: Save) -> None:
         is_cut = core in self.without_ledger
-        core.saved(save, None if is_cut else self.ledger.save(save, self.now_s), self.now_s)
+        found = None if is_cut else self.ledger.save(save, self.now_s)
+        core.saved(save, found, RECEIPTS, self.now_s)
 
     def _deliver(self, core: Core, message: FromGateway) -> None:
         if isinstance(message, Cancel):
             self.work[core].pop(message.manifest, None)
+        elif isinstance(message, Paid):
+            for part in self._unpaid.pop(message.manifest, ()):
+                self._deliver(core, Run(part, message.receipt))
+        elif isinstance(message, Run) and not message.receipt:  # Stand-ins trust no gateway.
+            self._unpaid[message.part.manifest.id()].append(message.part)
         elif isinstance(message, Run):
             manifest = message.part.manifest
             committee = [self.volunteers[key] for key in manifest.terms.committee.members]

@@ -46,7 +46,6 @@ _TOKENS, _GRANT = 8, 1000
 _PATIENCE_S = 600
 _DYING = """
 import os, signal, sys
-from blindpair.ledger.store import Store
 from blindpair.ops.commands.main import main
 left = [int(sys.argv.pop(1))]
 def mortal(write):
@@ -54,7 +53,7 @@ def mortal(write):
         left[0] -= 1
         return write(*arguments) if left[0] else os.kill(os.getpid(), signal.SIGKILL)
     return counted
-os.replace, Store.commit = mortal(os.replace), mortal(Store.commit)
+os.replace = mortal(os.replace)
 main()
 """
 
@@ -122,7 +121,7 @@ class Drill:
             process.wait()
         self._until("the ledger is lost", lambda: not has_ledger(self._apart))
         for group in lost:
-            shutil.rmtree(self._root / group / "ledger/replica")
+            shutil.rmtree(self._root / group / "ledger/disk")
             if self._options.registries_lost:
                 shutil.rmtree(self._root / group)
                 shutil.copytree(self._root / "copies" / group, self._root / group)
@@ -138,11 +137,10 @@ class Drill:
             apart.amend("aim_s=50")
         for group in KEEPERS[3:]:
             self._step(group, "group", "salvage", f"{group}.salvage")
-        self._until("the new ledger runs", lambda: has_ledger(apart))
         self._step("office", "office", "restore", "accounts.backup", *self._root.glob("*.salvage"))
         late = _REGISTRIES[-1:] * self._options.late
         for group in (each for each in GROUPS if each not in late):
-            apart.accept(group)
+            self._step(group, "group", "accept", bundle)
         for group in late:
             self._await_answers()
             apart.accept(group)

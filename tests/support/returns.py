@@ -4,10 +4,10 @@ from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Change
 from blindpair_lab.bench.books import Book
+from tests.support.folds import fold_retired_epoch
 
 RECORD = encode(Book.made_up().record())
 

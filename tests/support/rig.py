@@ -23,7 +23,7 @@ from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.channels import TICK_S, Channel, Engine, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
 from blindpair.volunteer.memory import Lent
-from tests.support.asking import MODEL, Asking
+from tests.support.asking import MODEL, Asking, with_seats
 from tests.support.federation import Federation, operator_of
 
 SEATS = 4
@@ -134,6 +134,7 @@ class Rig:
         self.now_s = 0.0
         self.cut: set[frozenset[bytes]] = set()  # couples between whom no new link comes up
         self.federation = Federation(model_digest=MODEL.digest).populate(0)
+        self.federation.config = with_seats(self.federation.config)
         self.gateways = sorted(self.federation.add(Role.GATEWAY, "gate").key for _ in range(2))
         self.sealing_secrets = dict(self._enrol(index) for index in range(8))
         self.directory = Directory(self.federation.config)
@@ -166,7 +167,9 @@ class Rig:
 
     def release(self, asking: Asking, *seats: Seat, gateway: int = 0) -> None:
         for seat in seats:
-            self.tell(asking.committee.members[seat], asking.run(seat), gateway)
+            self.tell(
+                asking.committee.members[seat], asking.run(seat, self.gateways[gateway]), gateway
+            )
 
     def tell(self, volunteer: bytes, message: Message | None, gateway: int = 0) -> None:
         end = self._gateway_ends[self.gateways[gateway], volunteer]

@@ -30,11 +30,12 @@ from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import Book
 from blindpair_lab.cheating.seats import LIES
 from tests.support.charges import issued, publish_keys
+from tests.support.ledger import EVERYONE, LocalLedger
+from tests.support.ledger_faults import seated
 from tests.support.ledger_trials import idle_cores
-from tests.support.one_write import patiently
 from tests.support.seat_trials import LIARS, WITH_LIARS, tell_lies
-from tests.support.seats import EVERYONE, LocalSeats, seated
 from tests.support.slow_disks import slow_disks
+from tests.support.waiting import patiently
 
 _USUAL: dict[str, Any] = {"checkpoint_bytes": 64 << 20}
 _BATCH_S = 1.5
@@ -45,7 +46,7 @@ def _say(text: str) -> None:
     sys.stdout.flush()
 
 
-def _used_s(ledger: LocalSeats) -> float:
+def _used_s(ledger: LocalLedger) -> float:
     return sum(sum(psutil.Process(ledger.pid(each)).cpu_times()[:2]) for each in ledger.everyone)
 
 
@@ -62,7 +63,7 @@ async def _charge(store: Store, uses, times_s: list[float]) -> None:
 
 
 @contextlib.asynccontextmanager
-async def _charging(ledger: LocalSeats):
+async def _charging(ledger: LocalLedger):
     """Batches of ten, one after another. Each is a read and then a write."""
 
     async def charge() -> None:
@@ -82,7 +83,7 @@ async def _charging(ledger: LocalSeats):
 
 
 async def idle(folder: Path) -> None:
-    with LocalSeats(folder, **_USUAL) as ledger:
+    with LocalLedger(folder, **_USUAL) as ledger:
         began_s = time.monotonic()
         ledger.start(*EVERYONE)
         await ledger.serving(*EVERYONE)
@@ -129,7 +130,7 @@ async def rate(folder: Path, per_s: str = "1000", seconds: str = "60", kind: str
         [{it.id: it.use() for it in (make() for _ in range(size))} for _ in range(batches)]
         for _ in "12"
     ]
-    with LocalSeats(folder, is_for_tests=not is_real, **_USUAL) as ledger:
+    with LocalLedger(folder, is_for_tests=not is_real, **_USUAL) as ledger:
         ledger.start(*EVERYONE)
         await ledger.serving(*EVERYONE)
         await publish_keys(ledger)
@@ -185,7 +186,7 @@ async def large(folder: Path, mebibytes: str = "2048") -> None:
         return copy
 
     with timed(f"founding seven seats with {count} records"), mock.patch("shutil.copyfile", link):
-        ledger = LocalSeats(folder, rows=rows, quota_bytes=8 << 30, **_USUAL)
+        ledger = LocalLedger(folder, rows=rows, quota_bytes=8 << 30, **_USUAL)
     with ledger:
         _say(f"the checkpoint has {ledger.succession.first.size_bytes >> 20} MiB")
         with timed("their first start, which loads it"):

@@ -26,11 +26,11 @@ from blindpair.ledger.store import Store
 from blindpair_lab.bench.ledger_load import Load
 from blindpair_lab.cheating.seats import LIES
 from tests.support import ledger_trials
-from tests.support.ledger_faults import FAULTS, endure, progress, small_disks
+from tests.support.ledger import EVERYONE, HONEST, LYING, SEATS, patched
+from tests.support.ledger_faults import FAULTS, Rig, endure, progress, seated, small_disks
 from tests.support.ledger_storm import Storm
 from tests.support.ledger_trials import Trial, run_trial, under_load
 from tests.support.one_write import logged
-from tests.support.seats import EVERYONE, HONEST, LYING, SEATS, SeatRig, patched, seated
 
 LIARS = (0, 4)
 HONEST_ONES = tuple(each for each in EVERYONE if each not in LIARS)
@@ -39,12 +39,12 @@ _CORES_A_LEDGER = 2
 _ONE_WAY_S = 0.015  # Without distance, one half hears of the other before a liar can split them.
 
 
-def tell_lies(rig: SeatRig, lie: str, *liars: int) -> None:
+def tell_lies(rig: Rig, lie: str, *liars: int) -> None:
     for index in LIARS:
         (rig.ledger.folder(index) / "lie").write_text(lie if index in (liars or LIARS) else "")
 
 
-def assert_unharmed(rig: SeatRig, *indexes: int) -> None:
+def assert_unharmed(rig: Rig, *indexes: int) -> None:
     """No message may count as damage, or stop a seat."""
     for said in map(rig.ledger.said, indexes):
         assert '"BadDisk"' not in said
@@ -52,7 +52,7 @@ def assert_unharmed(rig: SeatRig, *indexes: int) -> None:
 
 
 async def lie_for(
-    blocks: int, lie: str, rig: SeatRig, load: Load, liars: tuple[int, ...] = LIARS
+    blocks: int, lie: str, rig: Rig, load: Load, liars: tuple[int, ...] = LIARS
 ) -> None:
     """They are counted from when each liar has told its first lie of that kind."""
     tell_lies(rig, lie, *liars)
@@ -67,7 +67,7 @@ async def lie_for(
             await progress(load)
 
 
-async def two_liars(lie: str, rig: SeatRig, load: Load, blocks: int = 3 * SEATS) -> str:
+async def two_liars(lie: str, rig: Rig, load: Load, blocks: int = 3 * SEATS) -> str:
     """Then one of them lies on while a wiped seat refills, and last both do while another must."""
     ledger, before = rig.ledger, len(load.history.batches_s)
 
@@ -89,7 +89,7 @@ async def two_liars(lie: str, rig: SeatRig, load: Load, blocks: int = 3 * SEATS)
     return f"the slowest batch beside two liars took {slowest_s:.2f} s"
 
 
-async def replace_seats(places: tuple[int, ...], rig: SeatRig, load: Load) -> str:
+async def replace_seats(places: tuple[int, ...], rig: Rig, load: Load) -> str:
     """Every other one is dead first. The rest run on after they have been replaced."""
     ledger, before = rig.ledger, len(load.history.batches_s)
     with contextlib.ExitStack() as former:
@@ -110,7 +110,7 @@ async def replace_seats(places: tuple[int, ...], rig: SeatRig, load: Load) -> st
     return f"the slowest batch took {slowest_s:.2f} s"
 
 
-async def assert_stopped(rig: SeatRig, why: str, *indexes: int) -> None:
+async def assert_stopped(rig: Rig, why: str, *indexes: int) -> None:
     for index in indexes:
         await logged(rig, index, why)
     async with Store(rig.ledger.settings) as store:
@@ -118,7 +118,7 @@ async def assert_stopped(rig: SeatRig, why: str, *indexes: int) -> None:
     assert [str(each) for each in found] == ["the ledger has no majority"] * 2
 
 
-async def three_bad_disks(rig: SeatRig, load: Load) -> str:
+async def three_bad_disks(rig: Rig, load: Load) -> str:
     """With a fourth seat away, it stops and says why. Once one has room again, it goes on."""
     ledger = rig.ledger
     ledger.kill(*EVERYONE)
@@ -135,7 +135,7 @@ async def three_bad_disks(rig: SeatRig, load: Load) -> str:
     return "stopped, named all three, and went on when one had room"
 
 
-async def three_full_disks(rig: SeatRig, load: Load) -> str:
+async def three_full_disks(rig: Rig, load: Load) -> str:
     with rig.full(0, 1):
         with rig.full(2):
             await assert_stopped(rig, '["full", "full", "full", ' + '"no_quorum", ' * 3, 4)
@@ -144,7 +144,7 @@ async def three_full_disks(rig: SeatRig, load: Load) -> str:
     return "stopped, named all three, and went on when one had room"
 
 
-async def rot_everywhere(rig: SeatRig, load: Load) -> str:
+async def rot_everywhere(rig: Rig, load: Load) -> str:
     """Books and checkpoints are repaired apart from the journal, so it bears more than two."""
     await rig.whole()
     token = [*load.history.closed][-1].digest.hex().encode()
@@ -157,7 +157,7 @@ async def rot_everywhere(rig: SeatRig, load: Load) -> str:
     return "seven rotten books and two rotten checkpoints were repaired"
 
 
-async def paused_pairs(rig: SeatRig, load: Load) -> str:
+async def paused_pairs(rig: Rig, load: Load) -> str:
     """Two pause while the liars flood, and then two others while they equivocate."""
     for lie, pair in itertools.product(
         ("floods", "equivocates"), (HONEST_ONES[:2], HONEST_ONES[2:4])

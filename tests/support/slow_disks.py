@@ -19,8 +19,8 @@ from pathlib import Path
 
 from blindpair_lab.bench.ledger_load import loaded
 from blindpair_lab.local.processes import Process
-from tests.support.ledger import LocalLedger
-from tests.support.ledger_faults import EVERYONE, PERIOD_S, progress, rigged
+from tests.support.ledger import EVERYONE, LocalLedger
+from tests.support.ledger_faults import PERIOD_S, progress, seated
 from tests.support.waiting import wait_until
 
 _TOKENS_A_SECOND = 20
@@ -42,9 +42,8 @@ def can_slow_disks() -> bool:
 
 @contextlib.contextmanager
 def slow_disks(ledger: LocalLedger, delay_s: float, *indexes: int) -> Iterator[None]:
-    """Every sync of those replicas takes that much longer, also in an etcd that they start."""
-    supervisors = [Process.of(ledger.pid(index)) for index in indexes]
-    family = [each for it in supervisors for each in (it, *it.descendants())]
+    """Every sync of those replicas takes that much longer."""
+    family = [Process.of(ledger.pid(index)) for index in indexes]
     command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync"]
     command += ["-e", f"inject=fsync,fdatasync:delay_enter={round(delay_s * 10**6)}"]
     with subprocess.Popen(command + [f"--attach={each.pid}" for each in family]) as tracer:
@@ -63,7 +62,7 @@ def _is_traced(pid: int) -> bool:
 
 
 async def _try(folder: Path, seconds: float, whose: str, delay_s: str, blow: str = "") -> str:
-    async with rigged(folder) as rig:
+    async with seated(folder) as rig:
         ledger = rig.ledger
         async with loaded(ledger.settings, _TOKENS_A_SECOND, PERIOD_S) as load:
             await progress(load)

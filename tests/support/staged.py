@@ -142,8 +142,8 @@ def the_ledger_goes_as_the_charge_is_saved(schedule: Schedule) -> Schedule:
     """For odd seeds, both gateways restart in mid-answer, before it is back."""
     strike, saved = _striker(schedule, "ledger"), Core.saved
 
-    def falter(core: Core, save: Save, found: Any, now_s: float) -> None:
-        saved(core, save, found, now_s)
+    def falter(core: Core, save: Save, found: Any, *rest: Any) -> None:
+        saved(core, save, found, *rest)
         if found:
             strike()
 

@@ -1,8 +1,7 @@
-"""An attack proves nothing if the gate refuses it for its shape, before reading what it writes."""
+"""An attack proves nothing if the books refuse it for its shape, before reading what it writes."""
 
 from blindpair.base.codec import encode
-from blindpair.ledger import records, rights, shapes
-from blindpair.ledger.connection import through_log
+from blindpair.ledger import records, rights
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.store import Entry
 from blindpair_lab.bench.books import Book
@@ -15,4 +14,4 @@ def test_each_false_record_gets_as_far_as_the_check_of_its_tickets() -> None:
     tokens = {records.token_key(book.id): Entry(value, 1, bytes(8) + value)}
     parts = {tried: part for _, tried, part in attacks._undoings(tokens, {}, None)}
     del parts["a charge deleted"]  # No gateway may delete anything.
-    assert [len(shapes.check_batch(gateway, through_log([it]))) for it in parts.values()] == [1] * 5
+    assert [rights.check_batch(gateway, [it], 0) for it in parts.values()] == [True] * 5

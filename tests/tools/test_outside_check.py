@@ -511,9 +511,9 @@ def test_a_planted_fault_is_named(said: str, changes: dict[str, dict[str, Any] |
 
 
 NODES = [
-    ["a/ledger", "v1", "v2"],
-    ["b/ledger", "v3", "v4"],
-    ["c/ledger", "c/gateway", "v5"],
+    ["a/ledger", "f/ledger", "v1", "v2"],
+    ["b/ledger", "g/ledger", "v3", "v4"],
+    ["c/ledger", "h/ledger", "i/ledger", "c/gateway", "v5"],
     ["d/gateway"],
     ["e/relay"],
     [],
@@ -538,7 +538,8 @@ def cut(*sides: list[int]) -> dict[str, Any]:
         ([down(2, "c/gateway"), down(3, "d/gateway", for_s=68)], False),
         ([down(4, "e/relay")], True),
         ([down(4, "e/relay", do="starve")], False),
-        ([down(0, "a/ledger"), down(1, "b/ledger")], True),
+        ([down(0, "a/ledger"), down(1, "b/ledger")], False),
+        ([down(0, "a/ledger"), down(1, "b/ledger"), down(2, "c/ledger")], True),
         ([down(0, "", do="power")], True),
         ([cut([0], [1], [2])], True),
         ([cut([2], [4])], False),

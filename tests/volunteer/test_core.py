@@ -16,7 +16,6 @@ from blindpair.protocol.dispatch import (
     AdvertisedCapacity,
     Cancel,
     Outcome,
-    Run,
     Tokens,
     decode_from_volunteer,
 )
@@ -24,6 +23,7 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import PROMISE_S, seats_for
 from blindpair.volunteer.channels import Channel, Engine, Peer
 from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
+from tests.support.asking import paid_run
 from tests.support.rig import SEATS, Rig
 
 LONG = 200
@@ -268,7 +268,7 @@ def test_a_bad_envelope_is_reported_and_disturbs_nobody(rig: Rig) -> None:
     for seat in Seat:
         part = bad.run(seat).part
         spoiled = replace(part, envelope=os.urandom(len(part.envelope)))
-        rig.tell(bad.committee.members[seat], Run(spoiled))
+        rig.tell(bad.committee.members[seat], paid_run(spoiled, rig.gateways[0]))
     rig.until(good.is_answered)
     assert {bad.report(seat) for seat in Seat} == {(Outcome.BAD_ENVELOPE, None)}
 

@@ -368,8 +368,7 @@ async def test_a_wrong_code_no_credit_and_no_network_are_each_said(visit: Visit)
 
     office, group = LocalOffice(visit.network.layout.office), GROUP_NAMES[-2]
     issuer = min(visit.network.layout.nodes.glob("issuer*"))  # Only an issuer may draw.
-    replicas = tuple(each.client for each in office.config.replicas)
-    async with Store(StoreSettings(replicas, str(issuer))) as store:
+    async with Store(StoreSettings(str(issuer))) as store:
         await Accounts(store).draw(group, await Accounts(store).balance(group), bytes(32), 0)
     await is_answered("AAAA-BBBB", "know that code")
     assert not await visit.accessibility_findings()

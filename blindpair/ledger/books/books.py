@@ -153,6 +153,11 @@ class Books:
             except Exception as error:
                 return _refusal(error)
 
+    def has_used_share(self, caller: Caller, now_s: int) -> bool:
+        """Whether a block of that time would refuse all its calls."""
+        with self._reading() as draft:
+            return _is_used_up(draft, _written(draft, caller, now_s))
+
     def apply(self, body: bytes) -> Applied:
         """The next block. Raises `PeerFault` if no honest seat would have voted for it."""
         block, table = calls.decode_block(body), self._table
@@ -215,13 +220,11 @@ class Books:
             applied.replies[name] = earlier
             return
         complaints, cost = list[str](), 0
-        written = shares.recent(
-            _decode_share(draft.value(_SHARE + caller.name) or encode({})), draft.now_s
-        )
+        written = _written(draft, caller, draft.now_s)
         try:
             if costs[caller.holder] >= _HOLDER_BYTES:
                 raise Denied(Reason.AGAIN)
-            if written.total() >= shares.share_bytes(members.terms(draft).quota_bytes):
+            if _is_used_up(draft, written):
                 raise Denied(Reason.SHARE_USED)
             cost = len(call.request) + len(call.certificate)
             request = calls.decode_request(call.request)
@@ -254,7 +257,7 @@ class Books:
         members.check_member(draft, caller.holder)
         match request:
             case Batch():
-                return _batch(draft, _with_rights(draft, caller), request, complaints)
+                return _batch(draft, caller, request, complaints)
             case Listing():
                 return self._list(draft, caller, request)
             case Watch(after, keys, prefixes):
@@ -363,17 +366,17 @@ def _shown_bytes(reply: Reply) -> int:
     return sum(len(row.stored) for part in parts for row in part.rows if row)
 
 
-def _with_rights(draft: Draft, caller: Caller) -> Caller:
-    """Nobody can delete a statement, and without one there is no roster to ask by."""
-    first = layout.STATEMENTS
-    is_new = caller.holder.role == "office" and not draft.keys(first, first + OWN, 1)
-    return caller._replace(is_ledger_new=is_new)
+def _written(draft: Draft, caller: Caller, now_s: int) -> Counter[int]:
+    return shares.recent(_decode_share(draft.value(_SHARE + caller.name) or encode({})), now_s)
+
+
+def _is_used_up(draft: Draft, written: Counter[int]) -> bool:
+    return written.total() >= shares.share_bytes(members.terms(draft).quota_bytes)
 
 
 def _has_share(draft: Draft, caller: Caller) -> bool:
-    """Whoever may write anything, as for a restore, may also write at any speed."""
-    is_tester = caller.holder.role == "ledger" and members.terms(draft).is_for_tests
-    return not (is_tester or _with_rights(draft, caller).is_ledger_new)
+    """A test's replica, which may write anything, may also write at any speed."""
+    return not (caller.holder.role == "ledger" and members.terms(draft).is_for_tests)
 
 
 def _refusal(error: Exception) -> Refusal:

@@ -1,5 +1,6 @@
 """Applies decided blocks to the books, and signs each call's reply."""
 
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger.books import Applied, Damaged, Snapshot
-from blindpair.ledger.calls import Head, Outcomes, Reply, Request, Seats
+from blindpair.ledger.calls import Head, Outcomes, Reason, Refusal, Reply, Request, Seats
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.seat.checkpoints import Checkpoints
 from blindpair.ledger.seat.disk import Part
@@ -72,6 +73,12 @@ class Bookkeeper:
         reply, head = self.books.answer(caller, request), self.books.head
         assert head
         return self._word(name, reply, head, b"")
+
+    def refusal(self, caller: Caller, name: bytes) -> Word | None:
+        """For a call that would only take room in every journal. In the books' thread."""
+        if not (self.books.head and self.books.has_used_share(caller, int(time.time()))):
+            return None
+        return self._word(name, Refusal(Reason.SHARE_USED), self.books.head, b"")
 
     async def _next_blocks(self) -> list[bytes]:
         if not self.head:

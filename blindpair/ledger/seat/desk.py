@@ -11,7 +11,7 @@ from blindpair.ledger import wire
 from blindpair.ledger.calls import PATIENCE_S, Batch, Listing, Refusal, Watch, Watched, decode_call
 from blindpair.ledger.credentials import NOBODY, Holder
 from blindpair.ledger.dialling import MOST_OPEN, NUMBER_BYTES
-from blindpair.ledger.rights import Caller
+from blindpair.ledger.rights import KEEPERS, Caller
 from blindpair.ledger.seat.bookkeeper import Bookkeeper
 from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.seat.holdings import Holdings
@@ -23,6 +23,7 @@ from blindpair.protocol.receipts import is_reply_signed
 _HELLO_BYTES = 8192
 _MOST_LINKS = 64  # of one holder: a gateway's workers have one each
 _CALL_BYTE_S = 40e-9  # So a holder may put 4 MB a second into blocks.
+_SMALL_CALL_BYTES = 16 << 10  # A larger one gets no block while its writer's share is used up.
 _UNCHANGED = encode(Watched(False))
 
 
@@ -90,21 +91,26 @@ class Desk:
         match request:
             case Order(call):
                 guest.allowance.owe(len(call) * _CALL_BYTE_S)
-                return await self._order(holder, certificate, call)
+                return await self._order(caller, holder, certificate, call)
             case Read(request=Watch() as watch):
                 return await self._watch(guest, caller, request, watch)
             case Read():
                 return await self._read(guest, caller, request)
             case AskChanges(version):
                 return self._succession.changes_after(version)[: wire.MOST_DECISIONS]
-        return self._standing()
+        return self._standing() if holder.role in KEEPERS else None
 
-    async def _order(self, holder: Holder, certificate: bytes, entry: bytes) -> Word:
+    async def _order(
+        self, caller: Caller, holder: Holder, certificate: bytes, entry: bytes
+    ) -> Word:
         if (call := decode_call(entry)).certificate != certificate:
             raise PeerFault("a caller may bring only its own calls")
         name, words = call.name(self._succession.ledger), self._keeper.words
         async with asyncio.timeout(PATIENCE_S):
             await self._progress.until(lambda: self._voting.agreement.is_caught_up)
+            keeper, is_large = self._keeper, len(entry) > _SMALL_CALL_BYTES
+            if is_large and (refusal := await keeper.worker.begin(keeper.refusal, caller, name)):
+                return words.get(name, refusal)
             if name not in words:
                 with self._voting.pool.holding(holder, entry):
                     self._voting.wake()

@@ -47,5 +47,8 @@ def found_seat(folder: Path, first: Path) -> None:
         shelve(disk.copy, checkpoint, hashes)
         with contextlib.closing(Journal(disk.path(Part.JOURNAL), checkpoint)) as journal:
             journal.save(Saved(is_whole=True))
+        for file in disk.path(Part.JOURNAL).iterdir():
+            with file.open("rb") as opened:
+                os.fsync(opened.fileno())
         sync_folder(disk.path(Part.JOURNAL))
         Succession(checkpoint).save(folder)

@@ -88,7 +88,8 @@ class Seat:
         held = () if self._idle else (self.checkpoints.certified, self.checkpoints.ours)
         height = 0 if self._idle else self.holdings.height
         version, signed = self.succession.seats.version, tuple(filter(None, held))
-        return Standing(self._state(), height, version, int(time.time()), signed, self._disk.fork)
+        fork, used_bytes = self._disk.fork, 0 if self._idle else self.holdings.books.used_bytes
+        return Standing(self._state(), height, version, int(time.time()), signed, fork, used_bytes)
 
     async def _wait_for_disk(self) -> None:
         while True:

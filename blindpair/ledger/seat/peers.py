@@ -16,6 +16,7 @@ from blindpair.ledger.succession import Signed, Succession
 from blindpair.ledger.wire import Standing, State
 from blindpair.net.links import Links
 
+_NEAR_S = 2.0
 _AWAY_AFTER_S = 5.0
 
 
@@ -77,6 +78,8 @@ class Peers:
         return [each for it in self.standings.values() for each in it.checkpoints]
 
     def clock_s(self) -> float:
-        """The median of all the seats' clocks, so that two wrong ones stop nothing."""
+        """The median of all the seats' clocks, so that two wrong ones stop nothing. The others
+        tell theirs in whole seconds, so ours stands if it is near."""
         ahead_s = (self._ahead_s.get(key, 0.0) for key in self.succession.keys)
-        return time.time() + statistics.median_low(ahead_s)
+        error_s = statistics.median_low(ahead_s)
+        return time.time() + (error_s if abs(error_s) > _NEAR_S else 0.0)

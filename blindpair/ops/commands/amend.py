@@ -53,10 +53,7 @@ def sign(
 
 @app.command()
 def publish(files: list[Path], folder: Folder) -> None:
-    """Give a signed amendment to this group's registry. Name every copy that groups signed.
-
-    Every group publishes an upgrade to a new protocol for itself, with its nodes stopped.
-    """
+    """Give a signed amendment to this group's registry. Name every copy that groups signed."""
     from blindpair.ops import amendments, group
 
     config = group.GroupFolder(folder).publish([amendments.read(file) for file in files])

@@ -75,6 +75,16 @@ def renew_registry(folder: Folder) -> None:
     _hand_over(folder, GroupFolder(folder).renew_registry())
 
 
+@app.command()
+def export(folder: Folder) -> None:
+    """For the upgrade: sign what the earlier release's replica holds, and apply for a seat."""
+    from blindpair.ops.group import GroupFolder
+
+    ours = GroupFolder(folder)
+    _hand_over(folder, ours.apply_for_seat())
+    typer.echo(f"Send {ours.export()} to the office too, but privately: it holds the accounts.")
+
+
 def _hand_over(folder: Path, made: "Application") -> None:
     from blindpair.net.folder import write_atomically
 
@@ -115,6 +125,8 @@ def accept(
     accepted = ours.accept(bundle, helpline)
     typer.echo("\n".join(describe(accepted)))
     typer.echo(f"Check by voice that each founder sees this fingerprint: {accepted.fingerprint()}")
+    if accepted.is_ledger_closed:
+        typer.echo("The office has GIVEN UP the ledger, and will make the next from a backup.")
     if not ours.is_as_applied():
         typer.echo(
             "The configuration does NOT hold this group as it applied. That takes an amendment."
@@ -163,12 +175,12 @@ def salvage(file: Annotated[Path, typer.Argument(help="Where to write.")], folde
 
     scratch = file.parent / f".{file.name}.scratch"
     with writing(file) as draft:  # Its lock guards that folder too.
-        complaint = asyncio.run(salvage_folder(GroupFolder(folder), draft, scratch))
+        complaint = salvage_folder(GroupFolder(folder), draft, scratch)
     if draft.taken_at_s:
         taken_at = datetime.fromtimestamp(draft.taken_at_s, UTC)
-        typer.echo(f"The replica's accounts were last written at {taken_at:%Y-%m-%d %H:%M} UTC.")
+        typer.echo(f"The seat's accounts were last written at {taken_at:%Y-%m-%d %H:%M} UTC.")
     else:
-        typer.echo(f"No replica here has the accounts{complaint and ': '}{complaint}.")
+        typer.echo(f"No seat here has the accounts{complaint and ': '}{complaint}.")
     typer.echo(f"Saved {file}, with any amendments, codes, withdrawals and verdicts.")
     typer.echo("Send it to the office privately, for `blindpair office restore`.")
 

@@ -102,31 +102,6 @@ def write_page(path: Path, found: "Status") -> None:
     path.write_text(found.as_html(), encoding="utf-8")
 
 
-def write_off(
-    settings: Annotated[Path, typer.Argument(help="The settings of the replica that you run.")],
-    gone: Annotated[list[int], typer.Argument(help="The index of each replica that is gone.")],
-) -> None:
-    """Let the ledger recover once without a replica. Run it on all of the others."""
-    from blindpair.ledger import founding, node
-    from blindpair.ops.roles import enter_settings
-
-    seats = founding.write_off(enter_settings(settings, node.Settings), *gone)
-    typer.echo(f"Written off here: {' and '.join(map(str, sorted(seats)))}.", err=True)
-    typer.echo("Noted. The ledger recovers once the other survivors' operators agree.", err=True)
-    typer.echo("This lapses as soon as the ledger works, so at once if it does now.", err=True)
-
-
-def vouch(
-    settings: Annotated[Path, typer.Argument(help="The settings of the replica that you run.")],
-) -> None:
-    """Have a stopped replica's unchecked database count. If it is damaged, so are the accounts."""
-    from blindpair.ledger import founding, node
-    from blindpair.ops.roles import enter_settings
-
-    founding.vouch(enter_settings(settings, node.Settings))
-    typer.echo("Noted, for this database alone. Start the service again.", err=True)
-
-
 def role_command(role: str) -> Callable[[Path], None]:
     def run_role(settings: SettingsFile) -> None:
         from blindpair.ops import roles

@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import shlex
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -14,6 +14,7 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ops.commands.arguments import ModelName, read_prompt
 
 if TYPE_CHECKING:
+    from blindpair.ledger.records import Group
     from blindpair.ops.accounts import Treasurer
     from blindpair.ops.office import Office
     from blindpair.protocol.config import Config
@@ -160,9 +161,10 @@ def revoke_short_codes(group: GroupName, folder: Folder) -> None:
 @app.command()
 def balances(folder: Folder) -> None:
     """List each group's credit."""
-    if _office(folder).is_ledger_closed:
-        typer.echo("These are of the new ledger, which waits for `office restore`.", err=True)
-    found = _in_ledger(folder, lambda treasurer: treasurer.balances(), even_if_closed=True)
+    _show_balances(_in_ledger(folder, lambda treasurer: treasurer.balances()))
+
+
+def _show_balances(found: "Mapping[str, Group]") -> None:
     groups = sorted(found.items())
     has_returns = any(group.returned for group in found.values())
     columns = ("group", "granted", "drawn", "left", "returned")[: 4 + has_returns]
@@ -228,7 +230,7 @@ def backup(
     with writing(path) as draft:
         _in_ledger(folder, lambda treasurer: treasurer.back_up(draft))
     if not file:
-        daily_backups.thin_out(daily_backups.check(path))
+        daily_backups.thin_out(daily_backups.check(path, _office(folder).config))
     daily_backups.note(folder, draft.taken_at_s)
     typer.echo(f"Saved {path}.")
     if draft.former:
@@ -242,16 +244,16 @@ def backup(
 def new_ledger(
     folder: Folder, yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False
 ) -> None:
-    """Give up the ledger for an empty one, to restore a backup into."""
+    """Give up the ledger, so that a backup can be restored."""
     office = _office(folder)
     if not yes:
         typer.confirm("This cannot be undone. Have a backup?", abort=True)
     asyncio.run(office.catch_up())
     asyncio.run(office.gather())
     office.close_ledger()
-    _ask_to_accept(office, "each group that runs a replica, with its service stopped")
-    typer.echo("Once they all run again, use `office restore`.")
-    if groups := ", ".join(office.uncertifiable()):
+    _ask_to_accept(office, "each group that runs a seat, with its service stopped")
+    typer.echo("Each then runs `group salvage`. With their files, use `office restore`.")
+    if groups := ", ".join(office.uncertifiable(office.config)):
         typer.echo(f"First `office admit` the applications that are in force for: {groups}.")
 
 
@@ -260,14 +262,56 @@ def restore(
     files: Annotated[list[Path], typer.Argument(help="A backup, and any other copies.")],
     folder: Folder,
 ) -> None:
-    """Fill a new ledger with all that those copies hold between them. Tokens stay good."""
+    """Make a new ledger of all that those copies hold between them. Tokens stay good."""
+    from blindpair.ops import accounts
     from blindpair.ops.backups import Backup
 
-    copies = [Backup(file) for file in files]
-    _in_ledger(folder, lambda treasurer: treasurer.restore(copies), even_if_closed=True)
-    taken_at = datetime.fromtimestamp(max(copy.taken_at_s for copy in copies), UTC)
-    typer.echo(f"The accounts are as they were at {taken_at:%Y-%m-%d %H:%M} UTC.")
-    _ask_to_accept(_office(folder), "each group that runs an issuer, a gateway or a registry")
+    office, copies = _office(folder), [Backup(file) for file in files]
+    if found := asyncio.run(accounts.restore(office, copies)):
+        _show_balances(found.groups)
+        taken_at = datetime.fromtimestamp(max(copy.taken_at_s for copy in copies), UTC)
+        typer.echo(f"The accounts are as they were at {taken_at:%Y-%m-%d %H:%M} UTC.")
+    else:
+        typer.echo("Nothing was changed: the present ledger was made from those very files.")
+    _ask_to_found(office)
+
+
+@app.command()
+def upgrade(
+    files: Annotated[
+        list[Path],
+        typer.Argument(help="The signed upgrade, its groups' applications, and their exports."),
+    ],
+    folder: Folder,
+) -> None:
+    """Make the ledger of seven seats from the exports of an earlier release's replicas."""
+    from blindpair.ledger.etcd.exports import SUFFIX
+    from blindpair.ops import amendments
+    from blindpair.ops.founding import read_application
+
+    office = _office(folder)
+    copies = [amendments.read(it) for it in files if it.suffix not in (SUFFIX, ".application")]
+    if not copies:
+        raise BadInput("name the file of the signed upgrade too")
+    for group in (read_application(it) for it in files if it.suffix == ".application"):
+        if group not in office.applications():
+            office.admit(group)
+    if not office.upgrade(copies, [file for file in files if file.suffix == SUFFIX]):
+        typer.echo("The ledger was upgraded already, and stays as it is.")
+    if office.is_ledger_closed:
+        typer.echo("Now use `office restore`.")
+    else:
+        _ask_to_found(office)
+
+
+def _ask_to_found(office: "Office") -> None:
+    from blindpair.ops.new_ledger import FOLDER
+
+    _ask_to_accept(office, "every group")
+    typer.echo(
+        f"Send {office.path / FOLDER} privately to each group that runs a seat, to save beside "
+        "the bundle. It holds the accounts."
+    )
 
 
 def _office(folder: Path) -> "Office":
@@ -276,15 +320,12 @@ def _office(folder: Path) -> "Office":
     return Office(folder)
 
 
-def _in_ledger(
-    folder: Path, work: Callable[["Treasurer"], Awaitable[T]], *, even_if_closed: bool = False
-) -> T:
-    """A new ledger is empty until its restore, which overwrites whatever was done in it."""
+def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
     from blindpair.ops.accounts import Treasurer
 
     async def run(office: "Office") -> T:
-        if office.is_ledger_closed and not even_if_closed:
-            raise BadInput("nothing was done: the ledger is new, and waits for `office restore`")
+        if office.is_ledger_closed:
+            raise BadInput("nothing was done: the ledger is given up; use `office restore`")
         await office.catch_up()
         async with office.store() as store:
             try:
@@ -292,8 +333,7 @@ def _in_ledger(
             except Unavailable:
                 raise Unavailable("the ledger does not answer: most replicas must be up") from None
             treasurer = Treasurer(office, store)
-            if not office.is_ledger_closed:
-                await treasurer.follow_cover()
+            await treasurer.follow_cover()
             return await work(treasurer)
 
     return asyncio.run(run(_office(folder)))

@@ -23,7 +23,7 @@ def test_a_group_refuses_a_bundle_whose_registries_are_not_those_that_applied(
     apart = Apart(tmp_path)
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
-    for group in LENDERS:
+    for group in set(LENDERS).difference(GROUPS):
         apart.group(group, "apply", group)
     groups = [founding.read_application(p) for p in sorted(tmp_path.glob("*/*.application"))]
     honest = founding.config_of("test", groups, make_rules("tiny", {"is_pilot": "1"}))

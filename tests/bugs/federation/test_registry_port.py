@@ -9,13 +9,10 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
-from aetcd import rpc
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
+from blindpair.base.errors import BlindpairError, PeerFault
 from blindpair.base.signing import Signer
-from blindpair.ledger.connection import Rotation, through_log
-from blindpair.ledger.store import Store
 from blindpair.net import links
 from blindpair.net.files import Files
 from blindpair.net.links import Link, Links, split_address
@@ -28,6 +25,7 @@ from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.roster import Machine
 from blindpair.registry import archive, server
 from blindpair.registry.attendance import Attendance
+from tests.support.changed_calls import put, send
 from tests.support.federation import Federation
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
@@ -198,11 +196,7 @@ async def test_a_key_that_is_not_text_stops_no_registry(
     ledger: LocalLedger, registries: Registries
 ) -> None:
     """Such a key would still be there at each start."""
-    async with Store(ledger.settings_of("registry")) as store:
-        put = rpc.PutRequest(key=archive.PREFIX.encode() + b"\x80", value=bytes(8))
-        write = rpc.TxnRequest(success=[rpc.RequestOp(request_put=put)])
-        with contextlib.suppress(Unavailable):  # The gate may refuse it.
-            await Rotation(store.replicas, 0).call(lambda it: it.keys.Txn, through_log([write]))
+    await send(ledger.settings_of("registry").credentials, put(archive.PREFIX.encode() + b"\x80"))
     await asyncio.sleep(archive.REREAD_S + 5)
     dead = {
         at: registries._tasks.pop(at).exception() for at in range(3) if registries._tasks[at].done()

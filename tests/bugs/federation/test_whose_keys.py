@@ -10,6 +10,11 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
+from blindpair.ledger.books import Terms
+from blindpair.ledger.credentials import Authority
+from blindpair.ledger.founding import empty_ledger
+from blindpair.ledger.seat.founding import succession_from
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.folder import Folder
 from blindpair.ops import amendments
 from blindpair.ops.group import GroupFolder
@@ -44,6 +49,10 @@ def seized(config: Config, name: str) -> Config:
 def test_no_founder_accepts_the_offices_keys_under_another_founders_name(apart: Apart) -> None:
     good, office = Office(apart.root / "office").bundle(), Folder(apart.root / "office").signer()
     forged = replace(good, genesis=seized(good.genesis, "gorse"))
+    terms = Terms(Authority(apart.root / "office").pem)
+    with empty_ledger(apart.root, forged.genesis, terms) as first:
+        succession_from(first).save(apart.root)
+    forged = replace(forged, ledger_seats=(apart.root / SEATS_FILE).read_bytes())
     (file := apart.root / "forged").write_bytes(forged.signed_by(office))
     with pytest.raises(BadInput):
         apart.group("alder", "accept", file)

@@ -7,15 +7,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import Replica, call_once, through_log
-from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from tests.support.apart import GROUPS, Apart
+from tests.support.changed_calls import put, send
 from tests.support.waiting import wait_until
 
 
@@ -32,12 +30,8 @@ def apart(tmp_path: Path) -> Iterator[Apart]:
         yield apart
 
 
-def replica_of(apart: Apart, group: str) -> str:
-    return GroupFolder(apart.root / group).application.addresses("ledger")["client"]
-
-
-async def longest_outage_s(apart: Apart, addresses: tuple[str, ...], seconds: float) -> float:
-    async with Store(StoreSettings(addresses, str(apart.root / "office"))) as store:
+async def longest_outage_s(apart: Apart, seconds: float) -> float:
+    async with Store(StoreSettings(str(apart.root / "office"))) as store:
         began_s = last_s = time.monotonic()
         longest_s = 0.0
         while time.monotonic() < began_s + seconds:
@@ -57,8 +51,7 @@ def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -
     host = GroupFolder(apart.root / "birch").application.host
     apart.apply("birch", "registry,judge", host)  # It gives up its replica, and keeps the rest.
     apart.amend(f"join={apart.root / 'birch/birch.application'}", f"join={application}")
-    addresses = tuple(replica_of(apart, group) for group in ("alder", "cedar", "maple"))
-    outage_s = asyncio.run(longest_outage_s(apart, addresses, 100))
+    outage_s = asyncio.run(longest_outage_s(apart, 100))
     assert "maple" in [
         each.operator
         for each in asyncio.run(Office(apart.root / "office").roster()).config.replicas
@@ -76,14 +69,7 @@ def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -
     ids=["gateway", "issuer", "registry"],
 )
 def test_one_key_does_not_end_every_process_of_a_role(apart: Apart, node: str, key: bytes) -> None:
-    async def write() -> None:
-        replica = Replica(replica_of(apart, "alder"), Credentials(apart.root / node))
-        put = rpc.RequestOp(request_put=rpc.PutRequest(key=key))
-        with contextlib.suppress(Unavailable):
-            await call_once(replica.keys.Txn, through_log([rpc.TxnRequest(success=[put])]))
-        await replica.close()
-
-    asyncio.run(write())
+    asyncio.run(send(apart.root / node, put(key)))
     time.sleep(50)
     exits = {group: apart.said(group).count("RoleExited") for group in GROUPS}
     assert not any(exits.values()), exits

@@ -95,8 +95,9 @@ async def test_a_watch_from_before_the_past_that_is_kept_is_told_to_look(ledger)
     assert await ledger.registry.store.watch(after, [VOTE])
 
 
-async def test_the_larger_the_books_the_longer_a_wanted_checkpoint_waits(ledger):
-    await ledger.office.store.put("ballast", bytes(4_500_000))
+async def test_the_larger_the_books_the_longer_a_wanted_checkpoint_waits(tmp_path):
+    ledger = BareLedger(tmp_path, is_for_tests=True)
+    await ledger.replica.store.put("ballast", bytes(4_500_000))
     ledger.registry.ask(WantCheckpoint())
     for after_s, is_due in ((2, False), (1, True)):
         ledger.now_s += after_s
@@ -178,11 +179,9 @@ async def test_the_rights_bind_writes_reads_and_listings(ledger):
             await each
 
 
-async def test_the_office_restores_only_until_a_registry_has_used_the_ledger(ledger):
-    await ledger.office.store.put(payout := records.payout_key(bytes(32)), encode(9))
-    await ledger.registry.store.put(layout.STATEMENTS + "registry:1", b"")
+async def test_the_office_only_grants_even_in_a_new_ledger(ledger):
     with pytest.raises(Denied):
-        await ledger.office.store.put(payout, encode(0))
+        await ledger.office.store.put(records.payout_key(bytes(32)), encode(9))
     await Accounts(ledger.office.store).grant("alder", 5, b"june")
     assert await Accounts(ledger.issuer.store).balance("alder") == 5
 
@@ -233,10 +232,10 @@ async def test_a_bad_record_fails_alone_and_a_ticket_opens_by_the_blocks_time(le
 
 
 async def test_a_full_ledger_takes_later_tickets_and_no_new_charge(tmp_path):
-    ledger = BareLedger(tmp_path, quota_bytes=200_000)
+    ledger = BareLedger(tmp_path, is_for_tests=True, quota_bytes=200_000)
     await ledger.publish(0)
     await ledger.enter(book := issued())
-    await ledger.office.store.put(records.GRANTS + "ballast", bytes(200_000))
+    await ledger.replica.store.put(records.GRANTS + "ballast", bytes(200_000))
     assert await ledger.enter(issued()) == [Void.NO_ROOM]
     assert len((await ledger.enter(book, number=1))[0].entries) == 2
     await ledger.registry.store.put(layout.STATEMENTS + "registry:1", b"")

@@ -56,9 +56,13 @@ print(books.snapshot().write(folder / "elsewhere").hex())
 
 async def eventful(folder, seed):
     """Grants, draws, charges, retries, an amendment, stubs and a fold."""
-    ledger, random, books = BareLedger(folder, quota_bytes=2_000_000), Random(seed), []
+    ledger, random, books = (
+        BareLedger(folder, is_for_tests=True, quota_bytes=2_000_000),
+        Random(seed),
+        [],
+    )
     await Accounts(ledger.office.store).grant("alder", 1000, b"")
-    await ledger.office.store.put("ballast", bytes(980_000))
+    await ledger.replica.store.put("ballast", bytes(980_000))
     await ledger.registry.store.put(layout.STATEMENTS + "registry:1", b"")
     await ledger.publish(0, 1, seated=MEMBERS[:3])
     for step in range(30):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
-from blindpair.ledger import folding, layout, membership, records
+from blindpair.ledger import folding, informing, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import Books, first_checkpoint
@@ -90,10 +90,10 @@ async def test_a_registry_tells_the_books_of_an_amendment_and_then_that_it_is_in
     config, chain = amended(ledger.config, ledger.signers.values())
     directory, store = mock.Mock(latest=config, chain=chain), ledger.registry.store
     for roster, in_force in ((None, 1), (Roster(config, roster_of(ledger, config, chain)), 2)):
-        await membership._inform(store, directory, roster)
+        await informing._inform(store, directory, roster, Versions(1, 1))
         assert await store.amend(None) == Versions(in_force, 2)
     head = ledger.head
-    await membership._inform(store, directory, roster)
+    await informing._inform(store, directory, roster, Versions(1, 1))
     assert ledger.head == head
 
 
@@ -201,11 +201,12 @@ async def test_a_retired_key_is_folded_in_slices_when_its_tickets_have_had_their
     assert audit.unlisted == 250 * LENGTH
 
 
-async def test_a_restored_record_that_is_dated_years_ahead_hides_no_young_one(ledger):
+async def test_a_restored_record_that_is_dated_years_ahead_hides_no_young_one(tmp_path):
+    ledger = BareLedger(tmp_path, is_for_tests=True)
     await charged(ledger, 1)
     book, rules = issued(), ledger.config.rules
     record = encode(book.record(charged_at_s=2**32 - 1))
-    await ledger.office.store.put(records.token_key(book.id), record)
+    await ledger.replica.store.put(records.token_key(book.id), record)
     await ledger.publish(1)
     for wait_s, left in ((rules.deadline_s, 2), (rules.token_key_s, 0)):
         ledger.wait(wait_s)
@@ -223,12 +224,12 @@ async def test_a_floor_that_rises_by_billions_takes_few_blocks(ledger):
 
 
 async def test_a_crowded_ledger_keeps_stubs_of_old_records_and_voids_no_token(tmp_path):
-    ledger = BareLedger(tmp_path, quota_bytes=2_000_000)
+    ledger = BareLedger(tmp_path, is_for_tests=True, quota_bytes=2_000_000)
     book, *_ = await charged(ledger, 20)
     ledger.wait(folding.SETTLED_AFTER_S)
     await ledger.enter(young := issued())
     assert len((await take_audit(ledger.office.store)).tokens) == 21
-    await ledger.office.store.put("ballast", bytes(1_000_000))
+    await ledger.replica.store.put("ballast", bytes(1_000_000))
     ledger.wait(0)
     audit = await take_audit(ledger.office.store)
     assert (list(audit.tokens), audit.charged, audit.contradictions()) == ([young.id], 21, [])
@@ -236,9 +237,10 @@ async def test_a_crowded_ledger_keeps_stubs_of_old_records_and_voids_no_token(tm
     assert isinstance((await ledger.enter(book, number=1))[0], Record)
 
 
-async def test_a_fold_that_cannot_go_on_stops_no_block(ledger):
+async def test_a_fold_that_cannot_go_on_stops_no_block(tmp_path):
+    ledger = BareLedger(tmp_path, is_for_tests=True)
     await charged(ledger, 1)
-    await ledger.office.store.put(records.TOTALS, b"junk")
+    await ledger.replica.store.put(records.TOTALS, b"junk")
     applied = ledger.apply()
     assert (len(applied.complaints), applied.is_folding) == (1, False)
     await ledger.publish(1, 2)

@@ -55,7 +55,7 @@ def test_a_receipt_holds_and_has_one_size_whatever_its_batch(ledger, count):
     for entry in (entries[0], entries[count // 2], entries[-1]):
         receipt = receipt_for(entry, stamps, seats(ledger))
         assert is_paid(ledger.config, receipt, MEMBERS, START_S)
-        assert len(encode(receipt)) == 919
+        assert len(encode(receipt)) == 931
     assert receipt_for(Book.made_up().use().entry, stamps, seats(ledger)) is None
 
 
@@ -70,6 +70,7 @@ def test_no_other_receipt_holds(ledger):
         replace(good, signatures=good.signatures | {fifth: good.signatures[signers[0].public]}),
         replace(good, length=good.length + 1),
         replace(good, entry=bytes(32)),
+        replace(good, nonce=b"another!"),
         replace(good, saved_at_s=START_S + 1),
         replace(good, said=b"1" * 32),
         replace(good, path=good.path[::-1]),

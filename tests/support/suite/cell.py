@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import re
 import shutil
 import signal
 import socket
@@ -37,6 +38,8 @@ _LOOK_EVERY_S = 2.0
 # Not 19: where another program keeps the cores busy, that leaves 3% of one, and tests time out.
 _LOW_PRIORITY = 10
 _libc = ctypes.CDLL(None, use_errno=True)
+
+_LEDGER = re.compile(r"^ledger$|blindpair\.ledger\.seat|/etcd$")  # in a word of its command
 
 
 class Outcome(msgspec.Struct):
@@ -148,7 +151,7 @@ class Cell:
             with contextlib.suppress(psutil.Error):
                 memory = process.memory_info()
                 used += memory.rss - memory.shared
-                outcome.ran_a_ledger |= process.name() == "etcd" or "ledger" in process.cmdline()
+                outcome.ran_a_ledger |= any(map(_LEDGER.search, process.cmdline()))
         outcome.memory_mb = max(outcome.memory_mb, used >> 20)
 
 

@@ -1,0 +1,111 @@
+"""A committee starts once the ledger shows that its ticket is next, before that is saved."""
+
+import pytest
+
+from blindpair.gateway.attempt import Ending
+from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Paid, Run
+from blindpair.protocol.receipts import nonce_for
+from tests.support.mishaps import record_of, restart, send, submission
+from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
+
+
+class Slow(Rehearsal):
+    """Its ledger is read at once, and writes when it is told to."""
+
+    def __init__(self, **how):
+        self.unwritten = []
+        super().__init__(**how)
+
+    def _save(self, core, save):
+        if save.uses:
+            self.read(core, save)
+            self.unwritten.append((core, save))
+        else:
+            super()._save(core, save)
+
+    def write(self):
+        while self.unwritten:
+            core, save = self.unwritten.pop(0)
+            super()._save(core, save)
+            self.carry_out(core)
+
+    def told(self):
+        return [type(each.message) for _, each in self.sent]
+
+
+def test_the_receipt_follows_the_envelopes_and_is_for_this_gateway_and_attempt():
+    world = Slow()
+    person = world.ask(16)
+    world.run_until(lambda: world.unwritten)
+    assert world.told() == [Run] * 4
+    assert not world.ledger.writes
+    world.write()
+    assert world.told() == [Run] * 4 + [Paid] * 4
+    world.finish()
+    assert person.is_answered
+    [entry] = record_of(world).entries
+    salt = world.sent[-1][1].message.receipt.salt
+    assert entry.nonce == nonce_for(world.gateways[0].key, person.attempts[0].manifest, salt)
+
+
+@pytest.mark.parametrize("number", [0, 3, 4, 5], ids=["spent", "used", "not open", "not next"])
+def test_no_committee_sees_a_question_whose_ticket_the_ledger_would_refuse(number):
+    world, credit = Slow(seats=20), mint(issuer_key())
+    for used in range(4):
+        send(world, submission(world, credit, used))
+        world.run_until(lambda: world.unwritten)
+        world.write()
+    restart(world)  # so that only the ledger knows
+    world.run(2)
+    world.sent.clear()
+    send(world, submission(world, credit, number))
+    world.run_until(lambda: world.unwritten)
+    world.write()
+    assert (world.told(), world.ledger.writes) == ([], 4)
+
+
+def test_the_loser_of_a_race_for_one_ticket_cancels_its_committee():
+    world, credit = Slow(gateways=2), mint(issuer_key())
+    for core in world.cores.values():
+        send(world, submission(world, credit, 0), core)
+    world.run_until(lambda: len(world.unwritten) == 2)
+    world.write()
+    assert world.told() == [Run] * 8 + [Paid] * 4 + [Cancel] * 4
+    assert sum(core.totals.endings[Ending.REFUSED] for core in world.cores.values()) == 1
+
+
+def test_a_write_that_is_repeated_sends_no_envelope_twice():
+    world = Slow()
+    person = world.ask(16)
+    for loses_replies in (True, False):
+        world.run_until(lambda: world.unwritten)
+        world.ledger.loses_replies = loses_replies
+        world.write()
+    world.finish()
+    assert person.is_answered
+    assert world.told() == [Run] * 4 + [Paid] * 4
+
+
+def test_the_others_are_told_if_a_member_is_lost_during_the_write():
+    world = Slow()
+    world.ask()
+    world.run_until(lambda: world.unwritten)
+    world.kill(world.volunteers[world.sent[0][1].volunteer])
+    world.write()
+    assert world.told() == [Run] * 4 + [Cancel] * 4
+
+
+@pytest.mark.parametrize(("write_s", "is_blamed"), [(0.25, True), (9, False)])
+@pytest.mark.parametrize("outcome", [Outcome.UNPAID, Outcome.SILENT, Outcome.ABANDONED])
+def test_an_ending_is_excused_only_if_the_receipt_was_late(write_s, is_blamed, outcome):
+    world = Slow()
+    world.ask()
+    world.run_until(lambda: world.unwritten)
+    world.run(write_s)
+    world.write()
+    [attempt] = world.core.attempts.values()
+    member = world.volunteers[attempt.committee.hosts[0]]
+    world.tell(world.core, member, Ended(attempt.manifest, outcome))
+    assert attempt.ending is Ending.MEMBER_QUIT
+    assert bool(world.core.health._circuits) is is_blamed
