@@ -43,6 +43,8 @@ def shaped_like(kind: inspect.Type) -> st.SearchStrategy[Any]:
         case inspect.StructType(tag=tag, fields=fields):
             head = [st.just(tag)] if tag else []
             return st.tuples(*head, *(shaped_like(field.type) for field in fields))
+        case inspect.NamedTupleType(fields=fields):
+            return st.tuples(*(shaped_like(field.type) for field in fields))
         case inspect.UnionType(types=kinds):
             return st.one_of(*map(shaped_like, kinds))
         case inspect.TupleType(item_types=kinds):
