@@ -39,7 +39,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json .tools/etcd
+peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/zig/ready .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json .tools/etcd
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -94,6 +94,7 @@ pin: $(BIN)/uv
 	$(PIN) requirements/uv.in -o requirements/uv.txt
 	$(PIN) pyproject.toml blindpair_lab/pyproject.toml requirements/build.in --no-emit-package blindpair -o requirements/run.txt
 	$(PIN) requirements/test.in -o requirements/test.txt
+	$(PIN) requirements/zig.in -o requirements/zig.txt
 
 # Debian's Python comes without pip.
 $(BIN)/pip:
@@ -156,6 +157,12 @@ CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aar
 		|| ( apt-get -qq update && DEBIAN_FRONTEND=noninteractive apt-get -qq install --no-install-recommends $(CHECKERS) >/dev/null ) \
 		|| { echo "Install these, then touch $@ (Debian: apt install $(CHECKERS))."; exit 1; }
 	touch $@
+
+# Zig's package brings a Clang, whose build of the kernel is checked in the same way.
+.tools/zig/ready: requirements/zig.txt | $(BIN)/pip
+	$(BIN)/python -m venv --clear --without-pip $(@D)
+	$(BIN)/pip --python $(@D)/bin/python install --quiet --disable-pip-version-check --no-deps --require-hashes -r $<
+	@touch $@
 
 # Homes behind real NAT are made of these, in network namespaces.
 ROUTERS := iproute2 nftables

@@ -9,12 +9,10 @@ from collections.abc import Iterable, Sequence
 from itertools import chain
 
 from blindpair.base.codec import Message
-from blindpair.base.hashing import expand, fingerprints
+from blindpair.base.hashing import digest, expand, fingerprints
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import Side
-
-ROUND_HASH_BYTES = 12
-"""To frame its partner, a host must find a second preimage while the request's nonces are good."""
+from blindpair.mpc.kernel.script import ROUND_HASH_BYTES
 
 FINGERPRINT_BYTES = 32
 
@@ -39,19 +37,15 @@ def fingerprints_of(round_hashes: Iterable[bytes]) -> bytes:
     return fingerprints("a token's round hashes", round_hashes, FINGERPRINT_BYTES)
 
 
-def hash_rounds(halves: Iterable[bytes], manifest: bytes, step: int, turn: int) -> bytes:
-    """`halves` has, for each exchange, what A sent and then what B sent.
-
-    Unsalted, one search for a second preimage would serve every turn of every question.
-    """
-    salt = manifest + step.to_bytes(4, "little") + turn.to_bytes(4, "little")
-    return fingerprints("round hash", halves, ROUND_HASH_BYTES, salt)
+def round_salt(manifest: bytes, step: int) -> bytes:
+    """Unsalted, one search for a second preimage would serve every step of every question."""
+    return digest("round salt", manifest, step.to_bytes(4, "little"))[:16]
 
 
-def blind(round_hashes: bytes, blinder: bytes, manifest: bytes, index: int) -> bytes:
+def blind(round_hashes: bytes, blinder: bytes, manifest: bytes, step: int) -> bytes:
     """A dealer could test guesses at the prompt against a bare round hash."""
     pad = expand(
-        "transcript pad", blinder, manifest, index.to_bytes(4, "little"), size=len(round_hashes)
+        "transcript pad", blinder, manifest, step.to_bytes(4, "little"), size=len(round_hashes)
     )
     return (int.from_bytes(round_hashes) ^ int.from_bytes(pad)).to_bytes(len(round_hashes))
 

@@ -19,7 +19,8 @@ from blindpair.client.replays import Worker
 from blindpair.model import tokenizer
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
-from blindpair.mpc.transcript import ROUND_HASH_BYTES, Transcript
+from blindpair.mpc.kernel.script import ROUND_HASH_BYTES
+from blindpair.mpc.transcript import Transcript
 from blindpair.net import slots
 from blindpair.net.member import STATUS_FILE
 from blindpair.ops.roles import run_until_signalled

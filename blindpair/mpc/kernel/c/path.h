@@ -140,6 +140,8 @@ INLINE vector if_odd(vector nodes, vector x) { return x & -(SHUFFLE(nodes, 0, 0)
 
 #include "run.h"
 
+#include "rounds.h"
+
 #undef PATH
 #undef WIDTH
 #undef AES_WIDTH

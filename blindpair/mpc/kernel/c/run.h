@@ -119,25 +119,29 @@ INLINE void run_instruction(const instruction *in, const cipher *c, uint64_t *co
     }
 }
 
-/* `row_bytes` says how far apart each region's rows are. */
-TARGET void ON_PATH(run)(const instruction *stage, size_t length, const request *requests,
-                         size_t request_count, const uint64_t *row_bytes) {
+/* One call is a whole batch's exchange: it takes the partner's frame, if there is one, from byte
+ * `skipped` of `theirs`, runs stage `number`, and leaves our next frame. */
+TARGET void ON_PATH(run)(const batch *b, size_t number, const uint8_t *theirs, size_t skipped) {
+    const stage *now = b->stages + number;
+    const instruction *end = now->instructions + now->length;
+    size_t size = now->stop - now->start;
     cipher c;
-    for (const request *each = requests; each < requests + request_count; each++)
-        for (size_t row = 0; row < each->rows; row++) {
-            uintptr_t starts[REGIONS + 1] = {0};
-            for (int n = 0; n < REGIONS; n++) starts[n] = each->starts[n] + row * row_bytes[n];
-            const uint64_t *key = NULL;
-            for (const instruction *in = stage; in < stage + length; in++) {
-                uint64_t *at[OPERANDS];
-                for (size_t n = 0; n < in->operand_count; n++)
-                    at[n] = (uint64_t *)(starts[in->operands[n].region] + 8 * in->operands[n].offset);
-                /* A key is one of the row's inputs, so it changes only if its address does. */
-                if ((in->operation == HASH || in->operation >= SPREAD) && key != at[1])
-                    set_key(&c, (const uint8_t *)(key = at[1]));
-                run_instruction(in, &c, at);
-            }
+    if (theirs) take_frames(b, now - 1, theirs + skipped);
+    EACH_ROW(b, p, row, earlier) {
+        uintptr_t starts[REGIONS + 1] = {0};
+        for (int n = 0; n < REGIONS; n++) starts[n] = start_of(b, p, row, earlier, n);
+        const uint64_t *key = NULL;
+        for (const instruction *in = now->instructions; in < end; in++) {
+            uint64_t *at[OPERANDS];
+            for (size_t n = 0; n < in->operand_count; n++)
+                at[n] = (uint64_t *)(starts[in->operands[n].region] + 8 * in->operands[n].offset);
+            /* A key is one of the row's inputs, so it changes only if its address does. */
+            if ((in->operation == HASH || in->operation >= SPREAD) && key != at[1])
+                set_key(&c, (const uint8_t *)(key = at[1]));
+            run_instruction(in, &c, at);
         }
+        if (size) memcpy(b->frame + earlier * size, (void *)(starts[SENT] + now->start), size);
+    }
 }
 
 /* Adds to `sums`. A dealer's key is a secret from its host until the check, so choices too are only
