@@ -19,7 +19,16 @@ from blindpair.base.hashing import digest
 from blindpair.base.pauses import pause
 from blindpair.mpc.kernel.native import aligned
 from blindpair.mpc.kernel.plain import OPERATIONS
-from blindpair.mpc.kernel.script import AXES, Instruction, Operation, Region, Script, View, Words
+from blindpair.mpc.kernel.script import (
+    AXES,
+    ROOT_BITS,
+    Instruction,
+    Operation,
+    Region,
+    Script,
+    View,
+    Words,
+)
 
 _LINE_WORDS = 8  # a vector that straddles two cache lines costs double
 _REDUCTIONS = (Operation.RUNNING_SUM, Operation.SUM_OF_PRODUCTS)
@@ -293,7 +302,8 @@ class _Noted(NamedTuple):
 
 
 class Recorder:
-    def __init__(self) -> None:
+    def __init__(self, root_bits: int = ROOT_BITS) -> None:
+        self.root_bits = root_bits  # of every DPF in the script
         self._noted: list[_Noted] = []
         self._stage = 0
         self._words: Counter[Region] = Counter()
