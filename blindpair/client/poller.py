@@ -98,9 +98,8 @@ class Poller:
         self._aboard: deque[_Aboard] = deque()
         self._boarding = set[Request]()  # They wait until our epoch is confirmed.
         self._gateway_epoch, self._heard_at_s = 0, -math.inf
-        self.presence: Presence = (
-            follows.presence if follows else Presence(self._rules.poll_period_s)
-        )
+        presence = follows.presence if follows else Presence(self._rules.poll_period_s)
+        self.presence: Presence = presence
         self.task = asyncio.create_task(self._run())
 
     @property
@@ -188,8 +187,7 @@ class Poller:
 
         If no second relay vouches for our epoch, the gateway must, in a recent reply.
         """
-        is_recent = clock.now_s() - self._heard_at_s <= self._reply_timeout_s
-        is_newest = is_recent and self._gateway_epoch <= self._mirror.roster.epoch
+        is_newest = self.is_answered and self._gateway_epoch <= self._mirror.roster.epoch
         return is_newest or self._mirror.is_confirmed
 
     async def _exchange(self, route: Route, aboard: _Aboard | None, at_s: float) -> None:
@@ -212,6 +210,8 @@ class Poller:
         self, route: Route, poll: polls.SignedPoll | None, at_s: float
     ) -> polls.Reply | None:
         """The session hears only of what an idle poll would also have met."""
+        if self._session.skips(route, at_s):
+            return None
         try:
             config = ohttp.KeyConfig.decode(route.gateway.ohttp_config)
             request, exchange = ohttp.seal_request(config, polls.pack_poll(self._rules, poll))
@@ -225,6 +225,8 @@ class Poller:
             self._hear(route, status)
             return reply
         finally:
+            pace_s = self._caller.paces_s.get(route.url, 0)
+            self._session.paced(self._mirror.roster, route, at_s, pace_s)
             if self._now_s() - at_s > self._rules.poll_period_s:
                 self._session.slowed(self._mirror.roster, route)
 
@@ -238,13 +240,9 @@ class Poller:
             self._session.place(self._mirror.roster, status.size)
 
     async def _send(self, route: Route, request: bytes) -> bytes:
-        return await self._caller.post(
-            route.relay.url + ohttp.relay_path(route.gateway.key),
-            ohttp.REQUEST_TYPE,
-            request,
-            timeout_s=self._reply_timeout_s,
-            max_bytes=self._rules.poll_response_bytes,
-        )
+        limit_s, size = self._reply_timeout_s, self._rules.poll_response_bytes
+        post = self._caller.post
+        return await post(route.url, ohttp.REQUEST_TYPE, request, timeout_s=limit_s, max_bytes=size)
 
     async def _sleep_until(self, at_s: float) -> None:
         await asyncio.sleep(at_s - self._now_s())

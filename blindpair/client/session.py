@@ -12,7 +12,8 @@ next need one more answered probe.
 An *early* session begins before its question is written, so it hides among all who are online. It
 starts at the first gateway, whose anonymity set tells it once what kind of day this is. On a quiet
 day it stays, and lingers for a random time, as a page might. On a busy one it takes any open
-gateway. It also leaves a slow relay, which could be letting its polls into chosen batches only.
+gateway. It also leaves a relay that is slow or asks it to slow down, since that could be letting
+its polls into chosen batches only.
 """
 
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from blindpair.base.errors import Refused
 from blindpair.client.turns import least_tried
 from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.config import Role
+from blindpair.protocol.ohttp import relay_path
 from blindpair.protocol.polls import next_multiple
 from blindpair.protocol.roster import Machine, Roster
 
@@ -37,6 +39,10 @@ _RETRY_S = 10
 class Route:
     relay: Machine
     gateway: Machine
+
+    @property
+    def url(self) -> str:
+        return self.relay.url + relay_path(self.gateway.key)
 
     def as_in(self, roster: Roster) -> "Route":
         """A gateway's key changes. A session that kept to the old one would be known by it."""
@@ -67,6 +73,7 @@ class Session:
         self._unanswered = 0
         self._tried: set[bytes] = set()
         self._probed: list[Machine] = []  # the gateway behind each probe that was answered
+        self._resting_until_s: dict[bytes, float] = {}  # by relay, if it has asked us to slow down
         self._has_failed = False  # the latest poll met an error
         first = next(iter(in_order(roster)), None) if is_early else roster.machine(gateway)
         first = first or self._pick_gateway(roster)
@@ -141,6 +148,19 @@ class Session:
     def failed(self, route: Route) -> None:
         if (route.relay.key, route.gateway.key) == (self.route.relay.key, self.route.gateway.key):
             self._has_failed = True
+
+    def paced(self, roster: Roster, route: Route, at_s: float, pace_s: float) -> None:
+        """The relay asks for so long between the poll of `at_s` and the next."""
+        if pace_s > max(1, self._rules.poll_period_s):
+            self._resting_until_s[route.relay.key] = at_s + pace_s - self._rules.poll_period_s / 4
+            self.slowed(roster, route)
+
+    def skips(self, route: Route, at_s: float) -> bool:
+        """Whether that poll stays here, whatever it holds. Then its silence is nobody's fault."""
+        is_skipped = at_s < self._resting_until_s.get(route.relay.key, 0)
+        if is_skipped and route.gateway.key == self.route.gateway.key:
+            self._unanswered = max(0, self._unanswered - 1)
+        return is_skipped
 
     def slowed(self, roster: Roster, route: Route) -> None:
         """A poll took longer than the time between two. Each relay is left only once for that."""

@@ -261,6 +261,16 @@ class Core:
             self._book_streams(ask, members, offer.booking)
         return offer
 
+    def is_newcomer(self, holder: bytes, poll: Poll) -> bool:
+        if not isinstance(poll.step, Ask) or holder in self.bookings.by_holder:
+            return False
+        return not self._goes_first(holder, poll.step)
+
+    def turn_away(self) -> Reply:
+        """To a newcomer for whom our own process has no time."""
+        self.totals.refusals[Reason.BUSY] += 1
+        return Reply(None, self._refusal(Reason.BUSY))
+
     def _goes_first(self, holder: bytes, step: Ask | Submit) -> bool:
         return isinstance(step, Submit) or submissions.goes_first(self._directory, holder, step)
 

@@ -27,6 +27,7 @@ from blindpair.protocol.roster import Roster
 
 _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
+_NEEDS_KEPT = 8
 _PROMPT_TOKENS = 120  # Any start is allowed the work of so many output tokens.
 _LEAST_COMMITTEES = 0.6  # So it takes 12% of the volunteers to drive our clients away.
 _SHEDDING_S, _SHEDDING_EVERY_S = 8, 12
@@ -62,6 +63,8 @@ class Volunteer:
     renewed_at_s: float = -math.inf
     said_full: bool = False  # since its last heartbeat
     means: tuple[Means, ...] = ()
+    # By its present means. One admission asks for the same few needs a dozen times.
+    reckoned: dict[tuple[bytes, Job, bool], Need | None] = field(default_factory=dict)
     # What our attempts need that have a seat here, each under a name of its own.
     hosting: dict[bytes, Need] = field(default_factory=dict)
     dealing: dict[bytes, Need] = field(default_factory=dict)
@@ -84,8 +87,12 @@ class Volunteer:
         """`None` if it could never run that job. One that names no means claims no limit."""
         if not self.means:
             return Need(job.answer_length)
-        of_model = (each for each in self.means if each.model == model)
-        return first_need(of_model, job, is_host=seat.is_host)
+        if (name := (model, job, seat.is_host)) not in self.reckoned:
+            if len(self.reckoned) == _NEEDS_KEPT:
+                del self.reckoned[next(iter(self.reckoned))]
+            of_model = (each for each in self.means if each.model == model)
+            self.reckoned[name] = first_need(of_model, job, is_host=seat.is_host)
+        return self.reckoned[name]
 
     def has_memory(self, *further: Need) -> bool:
         needs = (*further, *self.hosting.values(), *self.dealing.values())
@@ -169,9 +176,11 @@ class Health:
         self._heard_at_s: dict[bytes, float] = {}  # of late, whether its link is still up or not
 
     def hear(self, key: bytes, heartbeat: AdvertisedCapacity, now_s: float) -> None:
-        volunteer = self.volunteers.setdefault(key, Volunteer(heartbeat, now_s))
+        if not (volunteer := self.volunteers.get(key)):
+            volunteer = self.volunteers[key] = Volunteer(heartbeat, now_s)
         if heartbeat.means is not None:
             volunteer.means = tuple(replace(it, sizes=_shared(it.sizes)) for it in heartbeat.means)
+            volunteer.reckoned.clear()
         if heartbeat.nonce != volunteer.heartbeat.nonce:
             # An attempt carries the nonce that was current when its client polled. A member who
             # changed it often could read that moment off, more finely than a batch.

@@ -20,6 +20,7 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.fragments import Fragments
+from blindpair.gateway.intake import Intake
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
 from blindpair.gateway.submissions import objection_to_token
@@ -29,6 +30,7 @@ from blindpair.ledger.charging import Found, write_batch
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
+from blindpair.net.bursts import busy_s, collect_seldom, work_in_bursts
 from blindpair.net.links import Link, split_address
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
@@ -81,8 +83,9 @@ async def run(settings: Settings) -> None:
         async with (
             serving,
             belong(member, settings.metrics_listen),
-            background(gateway.keep_ticking(), gateway.keep_following()),
+            background(gateway.keep_ticking(), gateway.keep_following(), work_in_bursts()),
         ):
+            collect_seldom()
             try:
                 await gateway.keep_posting()
             except asyncio.CancelledError:
@@ -116,6 +119,7 @@ class Gateway:
         directory = member.follower.directory
         self.core = Core(directory, random.SystemRandom(), member.signer, int(time.time()))
         self._fragments = Fragments(partial(objection_to_token, directory))
+        self._intake = Intake(self.core, time.monotonic, busy_s)
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}
@@ -168,24 +172,32 @@ class Gateway:
         self._carry_out()
 
     def _take(self, server: Post, message: messages.ToCore, now_s: float) -> None:
-        match message:
-            case messages.Polled(number, holder, poll):
-                reply = self._fragments.answer(
-                    holder, poll, now_s, lambda whole: self.core.poll(holder, whole, now_s)
-                )
-                server(messages.Answer(number, encode_reply(self._member.config.rules, reply)))
-            case messages.Heard(link, reports) if volunteer := self._volunteers.get((server, link)):
-                for report in reports:
+        """Nearly all are reports and polls, for which a `match` is too slow."""
+        if type(message) is messages.Heard:
+            if volunteer := self._volunteers.get((server, message.link)):
+                for report in message.reports:
                     self.core.hear(volunteer, report, now_s)
+        elif type(message) is messages.Polled:
+            holder, poll = message.holder, message.poll
+            say = partial(self.core.poll, holder, now_s=now_s)
+            reply = self._intake.answer(
+                holder, poll, partial(self._fragments.answer, holder, poll, now_s, say)
+            )
+            server(messages.Answer(message.number, encode_reply(self._member.config.rules, reply)))
+        else:
+            self._keep_links(server, message)
+
+    def _keep_links(self, server: Post, message: messages.ToCore) -> None:
+        match message:
             case messages.Ping():
                 secrets = tuple(self._member.sealing_secrets.values())
                 server(messages.Pong(self.core.status, secrets))
             case messages.Dialled(link, peer):
                 self._tasks.create_task(self._let_in(server, link, peer))
-            case messages.Linked(link, volunteer):
-                self._drop(volunteer)
-                self._links[volunteer] = (server, link)
-                self._volunteers[server, link] = volunteer
+            case messages.Linked(link, peer):
+                self._drop(peer)
+                self._links[peer] = (server, link)
+                self._volunteers[server, link] = peer
             case messages.Unlinked(link) if volunteer := self._volunteers.get((server, link)):
                 self._drop(volunteer)
 

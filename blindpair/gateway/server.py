@@ -88,11 +88,11 @@ class Server:
 
     def routes(self) -> list[http.Route]:
         size = self._rules.poll_request_bytes
-        batch_size = polls.MAX_BATCHED * size
+        batch = polls.BATCH_PATH, self._serve_batch, polls.BATCH_TYPE, polls.MAX_BATCHED * size
         return [
             http.Route("POST", ohttp.GATEWAY_PATH, self._serve_poll, ohttp.REQUEST_TYPE, size),
             http.Route("GET", ohttp.GATEWAY_PATH, self._serve_keys),
-            http.Route("POST", polls.BATCH_PATH, self._serve_batch, polls.BATCH_TYPE, batch_size),
+            http.Route("POST", *batch, is_paced=True),
         ]
 
     async def serve_volunteer(self, link: Link) -> None:

@@ -25,8 +25,8 @@ from blindpair.base.errors import Unavailable
 from blindpair.gateway import messages
 from blindpair.gateway.server import PING_S, REPLAY_TABLE_BYTES, REPLY_AFTER_S, Replays, Server
 from blindpair.net import http
+from blindpair.net.bursts import BURST_EVERY_S, collect_seldom, work_in_bursts
 from blindpair.net.folder import Folder, read_file
-from blindpair.net.http import BURST_EVERY_S, work_in_bursts
 from blindpair.net.links import Links, shared_listeners, split_address
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.net.member import background
@@ -39,8 +39,8 @@ _Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 COMMAND = (sys.executable, "-P", "-c", f"from {__name__} import main; main()")
 """A fresh interpreter, since a fork would copy gRPC's threads and all that the core knows."""
 
-_GATHER_S = 0.02  # It divides a poll's period, so that a client's polls are all held up alike.
-_STALE_S = REPLY_AFTER_S - _GATHER_S - 2 * BURST_EVERY_S  # the rest is the worker's
+GATHER_S = 0.02  # It divides a poll's period, so that a client's polls are all held up alike.
+_STALE_S = REPLY_AFTER_S - GATHER_S - 2 * BURST_EVERY_S  # the rest is the worker's
 _START_S = 60.0
 _SILENCE_S = 5.0
 _REPLACE_AFTER_S = 0.25
@@ -127,7 +127,7 @@ async def running(
             stack.enter_context(shared_listeners(*split_address(it), count)) for it in addresses
         ]
         listeners = [(polls.fileno(), links.fileno()) for polls, links in zip(*shared, strict=True)]
-        supervisors = [_Supervisor(scheduler, replace(setup, listeners=each)) for each in listeners]
+        supervisors = [Supervisor(scheduler, replace(setup, listeners=each)) for each in listeners]
         await stack.enter_async_context(background(*(each.run() for each in supervisors)))
         try:
             async with asyncio.timeout(_START_S):
@@ -135,11 +135,10 @@ async def running(
                     await each.has_started.wait()
         except TimeoutError:
             raise Unavailable("the gateway's workers did not start") from None
-        http.collect_seldom()
         yield
 
 
-class _Supervisor:
+class Supervisor:
     def __init__(self, scheduler: Scheduler, setup: Setup) -> None:
         self._scheduler = scheduler
         self._setup = setup
@@ -150,11 +149,11 @@ class _Supervisor:
         while True:
             ours, theirs = socket.socketpair()
             with ours, _process(self._setup, theirs) as process:
-                await self._attend(await Pipe.over(ours.dup(), messages.ToCore, 0))
+                await self.attend(await Pipe.over(ours.dup(), messages.ToCore, 0))
             log(WorkerLost(process.returncode))
             await asyncio.sleep(_REPLACE_AFTER_S)
 
-    async def _attend(self, pipe: Pipe[messages.ToCore]) -> None:
+    async def attend(self, pipe: Pipe[messages.ToCore]) -> None:
         self._patience_s = _START_S
         try:
             with contextlib.suppress(Unavailable):
@@ -202,7 +201,7 @@ def main() -> None:
     """A worker's whole life."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches us too, but is for the gateway.
     end = socket.socket(fileno=os.dup(sys.stdin.fileno()))  # the loop will close no standard stream
-    http.collect_seldom()
+    collect_seldom()
     try:
         uvloop.run(_serve(msgspec.json.decode(sys.argv[-1], type=Setup), end))
     except* Unavailable:
@@ -215,7 +214,7 @@ def main() -> None:
 async def _serve(setup: Setup, end: socket.socket) -> None:
     signer = Folder(setup.dir).signer()
     rules = decode_config(read_file(setup.config)).rules
-    pipe = await Pipe[messages.ToServer].over(end, messages.ToServer, _GATHER_S)
+    pipe = await Pipe[messages.ToServer].over(end, messages.ToServer, GATHER_S)
     pipe.post(messages.Ping())
     _, [pong] = await pipe.receive()
     assert isinstance(pong, messages.Pong), "the core only answers"

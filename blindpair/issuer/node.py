@@ -14,7 +14,8 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
-from blindpair.net.http import collect_seldom, serve, server_tls
+from blindpair.net.bursts import collect_seldom
+from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Role

@@ -8,7 +8,8 @@ from http import HTTPStatus
 import msgspec
 
 from blindpair.mirror.editions import launchers
-from blindpair.net.http import Reply, Request, Route, collect_seldom, serve, server_tls
+from blindpair.net.bursts import collect_seldom
+from blindpair.net.http import Reply, Request, Route, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.protocol import launching

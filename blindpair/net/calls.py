@@ -17,6 +17,7 @@ import aiohttp
 from aiohttp.client_proto import ResponseHandler
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
+from blindpair.net.queueing import LONGEST_PACE_S
 
 # Below a server's idle limit, so that we never send on a connection that it is closing.
 _KEEP_ALIVE_S = 20.0
@@ -47,6 +48,7 @@ class Caller:
         self._source = (source_host, 0) if source_host else None
         self._tls = tls
         self._session: aiohttp.ClientSession | None = None
+        self.paces_s: dict[str, int] = {}  # by URL: the wait that its last reply asked for, if any
 
     async def __aenter__(self) -> Self:
         return self
@@ -98,6 +100,10 @@ class Caller:
             raise Unavailable("the server did not answer in time") from None
         except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, OSError, ValueError):
             raise Unavailable("the server could not be reached") from None
+        finally:
+            self.paces_s.pop(url, None)
+        if (hint_s := _hint_s(response)) and method == "POST":
+            self.paces_s[url] = min(hint_s, LONGEST_PACE_S)
         if response.status != HTTPStatus.OK:
             raise _failure(response, content)
         if "Accept-Encoding" in headers and response.headers.get("Content-Encoding") == "gzip":
@@ -151,13 +157,18 @@ def _inflate(compressed: bytes, max_bytes: int) -> bytes:
     raise Unavailable("the server's reply is malformed")
 
 
+def _hint_s(response: aiohttp.ClientResponse) -> int | None:
+    hint = response.headers.get("Retry-After", "").strip()
+    return int(hint) if hint and re.fullmatch(r"[0-9]{1,9}", hint) else None
+
+
 def _failure(response: aiohttp.ClientResponse, content: bytes) -> BlindpairError:
     # The server's text may reach a terminal, so it is kept short and free of escapes.
     reason = content[:_REASON_MAX_BYTES].decode("ascii", "ignore")
     if not (response.content_type == "text/plain" and reason and reason.isprintable()):
         reason = "the server declined"
-    if re.fullmatch(r"[0-9]{1,9}", hint := response.headers.get("Retry-After", "").strip()):
-        return Refused(reason, min(int(hint), _RETRY_AFTER_MAX_S))
+    if (hint_s := _hint_s(response)) is not None:
+        return Refused(reason, min(hint_s, _RETRY_AFTER_MAX_S))
     if 400 <= response.status < 500:
         return Rejected(response.status, reason)
     return Unavailable(f"{reason} (HTTP {response.status})")

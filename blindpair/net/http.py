@@ -6,7 +6,6 @@ any other header, since it never has one.
 
 import asyncio
 import asyncio.sslproto
-import gc
 import gzip
 import math
 import resource
@@ -23,9 +22,10 @@ from typing import cast
 import httptools
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
+from blindpair.net.bursts import busy_s
 from blindpair.net.links import listen_on, source_of
 from blindpair.net.logs import log_bug
-from blindpair.net.queueing import FairQueue
+from blindpair.net.queueing import FairQueue, Pace
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
 _HEADERS = {
@@ -45,6 +45,7 @@ _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other
 _HEADERS_MAX = 48
 _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
 _UNAVAILABLE_RETRY_S = 2.0
+_LEEWAY_S = 0.75  # A caller counts its wait from its request, and not from our refusal.
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
 _ADDRESSES_PER_TURN = 64
@@ -56,12 +57,6 @@ _DOOR_EVERY_S = 0.05
 _LET_IN_WHEN_BEHIND = 8
 _FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
 _LINGER_S = 1.0  # Closing on a caller that still sends would destroy the reply that says why.
-
-BURST_EVERY_S = 0.01
-_BUSY_SHARE = 0.15  # of a core; with less, a nap would gather too little to be worth its delay
-_SPELL_S = 1.0
-_TURNS = 12  # a request takes several
-_OBJECTS_PER_COLLECTION = 20_000
 
 
 @dataclass(slots=True, repr=False)
@@ -86,9 +81,16 @@ class Reply:
 
     @classmethod
     def busy(cls, reason: str, retry_after_s: float) -> "Reply":
-        wait = str(math.ceil(retry_after_s))
-        hint = {"Retry-After": wait, "Access-Control-Expose-Headers": "Retry-After"}
-        return cls.error(HTTPStatus.SERVICE_UNAVAILABLE, reason, hint)
+        return cls.error(HTTPStatus.SERVICE_UNAVAILABLE, reason, _hint(math.ceil(retry_after_s)))
+
+    def paced(self, wait_s: int) -> "Reply":
+        """Tells a caller that is served to make its next call no sooner than so long after this.
+
+        Of two such waits the longer holds. Under two seconds is none, since polls take one.
+        """
+        if wait_s <= int(self.headers.get("Retry-After", 1)) or self.status != HTTPStatus.OK:
+            return self
+        return Reply(self.body, self.content_type, self.status, _hint(wait_s))
 
     def compressed_for(self, request: Request) -> "Reply":
         """Only for a public file that many fetch. A secret's compressed size could betray it."""
@@ -96,6 +98,10 @@ class Reply:
             return self
         headers = {**self.headers, "Content-Encoding": "gzip"}
         return Reply(_compress(self.body), self.content_type, self.status, headers)
+
+
+def _hint(wait_s: int) -> dict[str, str]:
+    return {"Retry-After": str(wait_s), "Access-Control-Expose-Headers": "Retry-After"}
 
 
 @lru_cache(maxsize=4)
@@ -113,6 +119,7 @@ class Route:
     handler: Callable[[Request], Awaitable[Reply]]
     accepts: str | None = None
     max_bytes: int = 0
+    is_paced: bool = False  # Its callers come every second, and can be told to slow down.
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +142,10 @@ def server_tls(pem_file: str) -> ssl.SSLContext | None:
     # A resumed session would tell us that two connections are the same person.
     context.options |= ssl.OP_NO_TICKET
     context.num_tickets = 0
+    # A system may prefer P-384, which triples a handshake's cost. From 3.5 on, OpenSSL's own choice
+    # resists quantum computers, and that is worth more.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("X25519")
     # Otherwise asyncio sets 256 kB aside for each caller, before that has said anything.
     asyncio.sslproto.SSLProtocol.max_size = _PIECE_BYTES
     try:
@@ -178,7 +189,6 @@ async def serve_on(
         await server.dismiss_all()
 
 
-_OVERLOADED = Reply.busy("the server is overloaded", _UNAVAILABLE_RETRY_S)
 _MALFORMED = Reply.error(HTTPStatus.BAD_REQUEST, "the request is malformed")
 
 
@@ -219,6 +229,7 @@ class _Connection(asyncio.Protocol):
         self.deadline_s = time.monotonic() + server.limits.step_s
         self.held_bytes = 0
         self.is_open = True
+        self.wait_s, self.refused_until_s = 1, 0.0  # as it was told, after its last request
         self.transport: asyncio.Transport | None = None  # until the handshake is done
         self._parser: httptools.HttpRequestParser | None = None  # while we listen to the caller
         self._has_request = self._is_blocked = self._is_last = False
@@ -394,6 +405,7 @@ class _Server:
         self._greediest = _Source(0)  # It may have been overtaken since the last sweep.
         self._held_bytes = 0
         self._queue: FairQueue[tuple[_Connection, Route, Request]] = FairQueue()
+        self._pace = Pace()
         self._wary_until_s = 0.0
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -510,15 +522,24 @@ class _Server:
         self._queue.add(connection.source.key, waiting, len(request.body), time.monotonic())
 
     def _take_turn(self) -> None:
-        started, refused = self._queue.take_turn(time.monotonic())
+        started, refused = self._queue.take_turn(now_s := time.monotonic())
+        self._pace.weigh(now_s, busy_s())
         for connection, route, request in started:
             if connection.is_open:
+                connection.wait_s = self._book(connection, request, now_s, is_served=True)
                 self._spawn(self._handle(connection, route, request))
-        for connection, _, _ in refused:
-            self._wary_until_s = time.monotonic() + _UNAVAILABLE_RETRY_S
-            connection.send(_OVERLOADED, is_last=True)
+        for connection, _, request in refused:
+            wait_s = self._book(connection, request, now_s, is_served=False)
+            has_not_waited = now_s < connection.refused_until_s
+            connection.refused_until_s = now_s + wait_s - _LEEWAY_S
+            self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
+            connection.send(Reply.busy("the server is overloaded", wait_s), is_last=has_not_waited)
         if self._queue:
             self._loop.call_soon(self._take_turn)
+
+    def _book(self, caller: _Connection, request: Request, now_s: float, is_served: bool) -> int:
+        connections = len(caller.source.connections)
+        return self._pace.book(connections, len(request.body), now_s, is_served=is_served)
 
     async def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
         under_way, path = connection.source.under_way, request.path
@@ -527,7 +548,7 @@ class _Server:
         under_way[path] -= 1
         if not under_way[path]:
             del under_way[path]
-        connection.send(reply)
+        connection.send(reply.paced(connection.wait_s) if route.is_paced else reply)
 
 
 async def answer(route: Route, request: Request) -> Reply:
@@ -542,35 +563,3 @@ async def answer(route: Route, request: Request) -> Reply:
     except Exception as error:
         log_bug(error)
         return Reply.error(HTTPStatus.INTERNAL_SERVER_ERROR, "internal error")
-
-
-async def work_in_bursts() -> None:
-    """Makes a busy server nap between bursts of work, which takes a quarter less processor time.
-
-    Woken for each request, it runs every step with cold caches. After a nap it parses a dozen
-    requests, then opens a dozen, and so on (journal/a-gateway-of-many-cores.md). The naps stop the
-    whole loop, by a rhythm that no one request can change.
-    """
-    is_busy = False
-    while True:
-        used_s = time.thread_time()
-        await (_burst_for(_SPELL_S) if is_busy else asyncio.sleep(_SPELL_S))
-        is_busy = time.thread_time() - used_s >= _BUSY_SHARE * _SPELL_S
-
-
-async def _burst_for(time_s: float) -> None:
-    until_s = time.monotonic() + time_s
-    while (started_s := time.monotonic()) < until_s:
-        for _ in range(_TURNS):
-            await asyncio.sleep(0)
-        time.sleep(max(0.0, started_s + BURST_EVERY_S - time.monotonic()))  # noqa: ASYNC251
-
-
-def collect_seldom() -> None:
-    """For a process with hundreds of requests open, once it has started.
-
-    Each request outlives several collections at Python's own pace, and is walked by all of them,
-    though reference counting will free it. That is a fifth of a relay's time.
-    """
-    gc.freeze()
-    gc.set_threshold(_OBJECTS_PER_COLLECTION)

@@ -1,13 +1,15 @@
 """Which requests a server starts, and which it refuses, when it cannot keep up with all.
 
-Reading a request in order to refuse it costs a third of what serving it does, so a server that did
-only that would have no time left at four times its capacity. Instead, a refusal ends the caller's
-connection, and a server that is behind lets few new ones in. Those inside are served in full.
+Reading a request in order to refuse it costs half of what serving it does, and a new connection
+costs ten times as much. So a server tells its callers how long to wait, in its replies as in its
+refusals, and keeps their connections. Only a caller that does not wait loses its own, and a server
+that is behind lets few new ones in (journal/overload-at-the-front.md).
 
 Nothing here looks into a request, so a real poll fares just as an idle one does.
 """
 
-from collections import OrderedDict, deque
+import math
+from collections import OrderedDict, defaultdict, deque
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
@@ -17,6 +19,12 @@ LONGEST_WAIT_S = 0.25  # With this at a relay and at a gateway, a reply still be
 TURN_BYTES = 128 * 1024  # of requests that start in one turn of the loop: a few milliseconds' work
 LEAST_BYTES = 2048  # what any request counts as
 _LONGEST_TURN_S = 0.04  # No turn counts for more, so that a pause is not mistaken for a crowd.
+LONGEST_PACE_S = 6  # A booking outlasts that, and an answer's output can still be fetched in time.
+_FULL_SHARE = 0.95  # of a server's time
+_SLOT_S = 0.25
+_WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
+_LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
+_RANKS = 4
 
 
 class FairQueue(Generic[T]):
@@ -59,3 +67,49 @@ class FairQueue(Generic[T]):
             if line:
                 self._lines[source] = line
         return started, refused
+
+
+class Pace:
+    """How long a caller is told to wait before its next poll, so that all slow down together.
+
+    Each caller is booked into the first of the coming seconds that has room. So its wait is as many
+    seconds as the server has times too many callers, and below its capacity all come in the next.
+
+    An address counts only the bookings of those that have as few connections, or fewer. So here too
+    a flood makes only its own callers wait.
+    """
+
+    def __init__(self) -> None:
+        self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
+        self._room = math.inf  # of a slot
+        self._weighed_at_s = self._busy_s = 0.0
+        self._served = self._recent_busy_s = 0.0  # Both fade with time.
+
+    def book(self, connections: int, size: int, now_s: float, *, is_served: bool) -> int:
+        """In whole seconds. One is no wait, and a caller that was refused gets at least two."""
+        size, rank = max(size, LEAST_BYTES), _rank(connections)
+        self._served += size * is_served
+        for wait_s in range(1 if is_served else 2, LONGEST_PACE_S + 1):
+            booked = self._booked[int((now_s + wait_s) / _SLOT_S)]
+            if sum(booked[: rank + 1]) < self._room:
+                break
+        booked[rank] += size
+        return wait_s
+
+    def weigh(self, now_s: float, busy_s: float) -> None:
+        """`busy_s` is a clock that runs while the server works."""
+        if (passed_s := now_s - self._weighed_at_s) < _WEIGHED_EVERY_S:
+            return
+        worked_s = self._recent_busy_s + min(passed_s, busy_s - self._busy_s, _MEMORY_S)
+        rate = max(self._served / worked_s, _LEAST_RATE) if worked_s > _MEMORY_S / 2 else math.inf
+        self._room = _FULL_SHARE * _SLOT_S * rate
+        kept = math.exp(-passed_s / _MEMORY_S)
+        self._served, self._recent_busy_s = kept * self._served, kept * worked_s
+        self._weighed_at_s, self._busy_s = now_s, busy_s
+        for slot in [each for each in self._booked if each * _SLOT_S < now_s]:
+            del self._booked[slot]
+
+
+def _rank(connections: int) -> int:
+    """Under 8, under 128, under 2,048, and more."""
+    return min(connections.bit_length() // 4, _RANKS - 1)

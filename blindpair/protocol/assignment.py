@@ -105,10 +105,7 @@ def check_committee(roster: Roster, committee: Committee) -> None:
 
     Gateways and members check this. Removals, and so forwarders, are for `Directory.may_work`.
     """
-    is_listed = committee.hosts in roster.pairs and all(
-        dealer in roster.dealers for dealer in committee.dealers
-    )
-    if roster.is_thin or not is_listed:
+    if roster.is_thin or not roster.drawn >= {committee.hosts, *committee.dealers}:
         raise PeerFault("the committee's members do not have those seats in this epoch")
     if not _are_strangers(roster, committee.members):
         raise PeerFault("the committee's members are related, or leave too few unrelated judges")

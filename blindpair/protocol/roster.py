@@ -184,7 +184,7 @@ class Roster:
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
-        self.seated = {*self._partners, *self.dealers}
+        self.seated, self.drawn = {*self._partners, *self.dealers}, {*self.pairs, *self.dealers}
         self.topology = Topology(self)
         # A closed host does not count as one, since it has a seat only beside an open one.
         hosts = [self[key] for key in self._partners if self.topology.spot(key) != CLOSED]
@@ -277,6 +277,7 @@ class Roster:
         self.separated = {frozenset(machines[at].key for at in two) for two in changes.separated}
         wanted = UNLIMITED if changes.is_crowded else self.listing.working
         self.working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
+        self.is_busy_day = self.working > _AMPLE_PAIRS  # Only load puts more to work.
         self.seats = self.seats_at(self.pairs[: self.working])
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
         self.dealers_by_kind = self.topology.by_kind(filter(self.is_serving, self.dealers))

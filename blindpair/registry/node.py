@@ -15,9 +15,9 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import ModelFault, PeerFault, Unavailable
 from blindpair.ledger.informing import keep_informed
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.net.bursts import collect_seldom, work_in_bursts
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, add_page, write_atomically, write_if_room
-from blindpair.net.http import collect_seldom, work_in_bursts
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, Key, log

@@ -2,8 +2,9 @@
 
 from functools import partial
 
+from blindpair.net.bursts import collect_seldom, work_in_bursts
 from blindpair.net.calls import Caller
-from blindpair.net.http import collect_seldom, serve, server_tls, work_in_bursts
+from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.protocol.config import Config, Role

@@ -107,7 +107,7 @@ class Relay:
     def routes(self) -> list[Route]:
         path = ohttp.RELAY_PREFIX + "*"
         return [
-            Route("POST", path, self._relay, ohttp.REQUEST_TYPE, MESSAGE_MAX_BYTES),
+            Route("POST", path, self._relay, ohttp.REQUEST_TYPE, MESSAGE_MAX_BYTES, is_paced=True),
             Route("GET", MIRROR_PATH, self._mirror),
             Route("GET", CERTIFICATE_PATH, self._certificate),
             Route("GET", MODEL_PREFIX + "*", self._model),
@@ -171,7 +171,8 @@ class Relay:
             return _OVERLOADED
         if response == polls.unread(len(response)):
             return Reply.error(HTTPStatus.BAD_REQUEST, _UNREAD)
-        return Reply(response, ohttp.RESPONSE_TYPE)
+        pace_s = self._caller.paces_s.get(url + polls.BATCH_PATH, 0)  # for all of the batch alike
+        return Reply(response, ohttp.RESPONSE_TYPE).paced(pace_s)
 
     async def _post_batch(self, url: str, sealed: list[bytes]) -> list[bytes]:
         """It runs in a task that nobody awaits, and the roster may have expired since they came.

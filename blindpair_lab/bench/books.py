@@ -6,7 +6,7 @@ from typing import Self
 from blindpair.base.signing import Signer
 from blindpair.ledger.records import TokenId
 from blindpair.protocol.blind_rsa import MODULUS_BYTES
-from blindpair.protocol.privacy_pass import Credit, Token
+from blindpair.protocol.privacy_pass import Credit, Draw, IssuerKey, Token
 from blindpair.protocol.tickets import NONCE_BYTES, Entry, Members, Record, Ticket, Use
 
 LENGTH = 300
@@ -34,3 +34,10 @@ class Book:
         """By default, with nothing but a charge."""
         entries = tuple(use.entry for use in uses or [self.use()])
         return Record(self.token, self.holder.public, charged_at_s, entries)
+
+
+def mint(key: IssuerKey) -> Credit:
+    """Play both client and issuer. No account pays for the result."""
+    draw = Draw(key.public.encoded, os.urandom(32), 1)
+    [blinded] = key.public.blinded_messages(draw.requests())
+    return draw.finalize(key.sign(blinded))[0]

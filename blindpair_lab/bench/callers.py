@@ -1,120 +1,171 @@
 """Very many HTTP callers in one process, on loopback, as cheaply as Python allows.
 
-Each calls once a second on a connection of its own, whatever became of its last call. One that was
-turned away, or is still at the door after five seconds, dials again.
+Each calls once a second on a connection of its own, as a session does, and waits for longer if a
+reply tells it to. One that loses its connection, or has no reply in five seconds, dials again.
 """
 
-import contextlib
-import errno
 import gc
+import re
 import select
 import socket
+import ssl
 import struct
 import time
-from collections import deque
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from blindpair.ops.roles import allow_many_files
 
 _PATIENCE_S = 5.0  # a client's
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)  # so that no port is left waiting
+_LENGTH, _HINT = re.compile(rb"Content-Length: *(\d+)"), re.compile(rb"Retry-After: *(\d+)")
+
+
+class Stage(NamedTuple):
+    """The times are `time.monotonic`'s."""
+
+    callers: int
+    count_from_s: float
+    end_s: float
 
 
 @dataclass
 class Tally:
-    waits_s: list[float] = field(default_factory=list)  # of the calls that were served
-    due: int = 0
+    """Of the counted part of a stage, but for `served`, which is by the second from its start."""
+
+    served: Counter[int] = field(default_factory=Counter)
+    waits_s: list[float] = field(default_factory=list)
+    reached: set[int] = field(default_factory=set)  # the callers that were served at all
     refused: int = 0
+    dialled: int = 0
+    size: int = 0  # of a request and its reply
 
 
 @dataclass(slots=True)
 class _Caller:
     address: str
     link: socket.socket | None = None
-    request: bytes = b""  # the one under way
-    sent_at_s: float = 0.0
-    unread: int | None = None  # of the reply, once its head has come
+    is_ready: bool = False  # to send on
+    sent_at_s: float = 0.0  # of the call under way
+    next_at_s: float = 0.0
+    head: bytes = b""  # of the reply
+    unread: int = 0
 
 
 class Callers:
-    """Requests are used in turn. One that was not served is used again first, as it is unread."""
+    """Those that do not `obey` take no hint, as a flood would not."""
 
-    def __init__(self, port: int, addresses: list[str], requests: list[bytes]) -> None:
-        self._port, self._requests = port, deque(requests)
+    def __init__(
+        self, port: int, addresses: list[str], make: Callable[[], bytes], has_tls: bool, obey: bool
+    ) -> None:
+        self._port, self._make, self._obey = port, make, obey
         self._callers = list(map(_Caller, addresses))
+        self._tls = ssl._create_unverified_context() if has_tls else None
         self._linked: dict[int, _Caller] = {}
         self._events, self._buffer = select.epoll(), bytearray(2**20)
-        self._tally = Tally()
+        self._tally, self._served, self._began_s, self._sent_bytes = Tally(), Counter[int](), 0.0, 0
 
-    def run(self, start_s: float, count_from_s: float, end_s: float) -> Tally:
-        """The times are `time.monotonic`'s."""
+    def run(self, start_s: float, stages: Sequence[Stage]) -> list[Tally]:
         allow_many_files()
         gc.disable()
-        turns = self._run_until(start_s, 0, count_from_s)
-        tally = self._tally = Tally()
-        self._run_until(start_s, turns, end_s)
+        tallies = []
+        for stage in stages:
+            for caller in self._callers[stage.callers :]:
+                self._hang_up(caller)
+            self._tally, self._served, self._began_s = Tally(), Counter(), start_s
+            self._run(stage.callers, start_s, stage.count_from_s)
+            self._tally = Tally(self._served)
+            self._run(stage.callers, stage.count_from_s, start_s := stage.end_s)
+            tallies.append(self._tally)
         self._tally = Tally()
-        for caller in list(self._linked.values()):
+        for caller in self._callers:
             self._hang_up(caller)
         self._events.close()
-        gc.enable()
-        return tally
+        return tallies
 
-    def _run_until(self, start_s: float, turns: int, end_s: float) -> int:
-        count = len(self._callers)
+    def _run(self, count: int, start_s: float, end_s: float) -> None:
+        """A caller keeps its fraction of the second from stage to stage."""
+        turns = 0
+        order = sorted(range(count), key=lambda at: at * 0.618033988749895 % 1)
         while (now_s := time.monotonic()) < end_s:
             for _ in range(min(256, int((now_s - start_s) * count) - turns)):
-                self._call(self._callers[turns % count], now_s)
+                self._call(self._callers[order[turns % count]], now_s)
                 turns += 1
-            for descriptor, events in self._events.poll(0.002):
-                caller = self._linked[descriptor]
-                try:
-                    self._attend(caller, events)
-                except OSError:
-                    self._hang_up(caller)
-        return turns
+            time.sleep(0.002)
+            for descriptor, _ in self._events.poll(0):
+                self._try(self._attend, self._linked[descriptor])
+
+    def _try(self, step: Callable[[_Caller], None], caller: _Caller) -> None:
+        try:
+            step(caller)
+        except ssl.SSLWantReadError:
+            pass
+        except OSError:
+            self._hang_up(caller)
 
     def _call(self, caller: _Caller, now_s: float) -> None:
-        self._tally.due += 1
-        if caller.request:
-            if now_s - caller.sent_at_s < _PATIENCE_S:
-                return
+        if caller.sent_at_s and now_s - caller.sent_at_s >= _PATIENCE_S:
             self._hang_up(caller)
-        caller.request, caller.sent_at_s, caller.unread = self._requests.popleft(), now_s, None
-        if caller.link:
-            with contextlib.suppress(OSError):  # We hear of it as an event too.
-                caller.link.sendall(caller.request)
+        if caller.sent_at_s or now_s < caller.next_at_s:
             return
+        caller.sent_at_s, caller.head = now_s, b""
+        self._try(self._send if caller.link else self._dial, caller)
+
+    def _dial(self, caller: _Caller) -> None:
+        self._tally.dialled += 1
         caller.link = link = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        link.bind((caller.address, 0))
-        link.connect_ex(("127.0.0.1", self._port))
+        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._linked[link.fileno()] = caller
         self._events.register(link, select.EPOLLOUT)
+        link.bind((caller.address, 0))
+        link.connect_ex(("127.0.0.1", self._port))
 
-    def _attend(self, caller: _Caller, events: int) -> None:
+    def _send(self, caller: _Caller) -> None:
         assert caller.link
-        if events & select.EPOLLOUT:
-            caller.link.sendall(caller.request)
-            self._events.modify(caller.link, select.EPOLLIN)
+        caller.link.sendall(request := self._make())
+        self._sent_bytes = len(request)
+
+    def _attend(self, caller: _Caller) -> None:
+        assert caller.link
+        if caller.is_ready:
+            self._read(caller, caller.link.recv_into(self._buffer))
             return
-        size = caller.link.recv_into(self._buffer)
-        if not size or (caller.unread is None and not self._buffer.startswith(b"HTTP/1.1 200")):
-            raise OSError(errno.ECONNREFUSED)
-        if caller.unread is None:
-            head = self._buffer[: self._buffer.index(b"\r\n\r\n") + 4]
-            caller.unread = len(head) + int(head.partition(b"Content-Length: ")[2].split()[0])
+        self._events.modify(caller.link, select.EPOLLIN)
+        if self._tls and not isinstance(caller.link, ssl.SSLSocket):
+            caller.link.getpeername()  # If it has been reset, wrapping it would lose the socket.
+            caller.link = self._tls.wrap_socket(caller.link, do_handshake_on_connect=False)
+        if isinstance(caller.link, ssl.SSLSocket):
+            caller.link.do_handshake()
+        caller.is_ready = True
+        self._send(caller)
+
+    def _read(self, caller: _Caller, size: int) -> None:
+        if not size:
+            raise ConnectionError
+        if not caller.head:
+            caller.head = bytes(self._buffer[: self._buffer.index(b"\r\n\r\n") + 4])
+            caller.unread = len(caller.head) + int(_LENGTH.findall(caller.head)[0])
+            self._tally.size = max(self._tally.size, self._sent_bytes + caller.unread)
         caller.unread -= size
-        if not caller.unread:
-            self._tally.waits_s.append(time.monotonic() - caller.sent_at_s)
-            self._requests.append(caller.request)
-            caller.request = b""
+        if caller.unread:
+            return
+        if self._obey and (hint := _HINT.search(caller.head)):
+            caller.next_at_s = caller.sent_at_s + int(hint[1]) - 0.5
+        if caller.head.startswith(b"HTTP/1.1 200"):
+            self._tally.waits_s.append((now_s := time.monotonic()) - caller.sent_at_s)
+            self._tally.reached.add(id(caller))
+            self._served[int(now_s - self._began_s)] += 1
+        else:
+            self._tally.refused += 1
+        caller.sent_at_s = 0.0
 
     def _hang_up(self, caller: _Caller) -> None:
-        assert caller.link
-        if caller.request:
-            self._tally.refused += 1
-            self._requests.appendleft(caller.request)
-        del self._linked[caller.link.fileno()]
+        if not caller.link:
+            return
+        self._tally.refused += bool(caller.sent_at_s)
+        self._linked.pop(caller.link.fileno(), None)
         caller.link.close()
-        caller.link, caller.request = None, b""
+        caller.link, caller.is_ready, caller.sent_at_s = None, False, 0.0

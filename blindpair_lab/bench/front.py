@@ -1,7 +1,8 @@
 """How much one relay, gateway worker, issuer or mirror serves, below its capacity and far above it.
 
-The server is part of a real local network, and is called in plain HTTP. Each caller has an address
-of its own, but for a flood's, which share one address and one group.
+The server is part of a real local network, and has a core to itself. A relay is called by TLS, and
+the others in plain HTTP. Each caller has an address of its own, but for a flood's, which share one
+address and one group. Polls are idle ones, so a relay's figures are also those of an idle asker.
 """
 
 import asyncio
@@ -9,54 +10,54 @@ import math
 import multiprocessing
 import os
 import random
+import subprocess
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
-from threading import Barrier
+from typing import NamedTuple
 
 import psutil
 
-from blindpair.base.signing import Signer
 from blindpair.client.mirror import Mirror
 from blindpair.issuer.members import new_code
 from blindpair.net.calls import Caller
 from blindpair.net.links import split_address
+from blindpair.ops.sites import SETTINGS_FILE
 from blindpair.protocol import ohttp, polls, privacy_pass
 from blindpair.protocol.blind_rsa import MODULUS_BYTES
-from blindpair.protocol.config import Role, Rules
-from blindpair.protocol.roster import Machine
-from blindpair_lab.bench.callers import Callers, Tally
-from blindpair_lab.local.network import launch
-from blindpair_lab.local.plan import GROUP_NAMES, Plan
+from blindpair.protocol.config import Role
+from blindpair.protocol.roster import Roster
+from blindpair_lab.bench.callers import Callers, Stage, Tally
+from blindpair_lab.bench.metered import Row
+from blindpair_lab.bench.starving import set_apart
+from blindpair_lab.local.network import Network, Node, launch
+from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
 
 ROLES = ("relay", "worker", "issuer", "mirror")
 
-_GENERATORS = 7
-_WARM_S, _COUNTED_S = 5.0, 5.0
-_WORKERS_BEHIND_RELAY = 4  # so that the relay is what gives way
-_SIGNED_SHARE = 0.3  # of polls, as in a session with one question
-_FRESH_POLLS = 200_000  # more than a worker opens at one rate; a repeated poll would cost it less
+_MOST_GENERATORS, _MOST_WORKERS = 7, 4
+_START_S, _COUNTED_S = 5, 10
 _CODES_COPIED_S = 3.0
+_IN_FULL = 0.95  # of what is offered
+_CERTIFY = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=x"
 
 _Make = Callable[[], bytes]
 
 
+class Load(NamedTuple):
+    rates: Sequence[int]
+    flood: int
+    batch: int
+    seconds: int  # of each rate
+    hogs: int
+
+
 def _post(path: str, kind: str, body: bytes, more: str = "") -> bytes:
-    head = f"POST {path} HTTP/1.1\r\nHost: x\r\nContent-Type: {kind}\r\n{more}"
+    head = f"POST {path} HTTP/1.1\r\nHost: relay.example.org\r\nContent-Type: {kind}\r\n{more}"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
-
-
-def _polls(rules: Rules, gateway: Machine, path: str, kind: str, count: int) -> bytes:
-    config, body = ohttp.KeyConfig.decode(gateway.ohttp_config), b""
-    for _ in range(count):
-        poll = None
-        if random.random() < _SIGNED_SHARE:
-            fetch = polls.Poll(polls.Fetch(os.urandom(32), 0))
-            poll = polls.SignedPoll.signed(Signer.generate(), gateway.key, fetch)
-        body += ohttp.seal_request(config, polls.pack_poll(rules, poll))[0]
-    return _post(path, kind, body)
 
 
 def _draw(key_id: bytes, header: bytes, codes: list[str], count: int) -> bytes:
@@ -66,86 +67,134 @@ def _draw(key_id: bytes, header: bytes, codes: list[str], count: int) -> bytes:
     return _post(path, privacy_pass.BATCH_REQUEST_TYPE, body, member)
 
 
-def _page() -> bytes:
-    return b"GET / HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\n\r\n"
+async def _requests(network: Network, roster: Roster, role: str, batch: int) -> Sequence[_Make]:
+    """The usual callers', and a flood's."""
+    if role == "mirror":
+        return 2 * [partial(bytes, b"GET / HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\n\r\n")]
+    if role == "issuer":
+        network.enrol(codes := {new_code(): group for group in GROUP_NAMES})
+        await asyncio.sleep(_CODES_COPIED_S)
+        key = privacy_pass.keyring(roster.listing.publication).current
+        shares = list(codes)[1:], list(codes)[:1]
+        return [partial(_draw, key.id, key.request_header(), each, batch) for each in shares]
+    operator = network.of_role("gateway")[0].site.operator
+    gateway = next(each for each in roster.listed(Role.GATEWAY) if each.operator == operator)
+    config, idle = (
+        ohttp.KeyConfig.decode(gateway.ohttp_config),
+        polls.pack_poll(roster.config.rules, None),
+    )
+    body = b"".join(ohttp.seal_request(config, idle)[0] for _ in range(batch))
+    if role == "worker":
+        return 2 * [partial(bytes, _post(polls.BATCH_PATH, polls.BATCH_TYPE, body))]
+    return 2 * [partial(bytes, _post(ohttp.relay_path(gateway.key), ohttp.REQUEST_TYPE, body))]
 
 
-def _generate(port: int, addresses: list[str], make: _Make, fresh: int, ready: Barrier) -> Tally:
-    fresh = min(fresh, math.ceil(_WARM_S + _COUNTED_S) * len(addresses))
-    callers = Callers(port, addresses, [make() for _ in range(len(addresses) + fresh)])
-    ready.wait()
-    now_s = time.monotonic()
-    return callers.run(now_s, now_s + _WARM_S, now_s + _WARM_S + _COUNTED_S)
+async def _give_certificate(network: Network, relay: Node) -> None:
+    pem, settings = relay.site.folder / "relay.pem", relay.site.folder / SETTINGS_FILE
+    command = [*_CERTIFY.split(), "-keyout", str(pem), "-out", str(pem)]
+    await asyncio.to_thread(subprocess.run, command, check=True, capture_output=True)
+    lines = [it for it in settings.read_text().splitlines() if not it.startswith("tls")]
+    settings.write_text("\n".join([f'tls = "{pem}"', *lines]))
+    await relay.power_off()
+    await network.start(relay)
+
+
+def _generate(callers: Callable[[], Callers], start_s: float, stages: list[Stage]) -> list[Tally]:
+    return callers().run(start_s, stages)
 
 
 def _addresses(generator: int, count: int) -> list[str]:
     return [f"127.{101 + generator}.{at // 250}.{1 + at % 250}" for at in range(count)]
 
 
-def _figures(tallies: Sequence[Tally], batch: int) -> dict[str, float]:
-    waits_s = sorted(wait_s for tally in tallies for wait_s in tally.waits_s)
-    return {
-        "offered_per_s": round(sum(tally.due for tally in tallies) * batch / _COUNTED_S),
-        "served_per_s": round(len(waits_s) * batch / _COUNTED_S),
-        "refused_per_s": round(sum(tally.refused for tally in tallies) * batch / _COUNTED_S),
-        "wait_p99_s": round(waits_s[len(waits_s) * 99 // 100], 3) if waits_s else 0,
-    }
-
-
-async def measure(
-    folder: Path, role: str, rates: Sequence[int], flood: int, batch: int
-) -> AsyncIterator[dict[str, float]]:
-    """The last half of each rate's time counts, so a low rate after a high one shows recovery."""
-    plan = Plan(8, workers=_WORKERS_BEHIND_RELAY if role == "relay" else 1)
+async def measure(folder: Path, role: str, load: Load) -> list[Row]:
+    """The rates follow each other without a break, so a low one after a high shows recovery."""
+    workers = min(_MOST_WORKERS, cores() - 1) if role == "relay" else 1
+    plan = Plan(4, workers=workers, cover_floor=0)
+    load = load if role in ("worker", "issuer") else load._replace(batch=1)
     async with launch(folder, plan) as network, Caller() as caller:
         roster = await Mirror(network.office.config, caller).refresh()
         node = network.of_role("gateway" if role == "worker" else role)[0]
-        assert node.process
-        process = psutil.Process(node.process.pid)
-        _, port = split_address(node.site.ports["http"].listen)
-        operator = network.of_role("gateway")[0].site.operator
-        gateway = next(each for each in roster.listed(Role.GATEWAY) if each.operator == operator)
-        sealed = partial(_polls, roster.config.rules, gateway)
-        make: _Make = _page
-        flooding: _Make | None = None
+        makes = await _requests(network, roster, role, load.batch)
         if role == "relay":
-            make = partial(sealed, ohttp.relay_path(gateway.key), ohttp.REQUEST_TYPE, 1)
-        elif role == "worker":
-            (process,) = process.children()
-            make = partial(sealed, polls.BATCH_PATH, polls.BATCH_TYPE, batch)
-        elif role == "issuer":
-            network.enrol(codes := {new_code(): group for group in GROUP_NAMES})
-            await asyncio.sleep(_CODES_COPIED_S)
-            key = privacy_pass.keyring(roster.listing.publication).current
-            make = partial(_draw, key.id, key.request_header(), list(codes)[1:], batch)
-            flooding = partial(_draw, key.id, key.request_header(), list(codes)[:1], batch)
-        batch = batch if role in ("worker", "issuer") else 1
-        for rate in rates:
-            count = math.ceil(rate / batch / _GENERATORS)
-            crowds = [(_addresses(at, count), make) for at in range(_GENERATORS)]
-            crowds.append((_addresses(_GENERATORS, 1) * (flood // batch), flooding or make))
-            (*tallies, flooded), cores = await _offer(process, port, crowds, batch, role)
-            figures = _figures(tallies, batch)
-            figures["flood_served_per_s"] = _figures([flooded], batch)["served_per_s"]
-            served = figures["served_per_s"] + figures["flood_served_per_s"]
-            yield figures | {
-                "cores": round(cores, 2),
-                "us_each": round(1e6 * cores / max(served, 1)),
-            }
+            await _give_certificate(network, node)
+        gateway = psutil.Process(network.of_role("gateway")[0].process.pid)
+        server = gateway.children()[0] if role == "worker" else psutil.Process(node.process.pid)
+        metered = {"": [server]}
+        if role == "relay":
+            metered["gateway_"] = [gateway, *gateway.children()]
+        _, port = split_address(node.site.ports["http"].listen)
+        with set_apart(server, load.hogs):
+            return await _offer(metered, port, makes, role == "relay", load)
 
 
 async def _offer(
-    server: psutil.Process, port: int, crowds: list[tuple[list[str], _Make]], batch: int, role: str
-) -> tuple[list[Tally], float]:
-    """What each crowd got, and the cores that the server used meanwhile."""
+    metered: dict[str, list[psutil.Process]],
+    port: int,
+    makes: Sequence[_Make],
+    has_tls: bool,
+    load: Load,
+) -> list[Row]:
     context, loop = multiprocessing.get_context("spawn"), asyncio.get_running_loop()
-    fresh = _FRESH_POLLS // batch // _GENERATORS if role in ("worker", "issuer") else 0
-    with context.Manager() as manager, ProcessPoolExecutor(len(crowds), context) as pool:
-        ready = manager.Barrier(len(crowds) + 1)
-        jobs = [loop.run_in_executor(pool, _generate, port, *it, fresh, ready) for it in crowds]
-        await asyncio.to_thread(ready.wait)
-        await asyncio.sleep(_WARM_S)
-        before_s = sum(server.cpu_times()[:2])
-        await asyncio.sleep(_COUNTED_S)
-        cores = (sum(server.cpu_times()[:2]) - before_s) / _COUNTED_S
-        return await asyncio.gather(*jobs), cores
+    count, start_s = min(_MOST_GENERATORS, cores()), time.monotonic() + _START_S
+    ends_s = [start_s + load.seconds * (at + 1) for at in range(len(load.rates))]
+    sizes = [math.ceil(rate / load.batch / count) for rate in load.rates]
+    crowds = [(_addresses(at, max(sizes)), makes[0], True, sizes) for at in range(count)]
+    if flood := load.flood // load.batch:
+        crowds.append((_addresses(count, 1) * flood, makes[1], False, [flood] * len(sizes)))
+    with ProcessPoolExecutor(len(crowds), context) as pool:
+        jobs = [
+            loop.run_in_executor(
+                pool,
+                _generate,
+                partial(Callers, port, addresses, make, has_tls, obey),
+                start_s,
+                [Stage(it, at_s - _COUNTED_S, at_s) for it, at_s in zip(its, ends_s, strict=True)],
+            )
+            for addresses, make, obey, its in crowds
+        ]
+        used = [await _cores_until(metered, end_s) for end_s in ends_s]
+        by_stage = zip(*await asyncio.gather(*jobs), strict=True)
+    return [
+        _figures(count * size, tallies[:count], tallies[count:], its, load)
+        for size, tallies, its in zip(sizes, by_stage, used, strict=True)
+    ]
+
+
+async def _cores_until(metered: dict[str, list[psutil.Process]], end_s: float) -> dict[str, float]:
+    def used_s() -> dict[str, float]:
+        return {name: sum(sum(it.cpu_times()[:2]) for it in its) for name, its in metered.items()}
+
+    await asyncio.sleep(end_s - _COUNTED_S - time.monotonic())
+    before_s = used_s()
+    await asyncio.sleep(_COUNTED_S)
+    return {name: (now_s - before_s[name]) / _COUNTED_S for name, now_s in used_s().items()}
+
+
+def _figures(
+    callers: int,
+    tallies: Sequence[Tally],
+    flood: Sequence[Tally],
+    used: dict[str, float],
+    load: Load,
+) -> Row:
+    waits_s = sorted(wait_s for tally in tallies for wait_s in tally.waits_s)
+    each_second = sum((tally.served for tally in tallies), Counter[int]())
+    short = [at for at in range(load.seconds) if each_second[at] < _IN_FULL * callers]
+    per_s, size = load.batch / _COUNTED_S, max(tally.size for tally in tallies)
+    served, flooded = len(waits_s) * per_s, sum(len(it.waits_s) for it in flood) * per_s
+    row: Row = {
+        "offered_per_s": callers * load.batch,
+        "served_per_s": round(served),
+        "refused_per_s": round(sum(tally.refused for tally in tallies) * per_s),
+        "flood_served_per_s": round(flooded),
+        "dialled_per_s": round(sum(tally.dialled for tally in tallies) / _COUNTED_S),
+        "callers_served_share": round(sum(len(it.reached) for it in tallies) / callers, 3),
+        "in_full_after_s": max(short, default=-1) + 1,  # all of the time, if never
+        "wait_p99_s": round(waits_s[len(waits_s) * 99 // 100], 3) if waits_s else 0,
+        "caller_mb_an_hour": round(size * 3600 / 1e6, 1),
+    }
+    for name, share in used.items():
+        row[f"{name}cores"] = round(share, 2)
+        row[f"{name}us_each"] = round(1e6 * share / max(served + flooded, 1))
+    return row

@@ -84,4 +84,4 @@ def _replace_http(wires: Wires) -> None:
 
     for module in ("net.http", "relay.node", "issuer.node"):
         substitute(f"blindpair.{module}", serve=serve)
-    substitute(Caller, __init__=lambda *_, **__: None, __aexit__=close, _call=call)
+    substitute(Caller, __aexit__=close, _call=call)

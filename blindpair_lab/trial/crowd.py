@@ -11,8 +11,8 @@ from blindpair.base.errors import Unavailable
 from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
+from blindpair.net.bursts import collect_seldom
 from blindpair.net.folder import read_file
-from blindpair.net.http import collect_seldom
 from blindpair.ops.roles import allow_many_files
 from blindpair.protocol.config import decode_config
 from blindpair_lab.audit.plants import plant_leaks

@@ -238,3 +238,31 @@ def test_only_on_a_busy_day_do_a_lost_gateways_clients_go_to_the_standby(
     for session in early_sessions(roster, crowd):
         found = play(session, roster, 3, unless("error", session.route.gateway))[-1]
         assert (found.gateway == in_order(roster)[-1]) == stands_by
+
+
+def test_a_session_that_is_told_to_slow_down_does_so_and_blames_no_gateway(roster: Roster) -> None:
+    session, sent = Session(roster, Random(1), 0), []
+    first = session.route
+    for at_s in range(20):
+        assert session.depart(roster, at_s) == (first, None)
+        if not session.skips(first, at_s):
+            sent.append(at_s)
+            session.answered(first)
+            session.paced(roster, first, at_s, 4 if at_s < 12 else 0)
+    assert sent == [0, 4, 8, *range(12, 20)]
+
+
+def test_an_early_session_leaves_each_relay_that_slows_it_once_and_then_obeys(
+    roster: Roster,
+) -> None:
+    """A relay could otherwise let one client's polls into chosen batches only."""
+    session, sent = Session(roster, Random(1), 0, is_early=True), {}
+    for at_s in range(12):
+        route, _ = session.depart(roster, at_s)
+        if not session.skips(route, at_s):
+            sent[at_s] = route.relay
+            session.answered(route)
+            session.paced(roster, route, at_s, 3)
+    assert list(sent) == [0, 1, 2, 5, 8, 11]
+    assert len({sent[at_s] for at_s in range(3)}) == 3
+    assert {sent[at_s] for at_s in (5, 8, 11)} == {sent[2]}

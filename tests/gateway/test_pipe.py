@@ -9,7 +9,7 @@ import pytest
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.gateway import messages
 from blindpair.gateway.server import REPLY_AFTER_S
-from blindpair.gateway.workers import Pipe, _Supervisor
+from blindpair.gateway.workers import Pipe, Supervisor
 from blindpair.net.links import shared_listeners
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import Fetch, Poll
@@ -37,7 +37,7 @@ def test_a_core_that_is_behind_drops_polls_and_nothing_else(
     waited_s: float, taken: list[messages.ToCore]
 ) -> None:
     scheduler, server = mock.Mock(), mock.Mock()
-    _Supervisor(scheduler, mock.Mock())._take(server, waited_s, [POLLED, HEARD])
+    Supervisor(scheduler, mock.Mock())._take(server, waited_s, [POLLED, HEARD])
     scheduler.take.assert_called_once_with(server, taken)
 
 

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import socket
 from collections import Counter
+from random import Random
 from unittest import mock
 
 import pytest
 
 from blindpair.net import http, queueing
-from blindpair.net.queueing import LEAST_BYTES, LONGEST_WAIT_S, TURN_BYTES, FairQueue
+from blindpair.net.queueing import LEAST_BYTES, LONGEST_WAIT_S, TURN_BYTES, FairQueue, Pace
 from tests.support.web import PATIENCE_S, raw_post
 
 PER_TURN, TURN_S = TURN_BYTES // LEAST_BYTES, 0.005
@@ -47,17 +48,78 @@ def test_few_large_requests_start_in_one_turn() -> None:
     assert queue.take_turn(0.0) == ([0, 1], [])
 
 
-async def test_a_caller_that_waited_too_long_is_told_so_and_loses_its_connection() -> None:
+async def test_a_caller_that_waited_too_long_is_told_so_and_cut_off_if_it_will_not_wait() -> None:
     handler = mock.AsyncMock(return_value=http.Reply(b"", "a/b"))
     request = raw_post("/", "a/b", b"")
     async with http.serve("127.0.0.1", 0, [http.Route("POST", "/", handler)]) as port:
         reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        with contextlib.closing(writer), mock.patch.object(queueing, "LONGEST_WAIT_S", -1):
+        with (
+            contextlib.closing(writer),
+            mock.patch.object(queueing, "LONGEST_WAIT_S", -1),
+            mock.patch.object(http, "time", mock.Mock()) as clock,
+        ):
+            for clock.monotonic.return_value in (0, 2, 4):
+                writer.write(request)
+                refusal = await asyncio.wait_for(reader.readuntil(b"overloaded"), PATIENCE_S)
+                assert refusal.startswith(b"HTTP/1.1 503")
+                assert b"Retry-After: 2\r\n" in refusal
+                assert b"close" not in refusal
             writer.write(request)
             until_closed = await asyncio.wait_for(reader.read(), PATIENCE_S)
         assert until_closed.startswith(b"HTTP/1.1 503")
         assert b"Retry-After: 2\r\n" in until_closed
         assert not handler.called
+
+
+CAPACITY, STEPS = 1000, 20  # polls, and steps, in a second
+
+
+def play_crowd(sizes: list[int], flood: int = 0) -> list[Counter[int]]:
+    """Who is served in each second, of so many that obey. A refusal costs half of a poll."""
+    pace, random, busy_s = Pace(), Random(1), 0.0
+    due = [random.randrange(STEPS) for _ in range(max(sizes))]
+    served, waiting, room = [Counter[int]() for _ in sizes], dict[int, int](), CAPACITY / STEPS
+    for step in range(len(sizes) * STEPS):
+        pace.weigh(now_s := step / STEPS, busy_s)
+        waiting |= {it: step for it in range(sizes[step // STEPS]) if due[it] == step}
+        left = room
+        for caller, came in list(waiting.items()):
+            is_served = step - came <= LONGEST_WAIT_S * STEPS
+            if is_served and left <= 0:
+                break
+            left -= 1 if is_served else 0.5
+            served[step // STEPS][caller] += is_served
+            due[caller] = waiting.pop(caller) + STEPS * pace.book(1, 0, now_s, is_served=is_served)
+        for place in range(flood // STEPS):
+            pace.book(flood, 0, now_s, is_served=place < left)
+        busy_s += min(1, 1 if flood else 1 - left / room) / STEPS
+    assert not flood or pace.book(flood, 0, now_s, is_served=True) > 1
+    return served
+
+
+@pytest.mark.parametrize("times", [2, 5])
+def test_too_many_callers_all_slow_down_and_soon_speed_up_again(times: int) -> None:
+    served = play_crowd([times * CAPACITY] * 60 + [CAPACITY // 2] * 11)
+    steady = sum(served[30:60], Counter[int]())
+    assert steady.total() >= 0.9 * 30 * CAPACITY
+    assert len(steady) == times * CAPACITY
+    assert served[-1].total() == CAPACITY // 2
+
+
+def test_callers_that_a_server_has_time_for_are_never_slowed() -> None:
+    assert {each.total() for each in play_crowd([CAPACITY // 2] * 20)} == {CAPACITY // 2}
+
+
+def test_a_flood_from_one_address_slows_no_other() -> None:
+    served = play_crowd([CAPACITY // 4] * 20, flood=CAPACITY)
+    assert {each.total() for each in served} == {CAPACITY // 4}
+
+
+def test_a_pause_slows_nobody() -> None:
+    pace = Pace()
+    pace.book(1, 0, 0.0, is_served=True)
+    pace.weigh(10.0, 10.0)
+    assert {pace.book(1, 0, 10.0, is_served=True) for _ in range(50)} == {1}
 
 
 async def test_a_server_that_is_behind_lets_few_in_and_a_new_address_first() -> None:

@@ -93,6 +93,16 @@ async def test_a_batch_is_only_ciphertext_and_needs_a_reply_for_each_poll(replie
     assert names == [b"Host", b"Content-Type", b"Content-Length"]
 
 
+@pytest.mark.parametrize(("asked", "told"), [("1", None), ("3", "3"), ("999", "6"), ("mark", None)])
+async def test_a_gateway_may_slow_a_whole_batch_down_and_tell_its_clients_nothing_else(
+    asked: str, told: str | None
+) -> None:
+    reply = raw_reply(200, b"r" * RULES.poll_response_bytes * 3, f"Retry-After: {asked}")
+    async with recorder(reply) as (port, _):
+        replies = await relay_all(port, [sealed(None)[0] for _ in range(ALONE + 3)])
+    assert [each.headers.get("Retry-After") for each in replies] == ALONE * [None] + 3 * [told]
+
+
 @pytest.mark.parametrize("number", [None, 1])
 async def test_a_batch_waits_as_a_poll_does_and_fails_unread_without_a_core(
     number: int | None,

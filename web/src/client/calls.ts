@@ -49,10 +49,14 @@ export interface Call {
   readonly body?: Bytes;
 }
 
-/** Throws `Rejected`, `Refused`, or `Unavailable` for whatever else is not a whole, timely 200. */
+/**
+ * Throws `Rejected`, `Refused`, or `Unavailable` for whatever else is not a whole, timely 200.
+ * `onHint` hears of any wait that the server asks for, even as it serves.
+ */
 export async function call(
   url: string,
   { timeoutS, maxBytes, headers = {}, body }: Call,
+  onHint?: (waitS: number) => void,
 ): Promise<Bytes> {
   silence.ofServers.begin();
   try {
@@ -66,7 +70,10 @@ export async function call(
       signal: AbortSignal.timeout(timeoutS * 1000),
     });
     if (response.status < 500) silence.ofServers.end();
-    if (response.status !== 200) throw failure(response);
+    const hint = /^\d{1,9}$/.exec(response.headers.get("Retry-After") ?? "");
+    const waitS = hint && Math.min(Number(hint[0]), RETRY_AFTER_MAX_S);
+    if (waitS) onHint?.(waitS);
+    if (response.status !== 200) throw failure(response.status, waitS);
     return await read(response, maxBytes);
   } catch (error) {
     throw error instanceof BlindpairError
@@ -87,10 +94,7 @@ async function read(response: Response, maxBytes: number): Promise<Bytes> {
   throw new Unavailable("the server's reply is too large");
 }
 
-function failure({ status, headers }: Response): BlindpairError {
-  const hint = headers.get("Retry-After") ?? "";
-  if (/^\d{1,9}$/.test(hint)) {
-    return new Refused("the server is busy", Math.min(Number(hint), RETRY_AFTER_MAX_S));
-  }
+function failure(status: number, waitS: number | null): BlindpairError {
+  if (waitS !== null) return new Refused("the server is busy", waitS);
   return 400 <= status && status < 500 ? new Rejected(status) : new Unavailable(`HTTP ${status}`);
 }

@@ -8,18 +8,25 @@
 import type { Bytes } from "../base/bytes.ts";
 import { Unavailable } from "../base/errors.ts";
 import { silence } from "./calls.ts";
-import type { Errand, Load } from "./courier-worker.ts";
+import type { Errand, Load, Tempo } from "./courier-worker.ts";
 
 export interface Booking {
   /** Throws `Unavailable` for whatever is not a whole, timely 200. */
   readonly reply: Promise<Bytes>;
+  /** It is known once `reply` has settled. */
+  readonly tempo: () => Tempo;
   /** Have this go in its place. Says whether that was in time. Only one may be under way. */
   swap(instead: Load): Promise<boolean>;
 }
 
+interface Outcome {
+  readonly reply: Bytes | null;
+  readonly tempo: Tempo;
+}
+
 export class Courier {
   readonly #worker: Worker;
-  readonly #waiting = new Map<number, (reply: Bytes | null) => void>();
+  readonly #waiting = new Map<number, (outcome: Outcome) => void>();
   readonly #swapping = new Map<number, (isSwapped: boolean) => void>();
   #errands = 0;
 
@@ -28,19 +35,22 @@ export class Courier {
     this.#worker = worker;
     worker.onmessage = ({ data }) => {
       if ("isSwapped" in data) this.#swapping.get(data.number)?.(data.isSwapped);
-      else this.#waiting.get(data.number)?.(data.reply);
+      else this.#waiting.get(data.number)?.(data);
     };
   }
 
   book(inS: number, load: Load): Booking {
     const number = this.#errands++;
     silence.ofGateways.begin();
-    const reply = this.#send({ number, inS, ...load }, this.#waiting).then((body) => {
-      if (!body) throw new Unavailable("the call failed");
+    let tempo: Tempo = "usual";
+    const reply = this.#send({ number, inS, ...load }, this.#waiting).then((outcome) => {
+      tempo = outcome.tempo;
+      if (!outcome.reply) throw new Unavailable("the call failed");
       for (const each of Object.values(silence)) each.end();
-      return body;
+      return outcome.reply;
     });
-    return { reply, swap: (instead) => this.#send({ number, instead }, this.#swapping) };
+    const swap = (instead: Load) => this.#send({ number, instead }, this.#swapping);
+    return { reply, tempo: () => tempo, swap };
   }
 
   async #send<T>(errand: Errand, hearers: Map<number, (outcome: T) => void>): Promise<T> {

@@ -209,6 +209,10 @@ export class Poller {
 
   /** The session hears only of what an idle poll would also have met. */
   async #hear({ atS, booking, sealed: { route, exchange } }: Slot): Promise<Reply | null> {
+    if (booking.tempo() === "skipped") {
+      this.#session.skipped(route);
+      return null;
+    }
     try {
       if (exchange instanceof Error) throw exchange;
       const heard = unpackReply(await exchange.openResponse(await booking.reply));
@@ -227,7 +231,7 @@ export class Poller {
       return null;
     } finally {
       const isSlow = this.#nowS() - atS > this.#mirror.config.rules.pollPeriodS;
-      if (isSlow) this.#session.slowed(this.#mirror.roster, route);
+      if (isSlow || booking.tempo() === "paced") this.#session.slowed(this.#mirror.roster, route);
     }
   }
 }

@@ -136,7 +136,13 @@ export class Session {
     this.#hasFailed ||= this.#isOurs(route);
   }
 
-  /** A poll took longer than the time between two. Each relay is left only once for that. */
+  /** That poll never left, since its relay had asked us to slow down. */
+  skipped({ gateway }: Route): void {
+    if (gateway.key === this.route.gateway.key)
+      this.#unanswered = Math.max(0, this.#unanswered - 1);
+  }
+
+  /** A poll took longer than the time between two, or was told to. Each relay is left only once for that. */
   slowed(roster: Roster, route: Route): void {
     if (!this.#isOurs(route)) return;
     this.#slowRelays.add(route.relay.key);

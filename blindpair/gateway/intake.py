@@ -1,0 +1,43 @@
+"""Whether the gateway's own process has time for a newcomer.
+
+An answer costs most of its time after it has been accepted. A process that took all who came would
+soon answer no poll in time, and so finish nothing. So newcomers are paid for with time in which the
+process had nothing to do. While any poll queues there is none, and accepted answers have it all
+(journal/overload-at-the-front.md).
+"""
+
+from collections.abc import Callable
+
+from blindpair.gateway.core import Core
+from blindpair.protocol.polls import Offer, Poll, Reply
+
+# Times what its offer took. A whole answer takes ten times that, so a third of the time stays free
+# for the rush of work at each boundary.
+_PRICE = 4
+_MOST_SAVED_S = 0.25  # Arrivals are uneven, so spare time keeps for a while.
+_FEW_ATTEMPTS = 100  # So few are never why a process is busy.
+
+
+class Intake:
+    """`busy_s` is a clock that runs while the process works, and `now_s` one that always runs."""
+
+    def __init__(self, core: Core, now_s: Callable[[], float], busy_s: Callable[[], float]) -> None:
+        self._core, self._now_s, self._busy_s = core, now_s, busy_s
+        self._spent_until_s = -_MOST_SAVED_S  # by the clock of spare time
+
+    def answer(self, holder: bytes, poll: Poll, say: Callable[[], Reply]) -> Reply:
+        """`say` does all the rest, which a refusal spares us."""
+        core = self._core
+        if poll.fetch or len(core.in_flight) + core.bookings.seated < _FEW_ATTEMPTS:
+            return say()
+        if not core.is_newcomer(holder, poll):
+            return say()
+        began_s = self._now_s()
+        spare_s = began_s - self._busy_s()
+        if spare_s <= self._spent_until_s:
+            return core.turn_away()
+        reply = say()
+        if isinstance(reply.decision, Offer):
+            self._spent_until_s = max(self._spent_until_s, spare_s - _MOST_SAVED_S)
+            self._spent_until_s += _PRICE * (self._now_s() - began_s)
+        return reply

@@ -1,0 +1,240 @@
+"""In place of a gateway's worker: it tells the core what its clients and volunteers would have.
+
+Tokens, tickets and questions are real. No poll is sealed and no output is signed, since only a
+worker would look at that. Clients poll once a second, and repeat what was not answered in time.
+"""
+
+import asyncio
+import gc
+import os
+import random
+import socket
+import time
+from collections import Counter
+from collections.abc import Generator
+from dataclasses import dataclass, field
+from functools import partial
+
+import uvloop
+from msgspec.structs import replace
+
+from blindpair.base.codec import Decoder
+from blindpair.gateway import messages, workers
+from blindpair.gateway.server import PING_S, REPLY_AFTER_S
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN, MAX_LOT_TOKENS, Job, masked_input_bytes
+from blindpair.mpc.kernel.script import ROUND_HASH_BYTES
+from blindpair.mpc.transcript import FINGERPRINT_BYTES
+from blindpair.net.member import background
+from blindpair.protocol import dispatch, polls
+from blindpair.protocol.assignment import draw_committee
+from blindpair.protocol.config import Config
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, Terms, seal_input, seal_question
+from blindpair.protocol.needs import Means
+from blindpair.protocol.polls import Ask, Fetch, Fragment, Offer, Poll, Reply, Rest, Submit
+from blindpair.protocol.privacy_pass import Credit, IssuerKey
+from blindpair.protocol.roster import Roster, SignedRoster
+from blindpair.protocol.tickets import Ticket
+from blindpair_lab.bench.books import mint
+
+ANSWER_S = 25.0  # what a real committee takes at 20 ms
+
+_JOB = Job(608, 300)
+_SEATS = 1000  # so that the core is what gives way
+_COMMITTEES = 2000  # drawn ahead, since a refusal must cost us little too
+_PATIENCE_S = 25.0  # a client's, while its question is free
+_TRANSCRIPT_BYTES = 2 * EXCHANGES_PER_TOKEN * ROUND_HASH_BYTES  # for each token
+_decode_reply: Decoder[Reply] = Decoder(Reply)
+
+# It yields each poll, is sent the reply, and returns how the question ended.
+_Asking = Generator[Poll, Reply, str]
+
+
+@dataclass(frozen=True)
+class Script:
+    """Times are `time.monotonic`'s. Only what happens from `count_from_s` on is counted."""
+
+    config: Config
+    roster: SignedRoster
+    token_key: bytes  # private
+    volunteers: list[bytes]  # whose links end here
+    means: tuple[Means, ...]  # of each
+    stages: list[tuple[float, float, float]]  # each has its rate, `count_from_s` and its end
+
+
+@dataclass
+class Tally:
+    counts: Counter[str] = field(default_factory=Counter)
+    last_refusal_s: float = 0.0  # into its stage: the last refusal
+    acceptances_s: list[float] = field(default_factory=list)  # from a question's first poll
+
+
+def play(script: Script, end: socket.socket) -> list[Tally]:
+    gc.disable()  # Its pauses would be held against the core.
+
+    async def run() -> list[Tally]:
+        pipe = await workers.Pipe[messages.ToServer].over(end, messages.ToServer, workers.GATHER_S)
+        return await _Worker(script, pipe).run()
+
+    return uvloop.run(run())
+
+
+class _Worker:
+    def __init__(self, script: Script, pipe: workers.Pipe[messages.ToServer]) -> None:
+        self._script, self._pipe, self._later = script, pipe, asyncio.get_running_loop().call_later
+        self._roster, self._key = Roster(script.config, script.roster), IssuerKey(script.token_key)
+        self._rules = script.config.rules
+        self._polled_at_s: dict[int, float] = {}
+        self._replies: dict[int, Reply] = {}
+        self._polls, self._refused_at_s = 0, 0.0
+        self._asks = [self._name_committee() for _ in range(_COMMITTEES)]
+        self._unspent: list[Credit] = []
+        self._seats: dict[tuple[int, bytes], Seat] = {}  # of those that await a receipt
+        self._tally = Tally()
+
+    async def run(self) -> list[Tally]:
+        for link, volunteer in enumerate(self._script.volunteers):
+            self._pipe.post(messages.Linked(link, volunteer))
+            self._later(random.random(), self._advertise, link, self._script.means)
+        tallies = []
+        async with background(self._listen(), self._ping()):
+            await asyncio.sleep(2 * self._rules.batch_s)
+            for rate, count_from_s, until_s in self._script.stages:
+                began_s = self._refused_at_s = time.monotonic()
+                await self._arrive(rate, count_from_s)
+                tallies.append(tally := Tally())
+                self._tally = tally
+                await self._arrive(rate, until_s)
+                self._tally, tally.last_refusal_s = Tally(), self._refused_at_s - began_s
+        return tallies
+
+    async def _ping(self) -> None:
+        while True:
+            self._pipe.post(messages.Ping())
+            await asyncio.sleep(PING_S)
+
+    async def _listen(self) -> None:
+        while True:
+            waited_s, batch = await self._pipe.receive()
+            oldest_s = time.monotonic() - waited_s - REPLY_AFTER_S
+            for message in batch:
+                if isinstance(message, messages.Post):
+                    self._work(message.link, dispatch.decode_from_gateway(message.frame))
+                elif (
+                    isinstance(message, messages.Answer)
+                    and self._polled_at_s.get(message.number, 0) > oldest_s
+                ):
+                    self._replies[message.number] = _decode_reply(message.reply)
+
+    # The volunteers
+
+    def _advertise(self, link: int, means: tuple[Means, ...] | None = None) -> None:
+        advert = dispatch.AdvertisedCapacity(
+            bytes(8), _SEATS, _SEATS, 20, token_us=(90_000, 10), means=means
+        )
+        self._pipe.post(messages.Heard(link, [advert]))
+        self._later(dispatch.ADVERTISE_EVERY_S, self._advertise, link)
+
+    def _work(self, link: int, order: dispatch.FromGateway) -> None:
+        if isinstance(order, dispatch.Run):
+            manifest = order.part.manifest.id()
+            self._seats[link, manifest] = order.part.seat
+            if order.receipt:
+                self._begin(link, manifest)
+        elif isinstance(order, dispatch.Paid):
+            self._begin(link, order.manifest)
+
+    def _begin(self, link: int, manifest: bytes) -> None:
+        # Both hosts keep one pace, and pairs differ, or a batch's output would all come at once.
+        token_s = (0.9 + 0.2 * manifest[0] / 255) * ANSWER_S / _JOB.answer_length
+        ended = messages.Heard(link, [dispatch.Ended(manifest, dispatch.Outcome.FINISHED)])
+        self._later((_JOB.answer_length + MAX_LOT_TOKENS) * token_s, self._pipe.post, ended)
+        if self._seats.pop((link, manifest)).is_host:
+            self._later(token_s, self._deliver, link, manifest, token_s, 0, 1)
+
+    def _deliver(self, link: int, manifest: bytes, token_s: float, index: int, count: int) -> None:
+        sizes = (SEALED_TOKEN_BYTES, FINGERPRINT_BYTES, _TRANSCRIPT_BYTES)
+        sealed, fingerprints, encoded = (bytes(count * size) for size in sizes)
+        delivery = messages.Delivery(manifest, index, sealed, fingerprints, encoded)
+        self._pipe.post(messages.Heard(link, [delivery]))
+        if lot := min(MAX_LOT_TOKENS, _JOB.answer_length - index - count):
+            self._later(lot * token_s, self._deliver, link, manifest, token_s, index + count, lot)
+
+    # The clients
+
+    async def _arrive(self, rate: float, until_s: float) -> None:
+        at_s = time.monotonic()
+        while (at_s := at_s + random.expovariate(rate)) < until_s:
+            await asyncio.sleep(at_s - time.monotonic())
+            credit = self._unspent.pop() if self._unspent else mint(self._key)
+            self._tally.counts["offered"] += 1
+            self._poll(credit.holder.public, asking := self._ask(credit), next(asking))
+
+    def _poll(self, holder: bytes, asking: _Asking, poll: Poll) -> None:
+        self._polls += 1
+        self._polled_at_s[self._polls] = time.monotonic()
+        self._pipe.post(messages.Polled(self._polls, holder, poll))
+        self._later(self._rules.poll_period_s, self._go_on, holder, asking, self._polls)
+
+    def _go_on(self, holder: bytes, asking: _Asking, number: int) -> None:
+        del self._polled_at_s[number]
+        self._tally.counts["answered" if number in self._replies else "unanswered"] += 1
+        try:
+            self._poll(holder, asking, asking.send(self._replies.pop(number, Reply())))
+        except StopIteration as ending:
+            self._tally.counts[ending.value] += 1
+
+    def _ask(self, credit: Credit) -> _Asking:
+        began_s, input_key = time.monotonic(), os.urandom(32)
+        sealed = seal_input(input_key, masked := bytes(masked_input_bytes(_JOB)))
+        size = self._rules.poll_request_bytes
+        room = size - polls.AROUND_EARLY_FRAGMENT_BYTES
+        start, ask = (
+            Fragment(os.urandom(8), 0, sealed[:room], credit.token),
+            random.choice(self._asks),
+        )
+        reply = Reply()
+        while not reply.decision and time.monotonic() < began_s + _PATIENCE_S:
+            reply = yield Poll(None, ask, None, start)
+        if not isinstance(offer := reply.decision, Offer):
+            self._unspent.append(credit)
+            self._refused_at_s = began_s
+            return "refused"
+        while len(sealed) - room > size - polls.AROUND_REST_BYTES:
+            data = sealed[room : room + size - polls.AROUND_FRAGMENT_BYTES]
+            room = (yield Poll(fragment=Fragment(start.name, room, data, None))).held or room
+            if time.monotonic() > began_s + self._rules.deadline_s:
+                return "failed"
+        members, holder = ask.committee.members, credit.holder
+        terms = Terms(self._rules.model_digest, ask.epoch, _JOB, ask.committee, offer.nonces)
+        seal = partial(
+            seal_question, terms, holder, [self._roster[it].sealing_key for it in members]
+        )
+        question = seal(os.urandom(32), masked, input_key=input_key).question
+        ticket = Ticket.signed(holder, 0, _JOB.answer_length, members)
+        submit = Submit(credit.token, ticket, question, ask.left_s, offer.booking)
+        poll = Poll(step=Rest.of(submit, start.name, room))
+        while not (reply := (yield poll)).stream:
+            if reply.decision or time.monotonic() > began_s + self._rules.deadline_s:
+                return "failed"
+        self._tally.acceptances_s.append(time.monotonic() - began_s)
+        return (yield from self._read(reply.stream.manifest, start))
+
+    def _read(self, manifest: bytes, start: Fragment) -> _Asking:
+        """Each poll also names a fallback, and brings the input of a retry up to date."""
+        until_s, have = time.monotonic() + self._rules.deadline_s, 0
+        fallback = random.choice(self._asks)
+        fragment = replace(start, name=os.urandom(8), data=bytes(_JOB.input_length))
+        while have < _JOB.answer_length:
+            reply = yield Poll(Fetch(manifest, have), fallback, None, fragment)
+            if time.monotonic() > until_s:
+                return "failed"
+            have += reply.stream.count if reply.stream else 0
+            if reply.held:
+                more = bytes(_JOB.input_length + have - reply.held)
+                fragment = Fragment(fragment.name, reply.held, more, None)
+        return "finished"
+
+    def _name_committee(self) -> Ask:
+        roster = self._roster
+        named = roster.epoch, roster.version, draw_committee(roster, os.urandom(32))
+        return Ask(*named, _JOB.answer_length, int(self._rules.deadline_s), 0, _JOB.input_length)
