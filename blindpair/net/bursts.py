@@ -1,8 +1,10 @@
 """A busy server's rhythm of work and naps, which also shows how much time it has to spare."""
 
 import asyncio
+import contextlib
 import gc
 import time
+from collections.abc import Iterator
 
 BURST_EVERY_S = 0.01
 _BUSY_SHARE = 0.15  # of a core; with less, a nap would gather too little to be worth its delay
@@ -10,15 +12,37 @@ _SPELL_S = 1.0
 _TURNS = 12  # a request takes several
 _OBJECTS_PER_COLLECTION = 20_000
 
-_kept_waiting_s = 0.0  # for a processor, within all bursts so far
+
+class _WorkClock:
+    """It runs with the processor's time, but within a burst with the time of day."""
+
+    def __init__(self) -> None:
+        self._is_in_burst, self._offset_s = False, 0.0
+
+    def read_s(self) -> float:
+        return self._offset_s + (time.monotonic() if self._is_in_burst else time.thread_time())
+
+    @contextlib.contextmanager
+    def in_bursts(self) -> Iterator[None]:
+        self._offset_s, self._is_in_burst = self.read_s() - time.monotonic(), True
+        try:
+            yield
+        finally:
+            self._offset_s, self._is_in_burst = self.read_s() - time.thread_time(), False
+
+    def nap_until(self, at_s: float) -> None:
+        if (now_s := time.monotonic()) < at_s:
+            time.sleep(at_s - now_s)
+            self._offset_s -= time.monotonic() - now_s
 
 
-def busy_s() -> float:
-    """A clock of this process's work. It also runs while a burst waits for a processor.
+_CLOCK = _WorkClock()
 
-    By processor time alone, a server on a crowded machine would never think that it was full.
-    """
-    return time.thread_time() + _kept_waiting_s
+busy_s = _CLOCK.read_s
+"""For how long this process has worked, or has had work and waited for a processor.
+
+By processor time alone, a server on a crowded machine would never think that it was full.
+"""
 
 
 async def work_in_bursts() -> None:
@@ -36,16 +60,12 @@ async def work_in_bursts() -> None:
 
 
 async def _burst_for(time_s: float) -> None:
-    global _kept_waiting_s
     until_s = time.monotonic() + time_s
-    while (started_s := time.monotonic()) < until_s:
-        used_s = time.thread_time()
-        for _ in range(_TURNS):
-            await asyncio.sleep(0)
-        nap_s = max(0.0, started_s + BURST_EVERY_S - time.monotonic())
-        time.sleep(nap_s)  # noqa: ASYNC251
-        worked_s = time.thread_time() - used_s
-        _kept_waiting_s += max(0.0, time.monotonic() - started_s - nap_s - worked_s)
+    with _CLOCK.in_bursts():
+        while (started_s := time.monotonic()) < until_s:
+            for _ in range(_TURNS):
+                await asyncio.sleep(0)
+            _CLOCK.nap_until(started_s + BURST_EVERY_S)
 
 
 def collect_seldom() -> None:

@@ -229,7 +229,8 @@ class _Connection(asyncio.Protocol):
         self.deadline_s = time.monotonic() + server.limits.step_s
         self.held_bytes = 0
         self.is_open = True
-        self.wait_s, self.refused_until_s = 1, 0.0  # as it was told, after its last request
+        self.asked_at_s = 0.0
+        self.wait_s, self.refused_until_s = 1, 0.0  # as it was told, after that request
         self.transport: asyncio.Transport | None = None  # until the handshake is done
         self._parser: httptools.HttpRequestParser | None = None  # while we listen to the caller
         self._has_request = self._is_blocked = self._is_last = False
@@ -314,7 +315,8 @@ class _Connection(asyncio.Protocol):
         accepts_gzip = b"gzip" in self._headers.get(b"accept-encoding", b"")
         request = Request(self._path, bytes(self._body), authorization, accepts_gzip)
         self._has_request, self._is_last = True, not self._parser.should_keep_alive()
-        self.deadline_s = time.monotonic() + self._server.limits.step_s
+        self.asked_at_s = time.monotonic()
+        self.deadline_s = self.asked_at_s + self._server.limits.step_s
         self._forget_request()
         self._server.enqueue(self, self._route, request)
 
@@ -519,17 +521,17 @@ class _Server:
         if not self._queue:
             self._loop.call_soon(self._take_turn)
         waiting = (connection, route, request)
-        self._queue.add(connection.source.key, waiting, len(request.body), time.monotonic())
+        self._queue.add(connection.source.key, waiting, len(request.body), connection.asked_at_s)
 
     def _take_turn(self) -> None:
         started, refused = self._queue.take_turn(now_s := time.monotonic())
         self._pace.weigh(now_s, busy_s())
         for connection, route, request in started:
             if connection.is_open:
-                connection.wait_s = self._book(connection, request, now_s, is_served=True)
+                connection.wait_s = self._book(connection, request, is_served=True)
                 self._spawn(self._handle(connection, route, request))
         for connection, _, request in refused:
-            wait_s = self._book(connection, request, now_s, is_served=False)
+            wait_s = self._book(connection, request, is_served=False)
             has_not_waited = now_s < connection.refused_until_s
             connection.refused_until_s = now_s + wait_s - _LEEWAY_S
             self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
@@ -537,9 +539,11 @@ class _Server:
         if self._queue:
             self._loop.call_soon(self._take_turn)
 
-    def _book(self, caller: _Connection, request: Request, now_s: float, is_served: bool) -> int:
+    def _book(self, caller: _Connection, request: Request, *, is_served: bool) -> int:
         connections = len(caller.source.connections)
-        return self._pace.book(connections, len(request.body), now_s, is_served=is_served)
+        return self._pace.book(
+            connections, len(request.body), caller.asked_at_s, is_served=is_served
+        )
 
     async def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
         under_way, path = connection.source.under_way, request.path

@@ -21,7 +21,7 @@ LEAST_BYTES = 2048  # what any request counts as
 _LONGEST_TURN_S = 0.04  # No turn counts for more, so that a pause is not mistaken for a crowd.
 LONGEST_PACE_S = 6  # A booking outlasts that, and an answer's output can still be fetched in time.
 _FULL_SHARE = 0.95  # of a server's time
-_SLOT_S = 0.25
+_SLOT_S = 0.125  # Its callers may all come at its start, so it is half of the longest wait.
 _WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
 _LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
 _RANKS = 4
@@ -85,12 +85,12 @@ class Pace:
         self._weighed_at_s = self._busy_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
 
-    def book(self, connections: int, size: int, now_s: float, *, is_served: bool) -> int:
-        """In whole seconds. One is no wait, and a caller that was refused gets at least two."""
+    def book(self, connections: int, size: int, at_s: float, *, is_served: bool) -> int:
+        """Whole seconds from `at_s`, when the request came. One is no wait, and no refusal's."""
         size, rank = max(size, LEAST_BYTES), _rank(connections)
         self._served += size * is_served
         for wait_s in range(1 if is_served else 2, LONGEST_PACE_S + 1):
-            booked = self._booked[int((now_s + wait_s) / _SLOT_S)]
+            booked = self._booked[int((at_s + wait_s) / _SLOT_S)]
             if sum(booked[: rank + 1]) < self._room:
                 break
         booked[rank] += size
@@ -101,8 +101,10 @@ class Pace:
         if (passed_s := now_s - self._weighed_at_s) < _WEIGHED_EVERY_S:
             return
         worked_s = self._recent_busy_s + min(passed_s, busy_s - self._busy_s, _MEMORY_S)
-        rate = max(self._served / worked_s, _LEAST_RATE) if worked_s > _MEMORY_S / 2 else math.inf
-        self._room = _FULL_SHARE * _SLOT_S * rate
+        rate = max(self._served / max(worked_s, _SLOT_S), _LEAST_RATE)
+        # Polls come unevenly. The more time there is to spare, the fuller a slot may be.
+        fullness = min(1.0, max(worked_s, _SLOT_S) / _MEMORY_S / _FULL_SHARE)
+        self._room = _FULL_SHARE * _SLOT_S * rate / fullness**2
         kept = math.exp(-passed_s / _MEMORY_S)
         self._served, self._recent_busy_s = kept * self._served, kept * worked_s
         self._weighed_at_s, self._busy_s = now_s, busy_s

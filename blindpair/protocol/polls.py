@@ -394,7 +394,7 @@ def next_multiple(now_s: float, period_s: float) -> float:
 
 BATCH_PATH = "/batch"
 BATCH_TYPE = "application/octet-stream"
-MAX_BATCHED = 32
+MAX_BATCHED = 64
 
 
 def split_batch(batch: bytes, size: int) -> list[bytes]:

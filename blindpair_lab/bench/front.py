@@ -52,7 +52,7 @@ class Load(NamedTuple):
     flood: int
     batch: int
     seconds: int  # of each rate
-    hogs: int
+    stolen: float  # of the server's core
 
 
 def _post(path: str, kind: str, body: bytes, more: str = "") -> bytes:
@@ -124,7 +124,7 @@ async def measure(folder: Path, role: str, load: Load) -> list[Row]:
         if role == "relay":
             metered["gateway_"] = [gateway, *gateway.children()]
         _, port = split_address(node.site.ports["http"].listen)
-        with set_apart(server, load.hogs):
+        with set_apart(server, load.stolen):
             return await _offer(metered, port, makes, role == "relay", load)
 
 
@@ -180,7 +180,8 @@ def _figures(
 ) -> Row:
     waits_s = sorted(wait_s for tally in tallies for wait_s in tally.waits_s)
     each_second = sum((tally.served for tally in tallies), Counter[int]())
-    short = [at for at in range(load.seconds) if each_second[at] < _IN_FULL * callers]
+    in_two = [each_second[at] + each_second[at + 1] for at in range(load.seconds - 1)]
+    short = [at for at, count in enumerate(in_two) if count < 2 * _IN_FULL * callers]
     per_s, size = load.batch / _COUNTED_S, max(tally.size for tally in tallies)
     served, flooded = len(waits_s) * per_s, sum(len(it.waits_s) for it in flood) * per_s
     row: Row = {
@@ -190,7 +191,7 @@ def _figures(
         "flood_served_per_s": round(flooded),
         "dialled_per_s": round(sum(tally.dialled for tally in tallies) / _COUNTED_S),
         "callers_served_share": round(sum(len(it.reached) for it in tallies) / callers, 3),
-        "in_full_after_s": max(short, default=-1) + 1,  # all of the time, if never
+        "in_full_after_s": max(short, default=-1) + 1,  # the stage's last second, if never
         "wait_p99_s": round(waits_s[len(waits_s) * 99 // 100], 3) if waits_s else 0,
         "caller_mb_an_hour": round(size * 3600 / 1e6, 1),
     }

@@ -50,7 +50,7 @@ _START_S = 8.0
 _FILLING_S, _COUNTED_S = ANSWER_S + 10, ANSWER_S
 
 
-async def measure(folder: Path, rates: Sequence[int], volunteers: int, hogs: int) -> list[Row]:
+async def measure(folder: Path, rates: Sequence[int], volunteers: int, stolen: float) -> list[Row]:
     """Each rate in turn. Only its last 25 s count, once answers end."""
     async with launch(folder, Plan(4, cover_floor=0)) as network, Caller() as caller:
         real = await Mirror(network.office.config, caller).refresh()
@@ -71,7 +71,7 @@ async def measure(folder: Path, rates: Sequence[int], volunteers: int, hogs: int
             member = SimpleNamespace(follower=follower, config=directory.config, publish_again=list)
             member.signer, member.sealing_secrets = Signer.generate(), {}
             gateway = node.Gateway(cast(Member, member), store, tasks)
-            return await _run(gateway, scripts, network, hogs)
+            return await _run(gateway, scripts, network, stolen)
 
 
 def _on_paper(real: roster.Roster, volunteers: int) -> Directory:
@@ -106,7 +106,7 @@ def gateways_store(network: Network) -> StoreSettings:
 
 
 async def _run(
-    gateway: node.Gateway, scripts: list[Script], network: Network, hogs: int
+    gateway: node.Gateway, scripts: list[Script], network: Network, stolen: float
 ) -> list[Row]:
     context, loop = multiprocessing.get_context("spawn"), asyncio.get_running_loop()
     with contextlib.ExitStack() as stack:
@@ -117,7 +117,7 @@ async def _run(
             jobs.append(loop.run_in_executor(pool, play, script, stack.enter_context(theirs)))
             pipe = await workers.Pipe[messages.ToCore].over(ours, messages.ToCore, 0)
             attending.append(workers.Supervisor(gateway, workers.Setup("", "", "")).attend(pipe))
-        stack.enter_context(set_apart(psutil.Process(), hogs))
+        stack.enter_context(set_apart(psutil.Process(), stolen))
         collect_seldom()
         async with background(gateway.keep_ticking(), work_in_bursts(), *attending):
             costs = [await _meter(gateway, network, *span) for _, *span in scripts[0].stages]

@@ -1,21 +1,22 @@
 """Gives one server a core to itself, or only a part of one."""
 
 import contextlib
+import multiprocessing
 import os
-import subprocess
-import sys
+import signal
+import time
 from collections.abc import Iterator
 
 import psutil
 
 from blindpair.base.errors import BadInput
 
-_SPIN = "import os\nparent = os.getppid()\nwhile os.getppid() == parent: sum(range(10**5))"
+_PERIOD_S = 0.02
 
 
 @contextlib.contextmanager
-def set_apart(server: psutil.Process, hogs: int) -> Iterator[None]:
-    """It shares the first core with so many busy programs. All else of ours gets the others.
+def set_apart(server: psutil.Process, stolen: float) -> Iterator[None]:
+    """It has the first core, less that share of the time. All else of ours gets the others.
 
     Only its main thread moves, so it may be this process.
     """
@@ -27,10 +28,27 @@ def set_apart(server: psutil.Process, hogs: int) -> Iterator[None]:
             for thread in process.threads():
                 os.sched_setaffinity(thread.id, others)
     os.sched_setaffinity(server.pid, [first])
+    thief = multiprocessing.get_context("spawn").Process(
+        target=_steal, args=(server.pid, first, stolen)
+    )
     with contextlib.ExitStack() as stack:
         stack.callback(os.sched_setaffinity, 0, allowed)
-        for _ in range(hogs):
-            hog = stack.enter_context(subprocess.Popen([sys.executable, "-c", _SPIN]))
-            stack.callback(hog.kill)
-            os.sched_setaffinity(hog.pid, [first])
+        if stolen:
+            thief.start()
+            stack.callback(thief.join)
+            stack.callback(thief.terminate)
         yield
+
+
+def _steal(victim: int, core: int, share: float) -> None:
+    """As a hypervisor does. A busy loop would take whatever the scheduler gave it."""
+    os.sched_setaffinity(0, [core])
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.suppress(KeyboardInterrupt, ProcessLookupError):
+        while True:
+            time.sleep((1 - share) * _PERIOD_S)
+            try:
+                os.kill(victim, signal.SIGSTOP)
+                time.sleep(share * _PERIOD_S)
+            finally:
+                os.kill(victim, signal.SIGCONT)

@@ -17,7 +17,7 @@ from blindpair_lab.commands.seeds import WorkloadSeed, announce_seed
 app = typer.Typer(no_args_is_help=True, help="Benchmarks.")
 
 _FEWEST_STAND_INS = 30
-_Hogs = Annotated[int, typer.Option(min=0, help="Busy programs that share the server's core.")]
+_Stolen = Annotated[float, typer.Option(min=0, max=0.8, help="The share of the server's time.")]
 
 
 def bench_engine(
@@ -82,14 +82,14 @@ def bench_front(
     flood: Annotated[int, typer.Option(min=0, help="More, from one address and group.")] = 0,
     batch: Annotated[int, typer.Option(min=1, max=32, help="In a call to worker or issuer.")] = 16,
     seconds: Annotated[int, typer.Option(min=11, help="Of each rate; the last 10 count.")] = 20,
-    hogs: _Hogs = 0,
+    stolen: _Stolen = 0,
 ) -> None:
     """Offer one server each rate in turn. Prints a line of JSON for each."""
     from blindpair_lab.bench.front import ROLES, Load, measure
 
     if role not in ROLES:
         raise BadInput(f"the role is one of: {', '.join(ROLES)}")
-    load = Load(rates, flood, batch, seconds, hogs)
+    load = Load(rates, flood, batch, seconds, stolen)
     with tempfile.TemporaryDirectory() as folder:
         for figures in asyncio.run(measure(Path(folder), role, load)):
             typer.echo(json.dumps(figures))
@@ -98,7 +98,7 @@ def bench_front(
 def bench_gateway(
     rates: Annotated[list[int], typer.Argument(min=1, help="Questions a second.")],
     volunteers: Annotated[int, typer.Option(min=100, max=10_000)] = 2500,
-    hogs: _Hogs = 0,
+    stolen: _Stolen = 0,
 ) -> None:
     """Offer a gateway's main process each rate in turn, for a minute. Prints JSON for each."""
     import uvloop
@@ -106,7 +106,7 @@ def bench_gateway(
     from blindpair_lab.bench.gateway_core import measure
 
     with tempfile.TemporaryDirectory() as folder:
-        for figures in uvloop.run(measure(Path(folder), rates, volunteers, hogs)):
+        for figures in uvloop.run(measure(Path(folder), rates, volunteers, stolen)):
             typer.echo(json.dumps(figures))
 
 

@@ -71,7 +71,7 @@ async def test_a_caller_that_waited_too_long_is_told_so_and_cut_off_if_it_will_n
         assert not handler.called
 
 
-CAPACITY, STEPS = 1000, 20  # polls, and steps, in a second
+CAPACITY, STEPS = 1024, 32  # polls, and steps, in a second
 
 
 def play_crowd(sizes: list[int], flood: int = 0) -> list[Counter[int]]:
