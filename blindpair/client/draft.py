@@ -3,13 +3,14 @@
 Its secrets may serve one manifest, ever: a group that hosted in one committee and dealt in another
 would have both, and read the question. They may also cover only one input, since both the masks and
 the cipher are one-time pads. So a draft goes on only while the input begins with all that has left.
-That holds for the prompt and the answer so far, which come first and only grow.
+That holds for the draws' key, the prompt and the answer so far, which come first and only grow.
 """
 
 from collections.abc import Callable
 
 from blindpair.base.hashing import digest
 from blindpair.client.query import Query
+from blindpair.model.model import KEY_BYTES
 from blindpair.mpc.job import Job
 from blindpair.protocol.envelopes import SECRET_BYTES, seal_input, sealed_input_bytes
 from blindpair.protocol.polls import NAME_BYTES, Fragment
@@ -28,9 +29,9 @@ class Draft:
         self._sent = self._sealed = b""  # the input, masked and sealed, as far as it has left
 
     def may_serve(self, given: str, stop: int) -> bool:
-        if len(self._sent) <= self._prompt_bytes:
+        if len(self._sent) <= self._settled(""):
             return True
-        if len(self._sent) <= self._prompt_bytes + len(given):
+        if len(self._sent) <= self._settled(given):
             stop = len(given) + 1  # No draw has left, and they are dear to compute at every poll.
         return self._masked(given, stop).startswith(self._sent)
 
@@ -47,7 +48,7 @@ class Draft:
         The cipher's tag always does, for it covers the whole input.
         """
         masked = self._masked(given, stop)
-        end = min(self.held + room, self._prompt_bytes + len(given) if is_growing else len(masked))
+        end = min(self.held + room, self._settled(given) if is_growing else len(masked))
         if end <= self.held:
             return None
         self._sent = masked[: max(end, len(self._sent))]
@@ -61,6 +62,10 @@ class Draft:
     def fragment_of(self, sealed_input: bytes, room: int) -> Fragment:
         data = sealed_input[self.held : self.held + room]
         return Fragment(self.name, self.held, data, None if self.held else self._token)
+
+    def _settled(self, given: str) -> int:
+        """How many of the input's bytes no later token changes."""
+        return KEY_BYTES + self._prompt_bytes + len(given)
 
     def _masked(self, given: str, stop: int) -> bytes:
         return self._query.asker(given, stop, self.master).masked_input

@@ -199,6 +199,11 @@ def _without_work(operation: Operation, x: Cells, y: Cells | None = None) -> Cel
     return y if x.is_zero and operation in (Operation.ADD, Operation.XOR) else None
 
 
+def as_words(table: np.ndarray) -> Words:
+    """Convert a large table once, so that all scripts share it."""
+    return np.ascontiguousarray(table).astype(np.uint64)
+
+
 def concatenate(parts: Sequence[Cells], axis: int) -> Cells:
     if len(parts) == 1:
         return parts[0]

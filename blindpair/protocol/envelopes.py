@@ -20,7 +20,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.hashing import digest, expand
 from blindpair.base.signing import Signer, is_signed
-from blindpair.mpc.job import DRAW_BYTES, MAX_POSITIONS, Job, Side, masked_input_bytes
+from blindpair.mpc.job import MAX_POSITIONS, Job, Side, masked_input_bytes
 from blindpair.mpc.seeds import host_seed
 from blindpair.protocol import hpke
 from blindpair.protocol.assignment import Committee
@@ -30,7 +30,8 @@ NONCE_BYTES = 8
 SECRET_BYTES = 32
 _TAG_BYTES = 16
 _INPUT_NONCE = bytes(12)  # an input key encrypts one message in its life
-MAX_SEALED_INPUT_BYTES = MAX_POSITIONS + (DRAW_BYTES - 1) * ANSWER_LENGTHS[-1] + _TAG_BYTES
+_LONGEST_JOB = Job(MAX_POSITIONS - ANSWER_LENGTHS[-1], ANSWER_LENGTHS[-1])
+MAX_SEALED_INPUT_BYTES = masked_input_bytes(_LONGEST_JOB) + _TAG_BYTES
 
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
 Envelope = Annotated[bytes, msgspec.Meta(max_length=112)]

@@ -68,7 +68,7 @@ def train(
     seen, held_out = corpus.split(corpus.read(text))
     alphabet = corpus.word_pieces(seen) if tokens is Tokens.PIECES else corpus.all_bytes()
     shape = network.Shape(width, layers, heads, neurons)
-    trainer = training.Trainer(seen, held_out, alphabet, shape, seed, threads)
+    trainer = training.Trainer(seen, held_out, corpus.grouped(alphabet, seen), shape, seed, threads)
     with Progress(console=Console(stderr=True)) as bar:
         task = bar.add_task("Training", total=steps)
         for check in trainer.run(steps):

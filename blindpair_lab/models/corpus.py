@@ -9,12 +9,20 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
-from scipy.special import log_softmax
 
 from blindpair.base.errors import BadInput
+from blindpair.model import tree
 from blindpair.model.model import Model
 from blindpair.model.reference import Transformer
-from blindpair.model.tokenizer import MOST_SPELLING_BYTES, PAD, PAD_MULTIPLE, PRINTABLE, Alphabet
+from blindpair.model.tokenizer import (
+    INPUT_TOKENS,
+    MOST_SPELLING_BYTES,
+    PAD,
+    PAD_MULTIPLE,
+    PRINTABLE,
+    Alphabet,
+)
+from blindpair_lab.models.twin import ideal_logs
 
 END = b"\xfe"  # never part of UTF-8
 HELD_OUT_ONE_IN = 50
@@ -77,9 +85,27 @@ def word_pieces(paragraphs: Sequence[str]) -> Alphabet:
 
 
 def _alphabet(spelling: dict[int, bytes]) -> Alphabet:
-    """The end token is last, so an answer ends if every token's weight is ever zero."""
     tokens = bytes(sorted(spelling))
     return Alphabet(tokens + END, (*(spelling[token] for token in tokens), b""))
+
+
+def grouped(alphabet: Alphabet, paragraphs: Sequence[str]) -> Alphabet:
+    """In another order: tokens that follow like tokens lie under one fork of the sampler's tree.
+
+    Each fork splits its tokens along the main axis of their log odds after each other token.
+    """
+    text = np.frombuffer(as_tokens(alphabet, paragraphs, random.Random(0)), np.uint8)
+    follows = np.full((INPUT_TOKENS, INPUT_TOKENS), 0.5)
+    np.add.at(follows, (text[:-1], text[1:]), 1)
+    order = np.array(list(alphabet.tokens))
+    for _, first, _, end in tree.forks(0, len(alphabet)):
+        counts = follows[:, order[first:end]]
+        odds, weight = np.log(counts / counts.sum(0)), np.sqrt(counts.sum(0))
+        odds -= np.average(odds, 1, weight)[:, None]
+        odds *= np.sqrt(counts.sum(1))[:, None]
+        axis = np.linalg.svd(odds * weight, full_matrices=False)[0][:, 0]
+        order[first:end] = order[first:end][np.argsort(axis @ odds)]
+    return Alphabet(bytes(order.tolist()), tuple(alphabet.spelling[token] for token in order))
 
 
 def as_tokens(alphabet: Alphabet, paragraphs: Sequence[str], rng: random.Random) -> bytes:
@@ -91,7 +117,7 @@ def as_tokens(alphabet: Alphabet, paragraphs: Sequence[str], rng: random.Random)
 
 
 def bits_per_character(model: Model, paragraphs: Sequence[str]) -> float:
-    """By the softmax of the reference's logits. The end token's bits are counted too."""
+    """By the reference's logits. The end token's bits are counted too."""
     nats = 0.0
     for paragraph in paragraphs:
         tokens = PAD * PAD_MULTIPLE + model.alphabet.read(paragraph.encode()) + END
@@ -100,6 +126,5 @@ def bits_per_character(model: Model, paragraphs: Sequence[str]) -> float:
             if (place := model.alphabet.tokens.find(tokens[position])) < 0:
                 nats += math.log(len(model.alphabet))  # a byte that the alphabet lacks
             else:
-                octaves = transformer.logits(position - 1) / 2**model.logit.low
-                nats -= log_softmax(octaves * np.log(2))[place]
+                nats -= ideal_logs(model, transformer.logits(position - 1))[place]
     return nats / math.log(2) / sum(map(len, paragraphs))

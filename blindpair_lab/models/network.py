@@ -8,46 +8,34 @@ Every wire is an integer that stands for a real number. Its *unit* is the intege
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
 
-from blindpair.model.model import (
-    COOLING_STEPS,
-    TERM_BITS,
-    FirstLayer,
-    Integers,
-    LaterLayer,
-    Model,
-    Wire,
-)
+from blindpair.model.model import COOLING_STEPS, FirstLayer, Integers, LinearLayer, Model, Wire
 from blindpair.model.tokenizer import INPUT_TOKENS, Alphabet
+from blindpair_lab.models.variates import tree_for
 
 # A stream has all 24 bits that a MAC protects in a ring of 64. A weighted mean shares them out
 # among its values' two factors and the reciprocal, which is why those are the coarsest numbers.
 STREAM, STREAM_UNIT = Wire((4, 4, 3, 3, 3), 7), 2**21
 SCORE, SCORE_UNIT = Wire((4, 3, 3, 3), 6), 2**15
 HIDDEN, HIDDEN_UNIT = Wire((3, 3, 2), 5), 2**10
-LOGIT, LOGIT_UNIT = Wire((4, 4, 4), 7), 2**12 / math.log(2)
+LOGIT, LOGIT_UNIT = Wire((4, 4, 3), 9), 2**11 / math.log(2)
 SUMS = Wire((2,), 9)
-QUERY_UNIT, FINAL_UNIT, GELU_UNIT = 16, 32 * COOLING_STEPS, 16
+QUERY_UNIT, FINAL_UNIT, GELU_UNIT = 16, 16 * COOLING_STEPS, 16
 FIRST_VALUE_UNIT, VALUE_UNIT = 2**5, 2**10
 DOWN_UNIT = 128
 
 FIRST_WINDOW, FIRST_WEIGHT_LIMIT = 8, 15
 WINDOW, WEIGHT_LIMIT = 32, 63
 MATRIX_LIMIT = 127
+MARGIN = (3, 3, 3, 3, 3, 2, 2)
 
-PIVOT = 9
-"""The sampler subtracts no maximum, so training keeps the weights' total near this octave."""
-CEILING = PIVOT + 5
-"""The octave at which a token's weight stops growing. The total strays, the more when cold."""
-OCTAVES = 21  # as many as two MACs protect in a ring of 64
-MARGIN = (3, 3, 3, 3, 3, 3, 3, 3, 3, 2)
-
+_LARGEST_LOGIT = 115 << LOGIT.low  # Nearly doubled by the cold, and with a variate, it cannot wrap.
 _FIRST_RANK = 16
 _SAFE_REACH = 0.8  # the part of a wire's range that is free of any penalty
 
@@ -96,7 +84,6 @@ def _reciprocal(value_unit: int) -> _Table:
 
 _QUERY = _Table(STREAM, lambda x: QUERY_UNIT * torch.tanh(x / STREAM_UNIT))
 _FINAL = _Table(STREAM, lambda x: FINAL_UNIT // COOLING_STEPS * torch.tanh(x / STREAM_UNIT))
-_RESIDUAL = _Table(STREAM, lambda x: x)
 _WEIGHT = _Table(SCORE, lambda x: WEIGHT_LIMIT * torch.sigmoid(x / SCORE_UNIT - 2))
 _GELU = _Table(HIDDEN, lambda x: GELU_UNIT * functional.gelu(x / HIDDEN_UNIT))
 _GELU_STEP = STREAM_UNIT // (GELU_UNIT * DOWN_UNIT)
@@ -105,6 +92,10 @@ _FIRST_RECIPROCAL, _RECIPROCAL = _reciprocal(FIRST_VALUE_UNIT), _reciprocal(VALU
 
 def _whole(x: Tensor) -> Tensor:
     return x.detach().round() + (x - x.detach())
+
+
+def _towards_zero(x: Tensor) -> Tensor:
+    return x.detach().trunc() + (x - x.detach())
 
 
 def _matrix(weights: Tensor, unit: float) -> Tensor:
@@ -160,7 +151,8 @@ class _First(nn.Module):
             "base": _matrix(self.base, FIRST_VALUE_UNIT) * (STREAM_UNIT // FIRST_VALUE_UNIT),
         }
 
-    def forward(self, tokens: Tensor) -> Tensor:
+    def forward(self, tokens: Tensor) -> tuple[Tensor, Tensor]:
+        """The two terms of its stream: the token's, and attention's."""
         tables = self.tables()
         decay, is_seen = _by_slot(tables["decay"], tokens.shape[1])
         pairs = (INPUT_TOKENS * tokens[:, :, None] + tokens[:, None, :]).flatten()
@@ -171,7 +163,7 @@ class _First(nn.Module):
         mean = _average(weights * (decay * is_seen), values, _FIRST_RECIPROCAL)
         if self.is_lagged:
             mean = functional.pad(mean[:, :-1], (0, 0, 1, 0))
-        return functional.embedding(tokens, tables["base"]) + mean
+        return functional.embedding(tokens, tables["base"]), mean
 
     def export(self) -> FirstLayer:
         tables = {name: _integers(table) for name, table in self.tables().items()}
@@ -204,9 +196,9 @@ class _Later(nn.Module):
             "bias": _whole(self.bias * SCORE_UNIT),
         }
 
-    def forward(self, stream: Tensor) -> tuple[Tensor, Tensor]:
+    def forward(self, stream: Tensor, query: Tensor) -> tuple[Tensor, Tensor]:
+        """Both are (text, position, width)."""
         tables = self.tables()
-        query = _QUERY(stream)  # (text, position, width)
         keys, values = (
             (query @ tables[name]).unflatten(2, (len(self.bias), -1)).transpose(1, 2)
             for name in ("key_matrix", "value_matrix")
@@ -217,13 +209,11 @@ class _Later(nn.Module):
         hidden = query @ tables["up_matrix"]
         mlp = _GELU(hidden) @ (tables["down"] * _GELU_STEP)
         overflow = _overflow(scores, SCORE) + _overflow(hidden, HIDDEN)
-        return _RESIDUAL(stream) + attended + mlp, overflow
+        return stream + attended + mlp, overflow
 
-    def export(self) -> LaterLayer:
-        """Its terms are whole products, so nothing is rounded off them."""
+    def export(self) -> LinearLayer:
         tables = {name: _integers(table) for name, table in self.tables().items()}
-        width = len(self.key)
-        return LaterLayer(
+        return LinearLayer(
             stride=1,
             window=WINDOW,
             stream=STREAM,
@@ -234,9 +224,6 @@ class _Later(nn.Module):
             score=SCORE,
             hidden=HIDDEN,
             query=_integers(_QUERY.entries),
-            normed=_integers(_QUERY.entries) << TERM_BITS,
-            residual=_integers(_RESIDUAL.entries),
-            own_key=tables["key_matrix"].reshape(width, -1, width),
             weight=_integers(_WEIGHT.entries),
             gelu=_integers(_GELU.entries) * _GELU_STEP,
             **tables,
@@ -249,37 +236,49 @@ class Network(nn.Module):
         self.shape, self.alphabet = shape, alphabet
         self.first = _First(shape)
         self.later = nn.ModuleList(_Later(shape) for _ in range(shape.layers - 1))
-        self.unembedding = _random(shape.width, len(alphabet), deviation=0.05)
+        self.unembedding = _random(shape.width, len(alphabet) - 1, deviation=0.05)
+        self.fork_bias = nn.Parameter(torch.zeros(len(alphabet) - 1))
 
     def forward(self, tokens: Tensor) -> tuple[Tensor, Tensor]:
         """(text, position) to the reference's logits, and the penalty for nearly wrapping."""
-        stream = self.first(tokens)
-        overflow = _overflow(stream, STREAM)
-        for layer in self.later:
-            stream, inside = layer(stream)
+        base, attended = self.first(tokens)
+        stream, overflow = base + attended, _overflow(attended, STREAM)
+        for n, layer in enumerate(self.later):
+            query = _QUERY(stream) if n else _QUERY(base) + _QUERY(attended)
+            stream, inside = layer(stream, query)
             overflow = overflow + inside + _overflow(stream, STREAM)
-        logits = COOLING_STEPS * _FINAL(stream) @ self._unembedding()
-        # The lowest temperature nearly doubles a logit, which must not wrap even then.
-        return logits, (overflow + _overflow(2 * logits, LOGIT)) / tokens.numel()
+        if not self.later:
+            overflow = _overflow(stream, STREAM)
+        unembedding, bias = self._forks()
+        return COOLING_STEPS * (_FINAL(stream) @ unembedding + bias), overflow / tokens.numel()
 
     def export(self, name: str) -> Model:
-        half = 2 ** (LOGIT.top - 1)
-        octave = (torch.arange(2 * half) + half) % (2 * half) - half - CEILING + OCTAVES
+        first, later = self.first.export(), [layer.export() for layer in self.later]
+        token_query = _integers(_QUERY(self.first.tables()["base"]))
+        later[:1] = [replace(second, token_query=token_query) for second in later[:1]]
+        unembedding, bias = self._forks()
         return Model(
             name=name,
             alphabet=self.alphabet,
             ring=64,
             width=self.shape.width,
             heads=self.shape.heads,
-            first=self.first.export(),
-            later=tuple(layer.export() for layer in self.later),
+            first=first,
+            later=tuple(later),
             logit=LOGIT,
             margin=MARGIN,
             final=_integers(_FINAL.entries) * COOLING_STEPS,
-            unembedding=_integers(self._unembedding()),
-            exponential=_integers((octave >= 0) * 2 ** octave.clamp(0, OCTAVES)),
-            pivot=PIVOT << LOGIT.low,
+            unembedding=_integers(unembedding),
+            tree=tree_for(_integers(bias) * COOLING_STEPS, LOGIT.low),
+            pivot=0,
         )
 
-    def _unembedding(self) -> Tensor:
-        return _matrix(self.unembedding, LOGIT_UNIT / FINAL_UNIT)
+    def _forks(self) -> tuple[Tensor, Tensor]:
+        """The unembedding, and an eighth of the bias. A fork whose logit could ever wrap is scaled down."""
+        unembedding = _matrix(self.unembedding, LOGIT_UNIT / FINAL_UNIT)
+        bias = _whole(self.fork_bias * (LOGIT_UNIT / COOLING_STEPS))
+        largest = (
+            FINAL_UNIT * unembedding.detach().abs().sum(0) + COOLING_STEPS * bias.detach().abs()
+        )
+        scale = (_LARGEST_LOGIT / largest).clamp(max=1)
+        return _towards_zero(unembedding * scale), _towards_zero(bias * scale)

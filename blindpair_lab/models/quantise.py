@@ -5,12 +5,22 @@ Every wire is an integer that stands for a real number. Its *unit* is the intege
 
 import math
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
-from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
+from blindpair.model.model import (
+    TERM_BITS,
+    FirstLayer,
+    Integers,
+    LinearLayer,
+    Model,
+    TermLayer,
+    Wire,
+)
 from blindpair.model.tokenizer import ASCII, MOST_PROMPT_BYTES
 from blindpair_lab.models import weights as real
+from blindpair_lab.models.variates import tree_for
 from blindpair_lab.models.weights import Reals, Weights, gelu, whole
 
 
@@ -65,6 +75,13 @@ class LaterWidths(Widths):
 
 
 @dataclass(frozen=True)
+class LinearWidths(LaterWidths):
+    """Its residual is not rounded, so its stream has the unit of the stream before it."""
+
+    source: Wire
+
+
+@dataclass(frozen=True)
 class Recipe:
     weights: Weights
     ring: int
@@ -82,6 +99,8 @@ def quantise(recipe: Recipe) -> Model:
     streams = [widths.stream for widths in (recipe.first, *recipe.later)]
     logit_unit = 2**recipe.logit.low / math.log(2)
     octave = _signed(recipe.logit) - recipe.ceiling + recipe.octaves
+    exponential = np.where(octave < 0, 0, 2 ** octave.clip(0, recipe.octaves))
+    no_bias = np.zeros(len(ASCII) - 1, np.int64)
     return Model(
         name=weights.name,
         alphabet=ASCII,
@@ -90,13 +109,17 @@ def quantise(recipe: Recipe) -> Model:
         heads=weights.heads,
         first=_first(weights, recipe.first),
         later=tuple(
-            _later(weights, n, widths, streams[n - 1]) for n, widths in enumerate(recipe.later, 1)
+            _linear(weights, n, widths)
+            if isinstance(widths, LinearWidths)
+            else _of_terms(weights, n, widths, streams[n - 1])
+            for n, widths in enumerate(recipe.later, 1)
         ),
         logit=recipe.logit,
         margin=recipe.margin,
         final=whole(logit_unit * weights.logit_scale * np.tanh(streams[-1].middles())),
         unembedding=weights.unembedding(),
-        exponential=np.where(octave < 0, 0, 2 ** octave.clip(0, recipe.octaves)),
+        exponential=None if weights.has_tree else exponential,
+        tree=tree_for(no_bias, recipe.logit.low) if weights.has_tree else None,
         pivot=None,
         longest_prompt=recipe.longest_prompt,
     )
@@ -113,7 +136,6 @@ def _first(weights: Weights, widths: FirstWidths) -> FirstLayer:
     # The real bias is inside the soft cap, which flattens it by this much on average.
     flattening = (np.cosh(scores / block.cap) ** -2).mean()
     decay = whole(widths.decay_unit * np.exp(flattening * (block.bias() - mean_bias)))
-    mlp = gelu(normed @ weights.up(0) * block.hidden) @ weights.down(0) * block.mlp
     return FirstLayer(
         stride=block.stride,
         window=block.window,
@@ -124,12 +146,59 @@ def _first(weights: Weights, widths: FirstWidths) -> FirstLayer:
         weight=widths.weights(block.exp(scores)),
         decay=decay,
         value=whole(widths.value_unit * np.einsum("ui,ihj->uhj", normed, value)),
-        base=whole(widths.stream.unit * (stream * block.residual + mlp)),
+        base=whole(widths.stream.unit * _base(weights)),
         is_lagged=weights.is_lagged,
     )
 
 
-def _later(weights: Weights, n: int, widths: LaterWidths, source: Span) -> LaterLayer:
+def _base(weights: Weights) -> Reals:
+    """(tokens, width): the first block's residual and MLP."""
+    block, stream = weights.blocks[0], weights.embedding() * weights.embedding_scale
+    mlp = gelu(np.tanh(stream) @ weights.up(0) * block.hidden) @ weights.down(0) * block.mlp
+    return stream * block.residual + mlp
+
+
+def _later(weights: Weights, n: int, widths: LaterWidths, source: Span) -> dict[str, Any]:
+    """The fields that both kinds of layer make alike."""
+    block = weights.blocks[n]
+    return {
+        "stride": block.stride,
+        "window": block.window,
+        "stream": widths.stream.wire,
+        "sums": widths.sums,
+        "total": widths.total,
+        "gain": widths.gains(np.arange(1, block.window + 1)),
+        "source": source.wire,
+        "score": widths.score.wire,
+        "hidden": widths.hidden.wire,
+        "query": whole(widths.query_unit * np.tanh(source.middles())),
+        "bias": whole(block.bias() * widths.score.unit),
+        "weight": widths.weights(block.exp(widths.score.middles())),
+        "gelu": whole(gelu(widths.hidden.middles()) * block.mlp * widths.stream.unit),
+        "down": weights.down(n),
+    }
+
+
+def _linear(weights: Weights, n: int, widths: LinearWidths) -> LinearLayer:
+    key, value = _folded(weights, n)
+    source = Span(
+        widths.source, widths.stream.reach / 2 ** (widths.stream.wire.bits - widths.source.bits)
+    )
+
+    def of_query(matrix: Reals) -> Integers:
+        return whole(matrix.reshape(weights.width, -1) / widths.query_unit)
+
+    is_apart = n == 1 and weights.is_apart
+    return LinearLayer(
+        **_later(weights, n, widths, source),
+        key_matrix=of_query(key * widths.score.unit / widths.query_unit),
+        value_matrix=of_query(value * widths.value_unit),
+        up_matrix=of_query(weights.up(n) * weights.blocks[n].hidden * widths.hidden.unit),
+        token_query=whole(widths.query_unit * np.tanh(_base(weights))) if is_apart else None,
+    )
+
+
+def _of_terms(weights: Weights, n: int, widths: LaterWidths, source: Span) -> TermLayer:
     block = weights.blocks[n]
     key, value = _folded(weights, n)
     key = key * widths.score.unit / widths.query_unit
@@ -138,27 +207,14 @@ def _later(weights: Weights, n: int, widths: LaterWidths, source: Span) -> Later
     def in_halves(matrix: Reals) -> Integers:
         return whole(2 * matrix.reshape(weights.width, -1))
 
-    return LaterLayer(
-        stride=block.stride,
-        window=block.window,
-        stream=widths.stream.wire,
-        sums=widths.sums,
-        total=widths.total,
-        gain=widths.gains(np.arange(1, block.window + 1)),
-        source=source.wire,
-        score=widths.score.wire,
-        hidden=widths.hidden.wire,
-        query=whole(widths.query_unit * normed),
+    return TermLayer(
+        **_later(weights, n, widths, source),
         normed=whole(2**TERM_BITS * normed / 2),
         residual=whole(source.middles() * block.residual * widths.stream.unit),
         key_matrix=in_halves(key),
         value_matrix=in_halves(value * widths.value_unit),
         up_matrix=in_halves(weights.up(n) * block.hidden * widths.hidden.unit),
         own_key=whole(key / widths.query_unit),
-        bias=whole(block.bias() * widths.score.unit),
-        weight=widths.weights(block.exp(widths.score.middles())),
-        gelu=whole(gelu(widths.hidden.middles()) * block.mlp * widths.stream.unit),
-        down=weights.down(n),
     )
 
 
@@ -205,13 +261,14 @@ TINY_0_4 = Recipe(
     ),
     logit=Wire((4,), 5),
 )
-TINY = replace(
+TINY_0_6 = replace(
     TINY_0_4,
-    weights=real.TINY,
+    weights=real.TINY_0_6,
     # Smaller weights, so that seven times as many fit in the same wire, and cost no more bytes.
     first=replace(TINY_0_4.first, weight_unit=2, weight_limit=9, value_unit=4, decay_unit=1),
     longest_prompt=MOST_PROMPT_BYTES,
 )
+TINY = TINY_0_6
 
 _SMALL_STREAM = Span(Wire((4, 4, 4, 4), 8), 8)
 _SMALL_LATER = LaterWidths(
@@ -239,4 +296,4 @@ SMALL = Recipe(
     logit=Wire((4, 4, 4), 5),
 )
 
-RECIPES = {"tiny": TINY, "small": SMALL, "tiny-0.4": TINY_0_4}
+RECIPES = {"tiny": TINY, "small": SMALL, "tiny-0.6": TINY_0_6, "tiny-0.4": TINY_0_4}

@@ -12,9 +12,10 @@ from torch import Tensor
 from torch.nn import functional
 from torch.optim.lr_scheduler import LambdaLR
 
+from blindpair.model import tree
 from blindpair.model.tokenizer import INPUT_TOKENS, Alphabet
 from blindpair_lab.models import corpus
-from blindpair_lab.models.network import LOGIT_UNIT, PIVOT, Network, Shape
+from blindpair_lab.models.network import LOGIT_UNIT, Network, Shape
 
 _TEXTS, _POSITIONS = 64, 64  # in a batch
 _HELD_OUT_TEXTS = 256
@@ -23,10 +24,7 @@ _CHECKS = 50
 _MATRIX_RATE, _TABLE_RATE = 0.01, 0.01
 _WARMING_STEPS = 100
 _COOLING_SHARE = 0.7
-_LEVEL_NATS = PIVOT * math.log(2)
-_LEVEL_PENALTY = 0.02
 _OVERFLOW_PENALTY = 3.0
-_IGNORED = -100  # PyTorch's mark for a target that is left out of the loss
 
 
 class Check(NamedTuple):
@@ -41,8 +39,9 @@ class _Texts:
     def __init__(self, alphabet: Alphabet, paragraphs: Sequence[str], seed: int) -> None:
         tokens = corpus.as_tokens(alphabet, paragraphs, random.Random(seed))
         self._tokens = torch.tensor(list(tokens * math.ceil((_POSITIONS + 2) / len(tokens))))
-        self._places = torch.full((INPUT_TOKENS,), _IGNORED)
-        self._places[list(alphabet.tokens)] = torch.arange(len(alphabet))
+        # By token and fork. A token that the model cannot sample has none, and so no loss.
+        self._turns = torch.zeros(INPUT_TOKENS, len(alphabet) - 1)
+        self._turns[list(alphabet.tokens)] = torch.tensor(tree.turns(len(alphabet)).T).float()
         predicted = sum(map(tokens.count, alphabet.tokens))
         self._characters_per_token = sum(map(len, paragraphs)) / predicted
 
@@ -53,11 +52,11 @@ class _Texts:
     def loss(self, network: Network, texts: Tensor) -> tuple[Tensor, float]:
         """With its penalties, and then without them in bits a character."""
         logits, overflow = network(texts[:, :-1])
-        nats = logits.flatten(0, 1) / LOGIT_UNIT
-        logs = nats.log_softmax(1)
-        surprise = functional.nll_loss(logs, self._places[texts[:, 1:]].flatten())
-        level = (nats[:, 0] - logs[:, 0] - _LEVEL_NATS).square().mean()
-        loss = surprise + _LEVEL_PENALTY * level + _OVERFLOW_PENALTY * overflow
+        turns = self._turns[texts[:, 1:]]
+        is_taken = turns != 0
+        logs = functional.logsigmoid(logits[is_taken] * turns[is_taken] / LOGIT_UNIT)
+        surprise = -logs.sum() / is_taken.any(-1).sum().clamp(min=1)
+        loss = surprise + _OVERFLOW_PENALTY * overflow
         return loss, surprise.item() / math.log(2) / self._characters_per_token
 
 

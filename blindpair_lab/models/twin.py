@@ -1,24 +1,30 @@
 """Is the integer model a real transformer? Its floating-point twin, and how far they agree."""
 
 import random
+from functools import reduce
 
 import numpy as np
+from scipy.special import log_expit, log_softmax
 
-from blindpair.model import reference, tokenizer
-from blindpair.model.model import FRACTION_BITS, PIECE_BITS, Integers, Model
+from blindpair.model import reference, tokenizer, tree
+from blindpair.model.model import COOLING_STEPS, FRACTION_BITS, PIECE_BITS, Integers, Model, Tree
 from blindpair_lab.models.weights import Reals, Weights, gelu
 
 
 def float_logits(weights: Weights, tokens: bytes) -> Reals:
     """Logits at every position, in nats, with no rounding, clipping or wrapping."""
     stream = weights.embedding()[list(tokens)] * weights.embedding_scale
+    added = np.zeros_like(stream)  # by the attention of the block before
     for n, block in enumerate(weights.blocks):
         normed = np.tanh(stream)
+        if n == 1 and weights.is_apart:
+            normed = np.tanh(stream - added) + np.tanh(added)
         mlp = gelu(normed @ weights.up(n) * block.hidden) @ weights.down(n)
         attended = _attend(weights, n, normed)
         if n == 0 and weights.is_lagged:
             attended = np.pad(attended[:-1], ((1, 0), (0, 0)))
-        stream = stream * block.residual + attended * block.attention + mlp * block.mlp
+        added = attended * block.attention
+        stream = stream * block.residual + added + mlp * block.mlp
     logits: Reals = np.tanh(stream) @ weights.unembedding() * weights.logit_scale
     return logits
 
@@ -53,8 +59,13 @@ def correlation(exact: Integers, real: Reals) -> float:
     return float(np.corrcoef((exact - exact.mean(0)).ravel(), (real - real.mean(0)).ravel())[0, 1])
 
 
-def chances(model: Model, logits: Integers) -> Reals:
-    """The share of all 2^21 draws for which the sampler picks each token, in closed form."""
+def chances(model: Model, logits: Integers, cooling: int = 0) -> Reals:
+    """The share of all draws for which the sampler picks each token, in closed form."""
+    if model.pivot is not None:
+        logits = logits + cooling * (logits - model.pivot) // COOLING_STEPS
+    if model.tree:
+        return _tree_chances(model, model.tree, logits)
+    assert model.exponential is not None
     dithers = np.arange(2**PIECE_BITS)[:, None] << model.logit.low >> PIECE_BITS
     octaves = (logits + dithers) >> model.logit.low
     running = model.exponential[octaves % len(model.exponential)].cumsum(1)
@@ -65,10 +76,30 @@ def chances(model: Model, logits: Integers) -> Reals:
     return shares
 
 
-def distance_from_softmax(model: Model, logits: Integers) -> float:
+def _tree_chances(model: Model, tables: Tree, logits: Integers) -> Reals:
+    """Every variate is tried at every fork, on the logit's wire. So a sum that wrapped would show."""
+    shares = reduce(np.convolve, (np.bincount(it - it.min()) / len(it) for it in tables.tables))
+    least, is_drawn = sum(it.min() for it in tables.tables), shares > 0
+    sums = logits[:, None] + least + np.flatnonzero(is_drawn)
+    right = ((sums >> (model.logit.bits - 1) & 1 == 0) @ shares[is_drawn])[:, None]
+    turns = tree.turns(len(model.alphabet))
+    by_token: Reals = np.select([turns > 0, turns < 0], [right, 1 - right], 1).prod(0)
+    return by_token
+
+
+def ideal_logs(model: Model, logits: Integers, temperature: float = 1) -> Reals:
+    """The log of each token's chance: by a softmax, or by a sigmoid at each fork on its way."""
+    nats = logits / 2**model.logit.low * np.log(2) / temperature
+    if not model.tree:
+        return np.array(log_softmax(nats))
+    turns = tree.turns(len(model.alphabet))
+    return np.array(log_expit(nats) @ (turns > 0) + log_expit(-nats) @ (turns < 0))
+
+
+def distance_from_ideal(model: Model, logits: Integers, cooling: int = 0) -> float:
     """In total variation."""
-    softmax = np.exp2(logits / 2**model.logit.low)
-    return float(np.abs(chances(model, logits) - softmax / softmax.sum()).sum() / 2)
+    ideal = np.exp(ideal_logs(model, logits, COOLING_STEPS / (COOLING_STEPS + cooling)))
+    return float(np.abs(chances(model, logits, cooling) - ideal).sum() / 2)
 
 
 def edit_changes_answer(model: Model, prompt: str, at: int, rng: random.Random) -> bool:

@@ -54,6 +54,8 @@ class Weights:
     blocks: tuple[Block, ...]
     seed: int = 1
     is_lagged: bool = False  # the first block's attention joins the next position's stream
+    is_apart: bool = False  # the second block has one DyT for that attention, and one for the rest
+    has_tree: bool = False  # it has a logit for each fork, and not for each token
 
     @property
     def heads(self) -> int:
@@ -80,7 +82,7 @@ class Weights:
         return self._matrix(f"{n}.down", self.neurons, self.width)
 
     def unembedding(self) -> Integers:
-        return self._matrix("unembedding", self.width, len(PRINTABLE))
+        return self._matrix("unembedding", self.width, len(PRINTABLE) - self.has_tree)
 
     def _matrix(self, name: str, rows: int, columns: int) -> Integers:
         return self._draw(name, (rows, columns), self.limit, self.deviation)
@@ -134,10 +136,16 @@ TINY_0_4 = Weights(
 )
 # Its first layer sees 7,168 positions: the longest prompt, and the longest answer after it. It has
 # no slopes, since factors for the slots would take bits that the sum of so many weights needs.
-TINY = replace(
+TINY_0_6 = replace(
     TINY_0_4,
     blocks=(replace(_TINY_FIRST, window=224, slopes=(0, 0)), _TINY_SECOND),
     is_lagged=True,
+)
+TINY = replace(
+    TINY_0_6,
+    blocks=(TINY_0_6.blocks[0], replace(_TINY_SECOND, residual=1)),
+    is_apart=True,
+    has_tree=True,
 )
 
 _SMALL_LATER = Block(

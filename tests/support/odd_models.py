@@ -7,7 +7,7 @@ import random
 import numpy as np
 
 from blindpair.base.errors import ModelFault
-from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
+from blindpair.model.model import TERM_BITS, FirstLayer, Integers, Model, TermLayer, Wire
 from blindpair.model.tokenizer import ASCII, INPUT_TOKENS, PRINTABLE, Alphabet
 
 
@@ -29,7 +29,7 @@ class _Sketch:
             value=self._table(INPUT_TOKENS, heads, width),
             base=self._table(INPUT_TOKENS, width),
         )
-        later: list[LaterLayer] = []
+        later: list[TermLayer] = []
         for _ in range(rng.randint(0, 3)):
             later.append(self._later_layer([first, *later][-1].stream))
         logit, margin = self._wire(), self._digits(2, 7)
@@ -51,11 +51,11 @@ class _Sketch:
             pivot=None,
         )
 
-    def _later_layer(self, source: Wire) -> LaterLayer:
+    def _later_layer(self, source: Wire) -> TermLayer:
         width, heads, tops = self._width, self._heads, 2**source.top
         window, neurons = self._rng.randint(1, 4), self._rng.randint(1, 3)
         score, hidden = self._wire(), self._wire()
-        return LaterLayer(
+        return TermLayer(
             *self._attention(window),
             *(source, score, hidden),
             query=self._table(tops),

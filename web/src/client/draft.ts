@@ -4,11 +4,12 @@
  * Its secrets may serve one manifest, ever: a group that hosted in one committee and dealt in another
  * would have both, and read the question. They may also cover only one input, since both the masks and
  * the cipher are one-time pads. So a draft goes on only while the input begins with all that has left.
- * That holds for the prompt and the answer so far, which come first and only grow.
+ * That holds for the draws' key, the prompt and the answer so far, which come first and only grow.
  */
 
 import type { Bytes } from "../base/bytes.ts";
 import { digest } from "../base/hashing.ts";
+import { KEY_BYTES } from "../model/reference.ts";
 import { Asker } from "../mpc/asker.ts";
 import { type Fragment, NAME_BYTES } from "../protocol/polls.ts";
 import { SECRET_BYTES, type Secrets, sealedInputBytes, sealInput } from "../protocol/question.ts";
@@ -40,7 +41,7 @@ export class Draft {
   }
 
   mayServe(given: string, stop: number): boolean {
-    if (this.#sent.length <= this.#promptBytes) return true;
+    if (this.#sent.length <= KEY_BYTES + this.#promptBytes) return true;
     const masked = this.#asker(given, stop).maskedInput;
     return this.#sent.every((byte, at) => byte === masked[at]);
   }
@@ -60,7 +61,7 @@ export class Draft {
    */
   earlyFragment(given: string, stop: number, room: number, isGrowing: boolean): Fragment | null {
     const masked = this.#asker(given, stop).maskedInput;
-    const settled = isGrowing ? this.inputLength(given) : masked.length;
+    const settled = isGrowing ? KEY_BYTES + this.inputLength(given) : masked.length;
     const end = Math.min(this.held + room, settled);
     if (end <= this.held) return null;
     this.#sent = masked.slice(0, Math.max(end, this.#sent.length));

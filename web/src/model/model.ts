@@ -20,6 +20,7 @@ export interface Wire {
 
 export type Model = ReturnType<typeof modelIn>;
 export type Layer = ReturnType<typeof layerIn>;
+export type Tree = ReturnType<typeof treeIn>;
 export type LaterLayer = ReturnType<typeof laterLayerIn>;
 
 /** `file` is in the safetensors format. All that is not a table is JSON, in the tensor `header`. */
@@ -51,12 +52,23 @@ function modelIn(parts: Parts) {
     later,
     logit: parts.wire("logit"),
     final: parts.table("final"), // the last stream's top
-    unembedding: parts.table("unembedding"), // width, alphabet
-    exponential: parts.table("exponential"), // the logit's top
+    unembedding: parts.table("unembedding"), // width, and the alphabet or the forks
+    sampler: parts.has("tree.word_bits")
+      ? treeIn(parts)
+      : { exponential: parts.table("exponential") }, // the logit's top
     pivot: parts.value<number | null>("pivot"),
     longestPrompt: parts.has("longest_prompt")
       ? parts.value<number | null>("longest_prompt")
       : null,
+  };
+}
+
+function treeIn(parts: Parts) {
+  return {
+    bias: parts.table("tree.bias"), // forks
+    wordBits: parts.value<number[]>("tree.word_bits"), // tables
+    entries: parts.table("tree.entries"), // the tables, end to end
+    mixing: parts.table("tree.mixing"), // levels, tables, pieces
   };
 }
 
@@ -78,12 +90,18 @@ function laterLayerIn(parts: Parts, n: number) {
     score: parts.wire(`${n}.score`),
     hidden: parts.wire(`${n}.hidden`),
     query: parts.table(`${n}.query`), // the source's top
-    normed: parts.table(`${n}.normed`), // the source's top
-    residual: parts.table(`${n}.residual`), // the source's top
+    tokenQuery: parts.has(`${n}.token_query`) ? parts.table(`${n}.token_query`) : null, // token, width
+    // A layer without these is linear in its query.
+    terms: parts.has(`${n}.normed`)
+      ? {
+          normed: parts.table(`${n}.normed`), // the source's top
+          residual: parts.table(`${n}.residual`), // the source's top
+          ownKey: parts.table(`${n}.own_key`), // width, heads * width
+        }
+      : null,
     keyMatrix: parts.table(`${n}.key_matrix`), // width, heads * width
     valueMatrix: parts.table(`${n}.value_matrix`), // width, heads * width
     upMatrix: parts.table(`${n}.up_matrix`), // width, neurons
-    ownKey: parts.table(`${n}.own_key`), // width, heads * width
     bias: parts.table(`${n}.bias`), // heads, window
     weight: parts.table(`${n}.weight`), // the score's top
     gelu: parts.table(`${n}.gelu`), // the hidden wire's top
@@ -114,7 +132,7 @@ class Parts {
   }
 
   has(name: string): boolean {
-    return name in this.#header;
+    return name in this.#header || name in this.#index;
   }
 
   value<T>(name: string): T {

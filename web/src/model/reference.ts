@@ -7,63 +7,103 @@
 
 import { type Bytes, concat, item, littleEndian, split } from "../base/bytes.ts";
 import { expand } from "../base/hashing.ts";
-import type { LaterLayer, Layer, Model, Table, Wire } from "./model.ts";
+import type { Layer, Model, Table, Tree, Wire } from "./model.ts";
 import { INPUT_TOKENS } from "./tokenizer.ts";
 
 export const DRAW_BYTES = 3;
+export const KEY_BYTES = 32;
 const PIECE_BITS = 7;
 const PIECE_VALUES = 2 ** PIECE_BITS;
 const COOLING_STEPS = 8;
 const TERM_BITS = 24;
 
-/**
- * The numbers that sample an answer's tokens. Each is three pieces: the two halves of a fraction,
- * and a dither. Their top bits spell the temperature: the nearest of the eight from 1 down to 8/15.
- */
-export function draws(seed: bigint, count: number, temperature = 1): Bytes {
+/** The numbers that sample an answer's tokens. */
+export interface Draws {
+  readonly key: Bytes; // which they all share
+  readonly pieces: Bytes; // three for each token
+}
+
+/** The pieces' top bits spell the temperature: the nearest of the eight from 1 down to 8/15. */
+export function draws(seed: bigint, count: number, temperature = 1): Draws {
   const stream = expand("sampling", [littleEndian(seed, 8)], DRAW_BYTES * count);
   const nearest = Math.min(Math.max(temperature, 8 / 15), 1);
   const cooling = Math.round(COOLING_STEPS / nearest) - COOLING_STEPS;
   const topBit = (at: number) => (cooling >> (at % DRAW_BYTES)) & 1;
-  return stream.map((byte, at) => (byte % PIECE_VALUES) + topBit(at) * PIECE_VALUES);
+  return {
+    key: expand("sampling key", [littleEndian(seed, 8)], KEY_BYTES),
+    pieces: stream.map((byte, at) => (byte % PIECE_VALUES) + topBit(at) * PIECE_VALUES),
+  };
 }
 
 /** A token for each draw. As on shares, an end token does not stop it. */
-export function continuation(model: Model, prompt: Bytes, drawn: Bytes): Bytes {
-  const tokens = concat(prompt, new Uint8Array(drawn.length / DRAW_BYTES));
-  const transformer = new Transformer(model, tokens);
-  for (const [index, draw] of split(drawn, DRAW_BYTES).entries()) {
+export function continuation(model: Model, prompt: Bytes, { key, pieces }: Draws): Bytes {
+  const tokens = concat(prompt, new Uint8Array(pieces.length / DRAW_BYTES));
+  const [transformer, { sampler }] = [new Transformer(model, tokens), model];
+  for (const [index, draw] of split(pieces, DRAW_BYTES).entries()) {
     const position = prompt.length + index;
-    tokens[position] = sample(model, transformer.logits(position - 1), draw);
+    const logits = cooled(model, transformer.logits(position - 1), draw);
+    const place =
+      "exponential" in sampler
+        ? invert(model.logit, sampler.exponential, logits, draw)
+        : descend(logits, (level) => variate(sampler, level, draw, key, position));
+    tokens[position] = item(model.alphabet.tokens, place);
   }
   return tokens.slice(prompt.length);
 }
 
-/** Inverse CDF over powers of two. One dither, added to every logit, makes the rounding fair. */
-function sample(model: Model, logits: Table, draw: Bytes): number {
-  const { pivot, logit: wire } = model;
-  const piece = (at: number) => item(draw, at) % PIECE_VALUES;
+function cooled({ pivot }: Model, logits: Table, draw: Bytes): Table {
+  if (pivot === null) return logits;
   const cooling = draw.reduce((sum, byte, place) => sum + ((byte >> PIECE_BITS) << place), 0);
   // What has wrapped is a multiple of 2^32, and so still lies past bit 24 after this division.
-  const cooled = (logit: number) =>
-    pivot === null ? logit : logit + Math.floor((cooling * (logit - pivot)) / COOLING_STEPS);
+  return logits.map((logit) => logit + Math.floor((cooling * (logit - pivot)) / COOLING_STEPS));
+}
+
+/** From the root of blindpair/model/tree.py to a token's place. A fork's logit never wraps. */
+function descend(logits: Table, variateAt: (level: number) => number): number {
+  let [first, size, fork] = [0, logits.length + 1, 0];
+  for (let level = 0; size > 1; level++) {
+    const left = Math.max(((size + 1) >> 2) * 2, 1);
+    const isRight = entry(logits, fork) + variateAt(level) >= 0;
+    [first, size, fork] = isRight ? [first + left, size - left, fork + left] : [first, left, fork + 1];
+  }
+  return first;
+}
+
+/** A sum of small tables' entries. Each is found by a byte of the key, plus a mix of the draw. */
+function variate(tree: Tree, level: number, draw: Bytes, key: Bytes, position: number): number {
+  let [total, start] = [0, 0];
+  for (const [table, bits] of tree.wordBits.entries()) {
+    const word = level * tree.wordBits.length + table;
+    const mixed = dot(Int32Array.from(draw), tree.mixing, DRAW_BYTES * word);
+    const index = (mixed + item(key, (position + word) % KEY_BYTES)) & (2 ** bits - 1);
+    total += entry(tree.entries, start + index);
+    start += 2 ** bits;
+  }
+  return total;
+}
+
+/** Inverse CDF over powers of two. One dither, added to every logit, makes the rounding fair. */
+function invert(wire: Wire, exponential: Table, logits: Table, draw: Bytes): number {
+  const piece = (at: number) => item(draw, at) % PIECE_VALUES;
   const dither = (piece(2) << wire.low) >> PIECE_BITS;
   let total = 0;
   const running = Array.from(logits, (logit) => {
-    total += entry(model.exponential, topOf(wire, cooled(logit) + dither));
+    total += entry(exponential, topOf(wire, logit + dither));
     return total;
   });
   // The margin keeps `total` under 2^29, so a double holds this product.
   const fraction = piece(0) * PIECE_VALUES + piece(1);
   const threshold = Math.floor((fraction * total) / PIECE_VALUES ** 2);
-  return item(model.alphabet.tokens, running.slice(0, -1).filter((sum) => sum <= threshold).length);
+  return running.slice(0, -1).filter((sum) => sum <= threshold).length;
 }
 
 /** What a later layer keeps of one position. */
 interface Slot {
-  readonly top: Table; // width
+  readonly query: Table; // width
+  readonly residual: Table; // width
   readonly key: Table; // heads, width
   readonly value: Table; // heads, width
+  readonly hidden: () => Table; // neurons
 }
 
 /** Computes a position's key and value when attention first sees it, and remembers them. */
@@ -78,11 +118,12 @@ class Transformer {
     this.#slots = model.later.map(() => []);
   }
 
-  /** (alphabet): for the token that follows `position`. */
+  /** (alphabet) or (forks): for the token that follows `position`. */
   logits(position: number): Table {
-    const { first, later, final, unembedding } = this.#model;
+    const { first, later, final, unembedding, sampler } = this.#model;
     const stream = this.#stream(later.length, position);
-    return times(lookUp(final, topsOf((later.at(-1) ?? first).stream, stream)), unembedding);
+    const logits = times(lookUp(final, topsOf((later.at(-1) ?? first).stream, stream)), unembedding);
+    return "bias" in sampler ? sum(logits, sampler.bias) : logits;
   }
 
   /** (width): the output of the first layer and `depth` more. */
@@ -115,10 +156,10 @@ class Transformer {
     const { later, width } = this.#model;
     const layer = item(later, n);
     const seen = positionsSeen(layer, position).map((each) => this.#slot(n, each));
-    const { top } = item(seen, 0);
+    const { query, residual, hidden } = item(seen, 0);
 
-    const query = lookUp(layer.query, top); // width
-    const keys = seen.map(({ key }, slot) => (slot ? key : times(query, layer.ownKey)));
+    const keys = seen.map(({ key }) => key);
+    if (layer.terms) keys[0] = times(query, layer.terms.ownKey);
     const weightOf = (head: number, slot: number) => {
       const bias = entry(layer.bias, head * layer.window + slot);
       const score = dot(query, item(keys, slot), head * width) + bias;
@@ -127,17 +168,30 @@ class Transformer {
     const values = seen.map(({ value }) => value);
     const attended = this.#average(layer, weightOf, values);
 
-    const hidden = terms(layer, top, layer.upMatrix); // neurons
-    const mlp = times(lookUp(layer.gelu, topsOf(layer.hidden, hidden)), layer.down); // width
-    return sum(sum(lookUp(layer.residual, top), attended), mlp);
+    const mlp = times(lookUp(layer.gelu, topsOf(layer.hidden, hidden())), layer.down); // width
+    return sum(sum(residual, attended), mlp);
   }
 
   #slot(n: number, position: number): Slot {
     const [layer, slots] = [item(this.#model.later, n), item(this.#slots, n)];
     if (slots[position]) return slots[position];
-    const top = topsOf(layer.source, this.#stream(n, position));
-    const [key, value] = [terms(layer, top, layer.keyMatrix), terms(layer, top, layer.valueMatrix)];
-    slots[position] = { top, key, value };
+    const stream = this.#stream(n, position);
+    const { terms: tables, tokenQuery } = layer;
+    const [token, { first, width }] = [item(this.#tokens, position), this.#model];
+    // A layer that takes the token apart rounds only the first attention.
+    const base = row(first.base, token, width);
+    const top = topsOf(layer.source, tokenQuery ? stream.map((x, at) => x - entry(base, at)) : stream);
+    const rounded = lookUp(layer.query, top);
+    const query = tokenQuery ? sum(rounded, row(tokenQuery, token, width)) : rounded;
+    const project = (matrix: Table) =>
+      tables ? terms(lookUp(tables.normed, top), matrix) : times(query, matrix);
+    slots[position] = {
+      query,
+      residual: tables ? lookUp(tables.residual, top) : stream,
+      key: project(layer.keyMatrix),
+      value: project(layer.valueMatrix),
+      hidden: () => project(layer.upMatrix),
+    };
     return slots[position];
   }
 
@@ -180,15 +234,15 @@ function reciprocal({ sums, total, gain }: Layer, weights: Table): number {
 }
 
 /**
- * A linear map of the normed `top`, in which each product is rounded by itself.
+ * A linear map of `normed`, in which each product is rounded by itself.
  *
  * A product may have 62 bits, so the normed entry is cut in two, whose products a double holds.
  */
-function terms(layer: LaterLayer, top: Table, matrix: Table): Table {
-  const outputs = new Int32Array(matrix.length / top.length);
+function terms(normed: Table, matrix: Table): Table {
+  const outputs = new Int32Array(matrix.length / normed.length);
   const half = 2 ** (TERM_BITS / 2);
-  for (const [coordinate, normed] of lookUp(layer.normed, top).entries()) {
-    const [high, low] = [Math.floor(normed / half), normed & (half - 1)];
+  for (const [coordinate, input] of normed.entries()) {
+    const [high, low] = [Math.floor(input / half), input & (half - 1)];
     const start = coordinate * outputs.length;
     for (let at = 0; at < outputs.length; at++) {
       const factor = entry(matrix, start + at);

@@ -38,8 +38,8 @@ export class Asker {
     );
     this.#alphabet = alphabet;
     this.job = { inputLength: tokens.length, answerLength: stop - given.length };
-    const drawn = draws(query.seed, stop, query.temperature);
-    this.maskedInput = maskInput(master, tokens, drawn.slice(DRAW_BYTES * given.length));
+    const { key, pieces } = draws(query.seed, stop, query.temperature);
+    this.maskedInput = maskInput(master, key, tokens, pieces.slice(DRAW_BYTES * given.length));
     this.#outputMasks = outputMasks(master, this.job.answerLength);
   }
 

@@ -19,9 +19,9 @@ export function outputMasks(master: Bytes, answerLength: number): Bytes {
   return Uint8Array.from({ length: answerLength }, mask);
 }
 
-/** A byte for each input token, then three for each draw. Each has its own mask, modulo 256. */
-export function maskInput(master: Bytes, tokens: Bytes, draws: Bytes): Bytes {
-  const plain = concat(tokens, draws);
+/** The draws' key, a byte for each input token, and three for each draw. Each byte has its own mask. */
+export function maskInput(master: Bytes, key: Bytes, tokens: Bytes, draws: Bytes): Bytes {
+  const plain = concat(key, tokens, draws);
   const masks = expand("input masks", [master], plain.length);
   return plain.map((byte, at) => byte + item(masks, at));
 }

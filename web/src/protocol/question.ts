@@ -12,7 +12,7 @@ import { bytes, bytes32, bytes64, count, encode, id, list, message, tuple } from
 import { PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import type { Signer } from "../base/signing.ts";
-import { DRAW_BYTES } from "../model/reference.ts";
+import { DRAW_BYTES, KEY_BYTES } from "../model/reference.ts";
 import { Job } from "../mpc/job.ts";
 import { hostSeeds } from "../mpc/seeds.ts";
 import { Committee } from "./committees.ts";
@@ -68,7 +68,7 @@ export interface Sealed {
 }
 
 export function sealedInputBytes({ inputLength, answerLength }: Job): number {
-  return inputLength + DRAW_BYTES * answerLength + TAG_BYTES;
+  return KEY_BYTES + inputLength + DRAW_BYTES * answerLength + TAG_BYTES;
 }
 
 export function sealInput(inputKey: Bytes, maskedInput: Bytes): Bytes {
