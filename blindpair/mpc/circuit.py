@@ -28,7 +28,7 @@ from blindpair.model.tokenizer import INPUT_TOKENS
 from blindpair.mpc import dearer, histories
 from blindpair.mpc.histories import Ahead, Attended, History, Tokens, history_length
 from blindpair.mpc.job import USUAL_POSITIONS, Job, most_positions
-from blindpair.mpc.kernel.script import ROOT_BITS, Region
+from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.recording import Cells, as_words
 from blindpair.mpc.wires import Borrows, Field, Masked, Opened, Party, Pending, Shared
 
@@ -162,13 +162,7 @@ class Circuit:
         lengths = (history_length(model.later[n:], form.positions) for n in range(len(model.later)))
         caches = [it.histories(party, n) for it, n in zip(self._blocks, lengths, strict=True)]
         if not form.slots:
-            one_hot = party.one_hot(row.token, 8)[0].take(self._token_order)
-            # A step needs an exchange, so a row that has no use for one opens a word that is 1.
-            wire = tokens.take_in(here, one_hot)
-            sent = party.open(wire if form.is_opened else one_hot.sum(0)[None], first.stream.bits)
-            (opened,) = party.exchange(sent)
-            if form.is_opened:
-                tokens.opened.write(here, opened)
+            self._take_in(party, tokens, row, form.is_opened)
             return
 
         windows = [Window(it, here, n) for it, n in zip(model.layers, form.slots, strict=False)]
@@ -202,6 +196,15 @@ class Circuit:
         if samples:
             tokens.write(here + 1, self._sample(party, stream, row, *coolings))
 
+    def _take_in(self, party: Party, tokens: Tokens, row: Row, is_opened: bool) -> None:
+        """A step needs an exchange, so a row that has no use for one opens a word that is 1."""
+        one_hot, bits = party.one_hot(row.token, 8)[0], self.model.first.stream.bits
+        wire = tokens.take_in(row.position, one_hot)
+        sent = wire.take(self._token_order) if is_opened else one_hot.sum(0)[None]
+        (opened,) = party.exchange(party.open(sent, bits))
+        if is_opened:
+            tokens.opened.write(row.position, opened)
+
     def _attend_first(
         self,
         party: Party,
@@ -234,10 +237,11 @@ class Circuit:
             party.ride(norm, party.open(party.multiply("h,hj->j", reciprocals[:, 0], sums), bits))
 
         def norm(mean: Opened) -> None:
-            if not second:
-                return then((mean.masked, None))
-            pending = _open_query(party, second, mean.masked)
-            party.ride(lambda query: then((mean.masked, query[:, 0])), pending)
+            if second:
+                pending = _open_query(party, second, mean.masked)
+                party.ride(lambda query: then((mean.masked, query[:, 0])), pending)
+            else:
+                then((mean.masked, None))
 
         weighted = party.open(weights.times("hu,uhj->hj", self._first_value), bits)
         party.ride(average, weighted, party.open(weights.sum(1), layer.sums.bits))
@@ -290,7 +294,7 @@ class Circuit:
         logits, (variates,) = open_logits([(drawn, model.logit.bits)])
         level, first, _, end = np.array(tree.forks(0, size)).T
         borrows, versions = party.compare(logits + variates.masked.take(level), 0, model.margin)
-        bits = max((2 * tree.levels(size) - 1).bit_length(), ROOT_BITS)
+        bits = max((2 * tree.levels(size) - 1).bit_length(), party.recorder.root_bits)
         (rights,) = party.exchange(party.open_rounded(borrows, Field(versions, bits)))
 
         # Two siblings share a lookup, at twice the wrong turns above them plus the turn between.
@@ -312,7 +316,7 @@ def _variates(party: Party, tables: Tree, row: Row) -> Shared:
     places = row.position + 1 + np.arange(mixed.planes.size).reshape(mixed.shape) & KEY_BYTES - 1
     words, entries = Masked(key.gather(places)[None], 8) + mixed, []
     for n, (bits, table) in enumerate(zip(tables.word_bits, tables.tables, strict=True)):
-        one_hot = party.one_hot(words[:, n], max(bits, ROOT_BITS))
+        one_hot = party.one_hot(words[:, n], max(bits, party.recorder.root_bits))
         entries.append(one_hot.times("lx,x->l", np.resize(table, one_hot.shape[1]))[None])
     return Shared.join(entries).sum(0)
 

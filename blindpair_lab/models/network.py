@@ -274,7 +274,7 @@ class Network(nn.Module):
         )
 
     def _forks(self) -> tuple[Tensor, Tensor]:
-        """The unembedding, and an eighth of the bias. A fork whose logit could ever wrap is scaled down."""
+        """The unembedding, and an eighth of the bias. A fork that could wrap is scaled down."""
         unembedding = _matrix(self.unembedding, LOGIT_UNIT / FINAL_UNIT)
         bias = _whole(self.fork_bias * (LOGIT_UNIT / COOLING_STEPS))
         largest = (

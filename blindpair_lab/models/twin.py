@@ -77,7 +77,7 @@ def chances(model: Model, logits: Integers, cooling: int = 0) -> Reals:
 
 
 def _tree_chances(model: Model, tables: Tree, logits: Integers) -> Reals:
-    """Every variate is tried at every fork, on the logit's wire. So a sum that wrapped would show."""
+    """Every variate is tried at every fork, on the logit's wire, so that a wrap would show."""
     shares = reduce(np.convolve, (np.bincount(it - it.min()) / len(it) for it in tables.tables))
     least, is_drawn = sum(it.min() for it in tables.tables), shares > 0
     sums = logits[:, None] + least + np.flatnonzero(is_drawn)

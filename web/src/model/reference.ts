@@ -64,7 +64,9 @@ function descend(logits: Table, variateAt: (level: number) => number): number {
   for (let level = 0; size > 1; level++) {
     const left = Math.max(((size + 1) >> 2) * 2, 1);
     const isRight = entry(logits, fork) + variateAt(level) >= 0;
-    [first, size, fork] = isRight ? [first + left, size - left, fork + left] : [first, left, fork + 1];
+    [first, size, fork] = isRight
+      ? [first + left, size - left, fork + left]
+      : [first, left, fork + 1];
   }
   return first;
 }
@@ -122,7 +124,10 @@ class Transformer {
   logits(position: number): Table {
     const { first, later, final, unembedding, sampler } = this.#model;
     const stream = this.#stream(later.length, position);
-    const logits = times(lookUp(final, topsOf((later.at(-1) ?? first).stream, stream)), unembedding);
+    const logits = times(
+      lookUp(final, topsOf((later.at(-1) ?? first).stream, stream)),
+      unembedding,
+    );
     return "bias" in sampler ? sum(logits, sampler.bias) : logits;
   }
 
@@ -180,7 +185,10 @@ class Transformer {
     const [token, { first, width }] = [item(this.#tokens, position), this.#model];
     // A layer that takes the token apart rounds only the first attention.
     const base = row(first.base, token, width);
-    const top = topsOf(layer.source, tokenQuery ? stream.map((x, at) => x - entry(base, at)) : stream);
+    const top = topsOf(
+      layer.source,
+      tokenQuery ? stream.map((x, at) => x - entry(base, at)) : stream,
+    );
     const rounded = lookUp(layer.query, top);
     const query = tokenQuery ? sum(rounded, row(tokenQuery, token, width)) : rounded;
     const project = (matrix: Table) =>
