@@ -234,7 +234,8 @@ class Circuit:
             party.ride(onward, party.open_rounded(borrows, Field(x, bits)))
 
         def multiply(sums: Opened, reciprocals: Opened) -> None:
-            party.ride(norm, party.open(party.multiply("h,hj->j", reciprocals[:, 0], sums), bits))
+            mean = party.multiply("h,hj->j", reciprocals[:, 0], party.steady(sums))
+            party.ride(norm, party.open(mean, bits))
 
         def norm(mean: Opened) -> None:
             if second:

@@ -268,7 +268,27 @@ TINY_0_6 = replace(
     first=replace(TINY_0_4.first, weight_unit=2, weight_limit=9, value_unit=4, decay_unit=1),
     longest_prompt=MOST_PROMPT_BYTES,
 )
-TINY = TINY_0_6
+_TINY_SPAN = Span(_TINY_STREAM, 7)
+TINY = replace(
+    TINY_0_6,
+    weights=real.TINY,
+    first=replace(TINY_0_6.first, stream=_TINY_SPAN, value_unit=7),
+    later=(
+        LinearWidths(
+            stream=_TINY_SPAN,
+            sums=Wire((3,), 6),
+            weight_unit=2.1,
+            weight_limit=12,
+            value_unit=20.8,
+            query_unit=3.01,
+            score=Span(Wire((3, 3), 4), 4.35),
+            hidden=Span(Wire((3,), 4), 4.04),  # so that its matrix is whole, unrounded
+            source=Wire((4, 3, 2, 2), 5),
+        ),
+    ),
+    logit=Wire((4,), 6),
+    margin=(3, 2, 2, 2),
+)
 
 _SMALL_STREAM = Span(Wire((4, 4, 4, 4), 8), 8)
 _SMALL_LATER = LaterWidths(

@@ -141,9 +141,14 @@ TINY_0_6 = replace(
     blocks=(replace(_TINY_FIRST, window=224, slopes=(0, 0)), _TINY_SECOND),
     is_lagged=True,
 )
+# Its second layer reads the sum of two DyTs, so most products are scaled down.
 TINY = replace(
     TINY_0_6,
-    blocks=(TINY_0_6.blocks[0], replace(_TINY_SECOND, residual=1)),
+    blocks=(
+        replace(TINY_0_6.blocks[0], attention=0.8 * _TINY_FIRST.attention),
+        replace(_TINY_SECOND, score=0.00755, attention=0.041, hidden=0.19, mlp=0.0375, residual=1),
+    ),
+    logit_scale=0.228,
     is_apart=True,
     has_tree=True,
 )
