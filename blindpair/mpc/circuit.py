@@ -17,7 +17,6 @@ import numpy as np
 from blindpair.model import tree
 from blindpair.model.model import (
     COOLING_STEPS,
-    KEY_BYTES,
     LaterLayer,
     Layer,
     LinearLayer,
@@ -258,7 +257,9 @@ class Circuit:
         free_pads = party.random(len(model.alphabet) - 2)
         pads = Masked.join([free_pads, row.output_pad - free_pads.sum(0)[None]])
         if model.tree:
-            passed = self._descend(party, _variates(party, model.tree, row), open_logits, pads)
+            passed = self._descend(
+                party, _variates(party, model.tree, row, stream), open_logits, pads
+            )
         else:
             passed = dearer.sample_flat(party, model, row.draw, open_logits, pads)
         party.recorder.take(Region.OUTPUT, 1)[:] = passed.masked.sum(0).planes
@@ -308,14 +309,13 @@ class Circuit:
         return party.exchange(party.open(passed, model.first.stream.bits, pads))[0]
 
 
-def _variates(party: Party, tables: Tree, row: Row) -> Shared:
+def _variates(party: Party, tables: Tree, row: Row, stream: Masked) -> Shared:
     """(levels,). The client's masks cover only bytes, and no lookup reads more. The variates get
     masks of the logits' full width when they are opened.
     """
-    key = (row.key.planes[0][:, None] >> 8 * np.arange(8)).reshape(-1)
-    mixed = row.draw.times("p,ltp->lt", tables.mixing)
-    places = row.position + 1 + np.arange(mixed.planes.size).reshape(mixed.shape) & KEY_BYTES - 1
-    words, entries = Masked(key.gather(places)[None], 8) + mixed, []
+    mixed = Masked.join([row.draw, stream.sum(0)[None]]).times("p,ltp->lt", tables.mixing)
+    key = (row.key.planes[..., None] >> 8 * np.arange(8)).reshape(1, -1)[:, : mixed.planes.size]
+    words, entries = Masked(key, 8).reshape(*mixed.shape) + mixed, []
     for n, (bits, table) in enumerate(zip(tables.word_bits, tables.tables, strict=True)):
         one_hot = party.one_hot(words[:, n], max(bits, party.recorder.root_bits))
         entries.append(one_hot.times("lx,x->l", np.resize(table, one_hot.shape[1]))[None])

@@ -34,7 +34,7 @@ def tree_for(bias: Integers, fine_bits: int) -> Tree:
         raise ValueError(f"no variates have {fine_bits} bits under the octave")
     tables = [np.array(table.split(), int) << finer for table in _FITTED]
     tables += [np.arange(2**finer)] * (finer > 0)
-    shape = levels(len(bias) + 1), len(tables), 3
+    shape = levels(len(bias) + 1), len(tables), 4
     mixing = np.frombuffer(expand("fork mixing", size=int(np.prod(shape))), np.uint8) >> 1
     word_bits = tuple(len(table).bit_length() - 1 for table in tables)
     return Tree(bias, word_bits, np.concatenate(tables), mixing.astype(np.int64).reshape(shape))

@@ -68,7 +68,7 @@ function treeIn(parts: Parts) {
     bias: parts.table("tree.bias"), // forks
     wordBits: parts.value<number[]>("tree.word_bits"), // tables
     entries: parts.table("tree.entries"), // the tables, end to end
-    mixing: parts.table("tree.mixing"), // levels, tables, pieces
+    mixing: parts.table("tree.mixing"), // levels, tables, 4
   };
 }
 

@@ -41,14 +41,22 @@ export function continuation(model: Model, prompt: Bytes, { key, pieces }: Draws
   const [transformer, { sampler }] = [new Transformer(model, tokens), model];
   for (const [index, draw] of split(pieces, DRAW_BYTES).entries()) {
     const position = prompt.length + index;
-    const logits = cooled(model, transformer.logits(position - 1), draw);
+    const stream = transformer.output(position - 1);
+    const logits = cooled(model, logitsOf(model, stream), draw);
+    const mixed = Int32Array.of(...draw, stream.reduce((all, each) => (all + each) | 0));
     const place =
       "exponential" in sampler
         ? invert(model.logit, sampler.exponential, logits, draw)
-        : descend(logits, (level) => variate(sampler, level, draw, key, position));
+        : descend(logits, (level) => variate(sampler, level, mixed, key));
     tokens[position] = item(model.alphabet.tokens, place);
   }
   return tokens.slice(prompt.length);
+}
+
+/** One for each token of the alphabet, or for each fork. */
+function logitsOf({ first, later, final, unembedding, sampler }: Model, stream: Table): Table {
+  const logits = times(lookUp(final, topsOf((later.at(-1) ?? first).stream, stream)), unembedding);
+  return "bias" in sampler ? sum(logits, sampler.bias) : logits;
 }
 
 function cooled({ pivot }: Model, logits: Table, draw: Bytes): Table {
@@ -71,13 +79,12 @@ function descend(logits: Table, variateAt: (level: number) => number): number {
   return first;
 }
 
-/** A sum of small tables' entries. Each is found by a byte of the key, plus a mix of the draw. */
-function variate(tree: Tree, level: number, draw: Bytes, key: Bytes, position: number): number {
+/** A sum of small tables' entries. Each is found by a byte of the key, plus a mix. */
+function variate(tree: Tree, level: number, mixed: Table, key: Bytes): number {
   let [total, start] = [0, 0];
   for (const [table, bits] of tree.wordBits.entries()) {
     const word = level * tree.wordBits.length + table;
-    const mixed = dot(Int32Array.from(draw), tree.mixing, DRAW_BYTES * word);
-    const index = (mixed + item(key, (position + word) % KEY_BYTES)) & (2 ** bits - 1);
+    const index = (item(key, word) + dot(mixed, tree.mixing, mixed.length * word)) & (2 ** bits - 1);
     total += entry(tree.entries, start + index);
     start += 2 ** bits;
   }
@@ -120,15 +127,9 @@ class Transformer {
     this.#slots = model.later.map(() => []);
   }
 
-  /** (alphabet) or (forks): for the token that follows `position`. */
-  logits(position: number): Table {
-    const { first, later, final, unembedding, sampler } = this.#model;
-    const stream = this.#stream(later.length, position);
-    const logits = times(
-      lookUp(final, topsOf((later.at(-1) ?? first).stream, stream)),
-      unembedding,
-    );
-    return "bias" in sampler ? sum(logits, sampler.bias) : logits;
+  /** (width): the last stream, from which the token after `position` is drawn. */
+  output(position: number): Table {
+    return this.#stream(this.#model.later.length, position);
   }
 
   /** (width): the output of the first layer and `depth` more. */
