@@ -7,7 +7,7 @@ import numpy as np
 from scipy.special import log_expit, log_softmax
 
 from blindpair.model import reference, tokenizer, tree
-from blindpair.model.model import COOLING_STEPS, FRACTION_BITS, PIECE_BITS, Integers, Model, Tree
+from blindpair.model.model import COOLING_STEPS, FRACTION_BITS, PIECE_BITS, Integers, Model
 from blindpair_lab.models.weights import Reals, Weights, gelu
 
 
@@ -64,7 +64,8 @@ def chances(model: Model, logits: Integers, cooling: int = 0) -> Reals:
     if model.pivot is not None:
         logits = logits + cooling * (logits - model.pivot) // COOLING_STEPS
     if model.tree:
-        return _tree_chances(model, model.tree, logits)
+        turns, right = tree.turns(len(model.alphabet)), right_turns(model, logits)[:, None]
+        return np.array(np.select([turns > 0, turns < 0], [right, 1 - right], 1).prod(0))
     assert model.exponential is not None
     dithers = np.arange(2**PIECE_BITS)[:, None] << model.logit.low >> PIECE_BITS
     octaves = (logits + dithers) >> model.logit.low
@@ -76,15 +77,18 @@ def chances(model: Model, logits: Integers, cooling: int = 0) -> Reals:
     return shares
 
 
-def _tree_chances(model: Model, tables: Tree, logits: Integers) -> Reals:
-    """Every variate is tried at every fork, on the logit's wire, so that a wrap would show."""
-    shares = reduce(np.convolve, (np.bincount(it - it.min()) / len(it) for it in tables.tables))
-    least, is_drawn = sum(it.min() for it in tables.tables), shares > 0
-    sums = logits[:, None] + least + np.flatnonzero(is_drawn)
-    right = ((sums >> (model.logit.bits - 1) & 1 == 0) @ shares[is_drawn])[:, None]
-    turns = tree.turns(len(model.alphabet))
-    by_token: Reals = np.select([turns > 0, turns < 0], [right, 1 - right], 1).prod(0)
-    return by_token
+def right_turns(model: Model, logits: Integers) -> Reals:
+    """The share of all variates with which each logit turns right, on a wire that can wrap."""
+    assert model.tree
+    tables, half = model.tree.tables, 2 ** (model.logit.bits - 1)
+    shares = reduce(np.convolve, (np.bincount(it - it.min()) / len(it) for it in tables))
+    below = np.append(0, shares.cumsum())  # by how far a bound lies above the least variate
+    least = logits + sum(it.min() for it in tables)
+
+    def sums_under(bound: int) -> Reals:
+        return np.array(below[(bound - least).clip(0, len(shares))])
+
+    return sums_under(half) - sums_under(0) + sums_under(-half)
 
 
 def ideal_logs(model: Model, logits: Integers, temperature: float = 1) -> Reals:

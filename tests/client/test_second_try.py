@@ -23,7 +23,8 @@ from tests.support.amending import amended, roster_under
 from tests.support.front import ANSWER, Front, answer
 
 TINY, OTHER = catalogue.load("tiny"), catalogue.load("tiny-0.4")
-WARM = dataclasses.replace(TINY, final=TINY.final * 8, pivot=0)  # It has a temperature.
+_FLAT = catalogue.load("tiny-0.6")
+WARM = dataclasses.replace(_FLAT, final=_FLAT.final * 8, pivot=0)  # It has a temperature.
 
 
 async def amend(front: Front, client: Client, model: Model = OTHER) -> None:

@@ -17,6 +17,7 @@ from blindpair_lab.models import quantise
 from tests.support import models
 
 TINY = catalogue.load("tiny")
+FLAT = catalogue.load("tiny-0.6")
 FILE = save(TINY)
 
 
@@ -27,7 +28,11 @@ def test_the_shipped_files_are_what_the_quantiser_makes(name: str) -> None:
 
 @pytest.mark.parametrize(
     ("name", "bits", "expected"),
-    [("tiny", 3, "47aff24890d1fd4a"), ("small", 8, "4de8e94fea5e475f")],
+    [
+        ("tiny", 3, "4949d76895be7521"),
+        ("tiny-0.6", 3, "47aff24890d1fd4a"),
+        ("small", 8, "4de8e94fea5e475f"),
+    ],
 )
 def test_the_weights_are_the_first_engines_and_fill_their_bits(
     name: str, bits: int, expected: str
@@ -83,20 +88,59 @@ def test_an_unknown_model_is_bad_input(name: str) -> None:
         ({"margin": (3,) * 6}, "could outgrow the margin"),
         ({"logit": Wire((6,), 5)}, "digits of 1 to 5 bits"),
         ({"logit": Wire((4,), 12)}, "a top of 4 to 11"),
-        ({"first": replace(TINY.first, stream=Wire((3,), 4))}, "at least 8 bits"),
+        ({"first": replace(FLAT.first, stream=Wire((3,), 4))}, "at least 8 bits"),
         ({"logit": Wire((4,), 6)}, r"exponential is \(32,\), not \(64,\)"),
-        ({"first": replace(TINY.first, gain=2 * TINY.first.gain)}, "layer 0's .* could outgrow"),
-        ({"first": replace(TINY.first, stride=0)}, "needs a stride"),
-        ({"first": replace(TINY.first, stream=Wire((4, 4), 6))}, "not the stream before it"),
-        ({"later": (replace(TINY.later[0], weight=-TINY.later[0].weight),)}, "negative"),
+        ({"first": replace(FLAT.first, gain=2 * FLAT.first.gain)}, "layer 0's .* could outgrow"),
+        ({"first": replace(FLAT.first, stride=0)}, "needs a stride"),
+        ({"first": replace(FLAT.first, stream=Wire((4, 4), 6))}, "not the stream before it"),
+        ({"later": (replace(FLAT.later[0], weight=-FLAT.later[0].weight),)}, "negative"),
         # On shares, four such strides would wrap to the position itself.
-        ({"first": replace(TINY.first, stride=2**62)}, "0.stride must fit in 32 bits"),
+        ({"first": replace(FLAT.first, stride=2**62)}, "0.stride must fit in 32 bits"),
         ({"pivot": 2**70}, "pivot must fit in 32 bits"),
-        ({"final": TINY.final << 32}, "final must fit in 32 bits"),
-        ({"later": (replace(TINY.later[0], down=TINY.later[0].down[:0]),)}, "1.down is empty"),
+        ({"final": FLAT.final << 32}, "final must fit in 32 bits"),
+        ({"later": (replace(FLAT.later[0], down=FLAT.later[0].down[:0]),)}, "1.down is empty"),
     ],
 )
 def test_an_unsound_model_is_refused(change: dict[str, Any], complaint: str) -> None:
+    with pytest.raises(ModelFault, match=complaint):
+        replace(FLAT, **change)
+
+
+def _second(**change: Any) -> dict[str, Any]:
+    return {"later": (replace(TINY.later[0], **change),)}
+
+
+def _tree(**change: Any) -> dict[str, Any]:
+    assert TINY.tree
+    return {"tree": replace(TINY.tree, **change)}
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ({"tree": None}, "either an exponential or a tree"),
+        ({"exponential": np.ones(64, int)}, "either an exponential or a tree"),
+        ({"unembedding": FLAT.unembedding}, r"unembedding is \(32, 96\), not \(32, 95\)"),
+        ({"margin": (3, 3, 2)}, "cover all of a logit"),
+        # A tree has no second MAC key, so it can have no wide word.
+        ({"logit": Wire((4, 4, 4), 6), "margin": (4, 4, 4, 5)}, "logit has 18 bits"),
+        ({"final": 2 * TINY.final}, "could outgrow their wire"),
+        ({"logit": Wire((4,), 5), "margin": (3, 3, 2)}, "could outgrow their wire"),
+        (_tree(bias=np.full(95, 30)), "could outgrow their wire"),
+        (_tree(entries=np.full(144, -80)), "could outgrow their wire"),
+        ({"pivot": 0}, "multiples of 8"),
+        ({"pivot": 8, "final": 0 * TINY.final}, "pivot must be 0"),
+        ({"pivot": 0, "final": np.full(64, 8), "unembedding": np.ones((32, 95), int)}, "outgrow"),
+        (_tree(word_bits=(8, 6, 4)), "words of 1 to 7 bits"),
+        (_tree(word_bits=(6, 6, 5)), r"entries is \(144,\), not \(160,\)"),
+        (_tree(word_bits=(5, 5, 5, 5, 4), mixing=np.ones((7, 5, 4), int)), "at most 32 words"),
+        ({"first": replace(TINY.first, is_lagged=False)}, "take the token apart"),
+        (_second(source=Wire((4, 4, 3, 2), 5)), "a MAC protects"),
+        ({"ring": 58, **_second(source=Wire((4, 4, 3, 2), 5))}, "no wider than the stream before"),
+        ({"ring": 58, **_second(stream=Wire((4, 4, 2, 2), 6))}, "no wider than the stream before"),
+    ],
+)
+def test_an_unsound_tree_or_linear_layer_is_refused(change: dict[str, Any], complaint: str) -> None:
     with pytest.raises(ModelFault, match=complaint):
         replace(TINY, **change)
 

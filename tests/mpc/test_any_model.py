@@ -10,11 +10,11 @@ from blindpair.model.model import Model
 from blindpair_lab.bench.committee import Committee
 from tests.support import models
 from tests.support.engine import random_text
-from tests.support.odd_models import accepted, lagged, with_alphabet_and_pivot
+from tests.support.odd_models import accepted, lagged, linear, with_alphabet_and_pivot, with_tree
 from tests.support.scale import AtScale
 
 
-@pytest.mark.parametrize("draw", [accepted, lagged])
+@pytest.mark.parametrize("draw", [accepted, lagged, linear])
 @pytest.mark.parametrize("quarter", range(4))
 def test_a_random_model_is_refused_or_exact(
     quarter: int, draw: Callable[[int], Model], at_scale: AtScale
@@ -28,14 +28,14 @@ def test_a_random_model_is_refused_or_exact(
         assert request.answer() == reference.answer(model, *ask), seed
 
 
-@pytest.mark.parametrize("draw", [accepted, lagged])
+@pytest.mark.parametrize("draw", [accepted, lagged, None], ids=["accepted", "lagged", "tree"])
 @pytest.mark.parametrize("size", [2, 3, 77, 255, 256])
 def test_any_alphabet_is_exact_at_any_temperature(
-    size: int, draw: Callable[[int], Model], at_scale: AtScale
+    size: int, draw: Callable[[int], Model] | None, at_scale: AtScale
 ) -> None:
     for seed in range(size, size + at_scale(1, 40)):
         rng = random.Random(seed)
-        model = with_alphabet_and_pivot(draw(seed), size, rng)
+        model = with_alphabet_and_pivot(draw(seed), size, rng) if draw else with_tree(seed, size)
         prompt, temperatures = random_text(rng, 20), [8 / (8 + cooling) for cooling in range(8)]
         committee = Committee(model, len(temperatures))
         requests = [committee.ask(prompt, seed, 6, temperature=each) for each in temperatures]

@@ -61,6 +61,17 @@ def test_two_linear_maps_of_one_opening_can_be_multiplied(seed: int) -> None:
     assert np.array_equal(Trial(gate, inputs, 0, seed=seed).result(), _residues(expected))
 
 
+@given(SEEDS)
+def test_a_product_can_be_a_factor_once_it_is_steady(seed: int) -> None:
+    def gate(party: Party, x: Masked) -> Masked:
+        (opened,) = party.exchange(party.open(shared(party, x), BITS))
+        (square,) = party.exchange(party.open(party.multiply("i,i->i", opened, opened), BITS))
+        return reveal(party, party.multiply("i,i->i", opened, party.steady(square)), BITS)
+
+    values = np.random.default_rng(seed).integers(-(2**16), 2**16, (3, 5))
+    assert np.array_equal(Trial(gate, values, 0, seed=seed).result(), _residues(values**3))
+
+
 @pytest.mark.parametrize(("bits", "keys"), [(5, 1), (7, 2), (8, 1)])
 def test_every_value_has_its_one_hot_vector_under_every_mask(bits: int, keys: int) -> None:
     def gate(party: Party, x: Masked) -> Masked:
@@ -146,7 +157,9 @@ def _compared(common: int, digits: tuple[int, ...], party: Party, x: Masked) -> 
     return party.exchange(party.open_rounded(borrows, Field(versions, BITS)))[0].masked[:, 0]
 
 
-@pytest.mark.parametrize(("common", "digits"), [(5, (1,)), (5, (1, 2)), (7, (1,))])
+@pytest.mark.parametrize(
+    ("common", "digits"), [(5, (1,)), (5, (1, 2)), (7, (1,)), (0, (1,)), (0, (3, 2))]
+)
 def test_comparison_is_exact_for_every_value_and_mask(common: int, digits: tuple[int, ...]) -> None:
     """A row has every pair of upper parts, and the rows have every pair of common parts."""
     upper, lower = _pairs(range(2 ** (sum(digits) + 1))), _pairs(range(2**common))
@@ -179,7 +192,7 @@ def _sampled(model: Model, logits: Integers, draws: Integers) -> Integers:
     circuit = Circuit(replace(model, first=first, later=(), final=final, unembedding=unembedding))
 
     def gate(party: Party, x: Masked) -> Masked:
-        row = Row(party.recorder.cells(0), x[:1], draw=x[:3], output_pad=party.random(1))
+        row = Row(party.recorder.cells(0), x[:1], draw=x[:3], output_pad=party.random(1), key=x[:4])
         return circuit._sample(party, x[3:], row).masked
 
     pieces = draws[:, None] >> 8 * np.arange(3) & 255
@@ -198,12 +211,13 @@ def _draws(fractions: object, dithers: object) -> Integers:
 
 def _octaves(model: Model, peak: float, others: float, at: int = 40) -> Integers:
     """Logits, counted in octaves from the least that has the greatest weight."""
+    assert model.exponential is not None
     octaves = np.where(np.arange(len(PRINTABLE)) == at, peak, others) + model.exponential.argmax()
     logits: Integers = np.round(octaves * 2**model.logit.low).astype(np.int64)
     return logits
 
 
-@pytest.mark.parametrize("name", ["tiny", "small"])
+@pytest.mark.parametrize("name", ["tiny-0.6", "small"])
 @pytest.mark.parametrize(
     "shape", ["random", "all least", "all most", "99% first", "99% last", "one alone"]
 )
@@ -227,7 +241,7 @@ def test_sampling_equals_the_reference(name: str, shape: str, at_scale: AtScale)
         _sampled(model, logits, some)
 
 
-@pytest.mark.parametrize("name", ["tiny", "small"])
+@pytest.mark.parametrize("name", ["tiny-0.6", "small"])
 def test_logits_outside_the_window_are_clipped_dropped_and_then_wrapped(name: str) -> None:
     """A model's author must keep its logits from going so low that they wrap."""
     model, draws = catalogue.load(name), _draws(np.arange(5, 2**14, 2**14 // 96), 0)

@@ -11,6 +11,7 @@ from sklearn.ensemble import ExtraTreesClassifier
 from sklearn.model_selection import cross_val_predict
 
 from blindpair.base.hashing import digest
+from blindpair.model.model import Model
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Cohort
 from blindpair.mpc.dealer import Chunk
@@ -23,7 +24,7 @@ from blindpair.mpc.wires import Borrows, Masked, Opened, Shared
 from blindpair_lab.bench.committee import Committee, Request
 from blindpair_lab.cheating.cheaters import outgoing
 from tests.support import engine
-from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, run_until
+from tests.support.engine import FIRST_TOKEN_EXCHANGE, FLAT_TINY, TINY, run_until
 from tests.support.gates import NOTES, note
 from tests.support.scale import AtScale
 
@@ -32,12 +33,15 @@ TOKENS = 4  # the first, and a lot of three
 SIGNIFICANCE = 1e-4
 
 # When each lie is told, in the first word's lowest bit. The rest of the lot runs before its check.
+# A token's first frame starts with the first layer's sums, and its second with their borrows.
 LIES = {
-    "a false score": FIRST_TOKEN_EXCHANGE + EXCHANGES_PER_TOKEN - 5,
+    "a false sum": FIRST_TOKEN_EXCHANGE + 1,
+    "a false borrow that rides ahead": FIRST_TOKEN_EXCHANGE + 2,
     "a false borrow": FIRST_TOKEN_EXCHANGE + EXCHANGES_PER_TOKEN - 1,
     "a false borrow amid a lot": FIRST_TOKEN_EXCHANGE + 2 * EXCHANGES_PER_TOKEN - 1,
     "a false borrow at a lot's end": FIRST_TOKEN_EXCHANGE + 3 * EXCHANGES_PER_TOKEN - 1,
 }
+FLAT_LIE = FIRST_TOKEN_EXCHANGE + 1 + 2 * 7 - 1  # amid a lot, whose tokens take seven exchanges
 
 
 class Curious(HostGates):
@@ -79,13 +83,13 @@ class View:
         return self.notes - ranges, ranges
 
     def messages(self) -> list[bytes]:
-        return [self.masked_input[:72], self.checks, *self.preprocessing, *self.received]
+        return [self.masked_input[:104], self.checks, *self.preprocessing, *self.received]
 
 
-def observe(prompt: str, side: Side, master: bytes, lie: str | None) -> View:
-    committee = Committee(TINY, 1)
+def observe(model: Model, prompt: str, side: Side, master: bytes, lie_at: int | None) -> View:
+    committee = Committee(model, 1)
     host = committee.hosts[side]
-    host._engine_for = lambda _: engine.engine_with(TINY, Curious)
+    host._engine_for = lambda _: engine.engine_with(model, Curious)
     request = committee.ask(prompt, 1, TOKENS, master=master, blinder=master[::-1])
     view, attempt = View(request.asker.masked_input), host._attempts[request.manifest]
     cohorts: dict[Cohort, None] = {}
@@ -115,8 +119,8 @@ def observe(prompt: str, side: Side, master: bytes, lie: str | None) -> View:
         return data
 
     committee.on_chunk, committee.on_frame = on_chunk, on_frame
-    if lie:
-        run_until(committee, LIES[lie])
+    if lie_at:
+        run_until(committee, lie_at)
         engine.lie(committee, side, 0, 1)
     committee.run()
     view.notes = np.concatenate([cohort._run.made[NOTES].ravel() for cohort in cohorts])
@@ -125,15 +129,17 @@ def observe(prompt: str, side: Side, master: bytes, lie: str | None) -> View:
 
 
 def _without_copies(row: Words) -> bytes:
-    """The 95 comparisons start from one borrow, and each sends its bit for that."""
+    """The flat sampler's 95 comparisons start from one borrow, and each sends its bit for that."""
     copies = int.from_bytes(row[:2].tobytes(), "little") % 2**95
     return row[2:].tobytes() if copies in (0, 2**95 - 1) else row.tobytes()
 
 
-def gather(side: Side, count: int, lie: str | None = None) -> list[View]:
+def gather(side: Side, count: int, lie_at: int | None = None, model: Model = TINY) -> list[View]:
     """Even views are of one prompt, odd ones of the other."""
     masters = (digest("test master", number.to_bytes(4, "little")) for number in range(count))
-    return [observe(PROMPTS[n % 2], side, master, lie) for n, master in enumerate(masters)]
+    return [
+        observe(model, PROMPTS[n % 2], side, master, lie_at) for n, master in enumerate(masters)
+    ]
 
 
 def _words(views: list[View]) -> Words:
@@ -192,10 +198,20 @@ def chance_of_guessing_so_well(views: list[View]) -> float:
     return float(stats.binomtest(right, len(views), alternative="greater").pvalue)
 
 
-@pytest.mark.parametrize("lie", [None, *LIES])
+@pytest.mark.parametrize(
+    ("model", "lie"),
+    [
+        pytest.param(TINY, None, id="no lie"),
+        *(pytest.param(TINY, at, id=name) for name, at in LIES.items()),
+        pytest.param(FLAT_TINY, None, id="flat, no lie"),
+        pytest.param(FLAT_TINY, FLAT_LIE, id="flat, a false borrow"),
+    ],
+)
 @pytest.mark.parametrize("side", Side)
-def test_a_hosts_view_is_noise(side: Side, lie: str | None, at_scale: AtScale) -> None:
-    views = gather(side, at_scale(72, 600), lie)
+def test_a_hosts_view_is_noise(
+    side: Side, model: Model, lie: int | None, at_scale: AtScale
+) -> None:
+    views = gather(side, at_scale(72, 600), lie, model)
     assert len({view.story for view in views}) == 1
     assert views[0].story[-1] == (1 if lie else TOKENS)
     assert uniformity_failures(views) == []

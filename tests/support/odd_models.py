@@ -7,8 +7,18 @@ import random
 import numpy as np
 
 from blindpair.base.errors import ModelFault
-from blindpair.model.model import TERM_BITS, FirstLayer, Integers, Model, TermLayer, Wire
+from blindpair.model.model import (
+    TERM_BITS,
+    FirstLayer,
+    Integers,
+    LinearLayer,
+    Model,
+    TermLayer,
+    Tree,
+    Wire,
+)
 from blindpair.model.tokenizer import ASCII, INPUT_TOKENS, PRINTABLE, Alphabet
+from blindpair.model.tree import levels
 
 
 class _Sketch:
@@ -110,7 +120,56 @@ def with_alphabet_and_pivot(model: Model, size: int, rng: random.Random) -> Mode
         model,
         alphabet=Alphabet(bytes(rng.sample(range(INPUT_TOKENS), size)), tuple(spellings)),
         unembedding=tables.integers(-(2**12), 2**12, (model.width, size)),
-        exponential=model.exponential // 2,
+        exponential=np.asarray(model.exponential) // 2,
         final=model.final * 8,
         pivot=8 * rng.randint(-100, 100),
+    )
+
+
+def linear(seed: int) -> Model:
+    """Each later layer is linear if its wires allow. The first may be tallied, or taken apart."""
+    model, rng = (lagged if seed % 4 else accepted)(seed), random.Random(seed)
+    first, later = model.first, list(model.later)
+    if first.sums.bits >= 7 and rng.random() < 0.5:
+        window = rng.choice([29, 40])  # With the stride, that covers any usual job.
+        first = dataclasses.replace(
+            first,
+            stride=rng.randint(40, 70),
+            window=window,
+            decay=np.ones((model.heads, window), int),
+            gain=np.ones(window, int),
+        )
+    for n, (before, layer) in enumerate(zip(model.layers, model.later, strict=False)):
+        if layer.stream.bits <= before.stream.bits:
+            names = {it.name for it in dataclasses.fields(LinearLayer)}
+            kept = {name: part for name, part in vars(layer).items() if name in names}
+            if n == 0 and first.is_lagged and rng.random() < 0.7:
+                kept["token_query"] = first.base[::-1]
+            later[n] = LinearLayer(**kept)
+    return dataclasses.replace(model, first=first, later=tuple(later))
+
+
+def with_tree(seed: int, size: int) -> Model:
+    """It has a temperature, and logits and variates that come near the ends of their wire."""
+    rng, drawn = random.Random(seed), map(linear, itertools.count(seed, 1001))
+    model = next(it for it in drawn if it.layers[-1].stream.bits >= 7)
+    tables, word_bits = np.random.default_rng(rng.getrandbits(64)), (rng.randint(1, 7), 4)
+    flat, low = with_alphabet_and_pivot(model, size, rng), rng.randint(1, 5)
+    tree = Tree(
+        bias=8 * tables.integers(-8, 9, size - 1),
+        word_bits=word_bits,
+        entries=tables.integers(-130, 131, sum(2**bits for bits in word_bits)),
+        mixing=tables.integers(-(2**31), 2**31, (levels(size), len(word_bits), 4)),
+    )
+    unembedding = tables.integers(-1, 2, (model.width, size - 1))
+    final = 8 * tables.integers(-2, 3, model.final.shape)
+    return dataclasses.replace(
+        flat,
+        logit=Wire((low,), 10 - low),
+        margin=rng.choice([(3, 3, 3), (5, 4), (1, 2, 1, 5)]),
+        final=final,
+        unembedding=unembedding,
+        exponential=None,
+        tree=tree,
+        pivot=0,
     )

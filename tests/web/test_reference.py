@@ -18,7 +18,7 @@ from blindpair.model import catalogue
 from blindpair.model.model import Layer, Model, parse, save
 from tests.support import models
 from tests.support.engine import random_text
-from tests.support.odd_models import accepted, lagged, with_alphabet_and_pivot
+from tests.support.odd_models import accepted, lagged, linear, with_alphabet_and_pivot, with_tree
 from tests.web.node import node
 from tests.web.vectors import continuation
 
@@ -79,7 +79,7 @@ def at_the_limits(model: Model, seed: int) -> Model:
         final=8 * rng.integers(-(2**28), 2**28, model.final.shape),
         pivot=8 * int(rng.integers(-(2**28), 2**28)),
         margin=(5, 5, 5, 5, 5, 4),  # the widest that this ring allows
-        exponential=rng.integers(2**29 // len(model.alphabet), size=model.exponential.shape),
+        exponential=rng.integers(2**29 // len(model.alphabet), size=2**model.logit.top),
     )
 
 
@@ -88,7 +88,7 @@ def test_models_of_other_shapes(tmp_path: Path) -> None:
 
 
 def test_random_wires(tmp_path: Path) -> None:
-    check((save(draw(seed)) for draw in (accepted, lagged) for seed in range(30)), tmp_path)
+    check((save(draw(seed)) for draw in (accepted, lagged, linear) for seed in range(30)), tmp_path)
 
 
 @pytest.mark.parametrize("size", [2, 77, 256])
@@ -96,6 +96,11 @@ def test_any_alphabet_at_any_temperature(size: int, tmp_path: Path) -> None:
     seeds = range(size, size + 5)
     odd = (with_alphabet_and_pivot(accepted(seed), size, random.Random(seed)) for seed in seeds)
     check(map(save, odd), tmp_path)
+
+
+@pytest.mark.parametrize("size", [2, 3, 77, 255, 256])
+def test_any_tree_at_any_temperature(size: int, tmp_path: Path) -> None:
+    check((save(with_tree(seed, size)) for seed in range(size, size + 5)), tmp_path)
 
 
 def test_tables_that_fill_32_bits(tmp_path: Path) -> None:
