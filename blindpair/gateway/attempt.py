@@ -21,7 +21,7 @@ from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Use
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
-_TOKENS_AT_ONCE = 14  # Output comes in lots of nine, and this allows half as much again.
+_TOKENS_AT_ONCE = 14  # Half as much again as a short lot. A longer one is sooner than 8 s.
 _READING_MARGIN = 1.5
 _PROMPT_RECEIPT_S = 2.0  # No member gives up on another, or on a receipt, in twice as long.
 _SPAN_S = 3.5  # a pace is measured over at least this long

@@ -7,7 +7,7 @@ import pytest
 from blindpair.base.errors import PartnerFault
 from blindpair.model import reference
 from blindpair.mpc.host import BARE, Dropped, Event, Host, Round, decode_frame
-from blindpair.mpc.job import MAX_LOT_TOKENS, Side, exchanges_per_token
+from blindpair.mpc.job import SHORT_LOT_TOKENS, Side, exchanges_per_token
 from blindpair_lab.bench.committee import Committee
 from tests.support import engine
 from tests.support.engine import TINY, run_to_token, run_until
@@ -50,11 +50,11 @@ def test_either_path_sends_the_same_words(sides: list[Side]) -> None:
 
 def test_a_lot_takes_the_long_path_only_for_its_check_and_once_a_token() -> None:
     committee = Committee(TINY, 1)
-    committee.ask("help", 1, 1 + 2 * MAX_LOT_TOKENS)
-    run_to_token(committee, 1 + MAX_LOT_TOKENS)
+    committee.ask("help", 1, 1 + 2 * SHORT_LOT_TOKENS)
+    run_to_token(committee, 1 + SHORT_LOT_TOKENS)
     replies = _prefer_short_path(committee.hosts[Side.A])
     committee.run()
-    assert len(replies) == MAX_LOT_TOKENS * (exchanges_per_token(TINY) - 1) - len(Round)
+    assert len(replies) == SHORT_LOT_TOKENS * (exchanges_per_token(TINY) - 1) - len(Round)
 
 
 @pytest.mark.parametrize(
@@ -87,7 +87,7 @@ def test_the_kernel_sees_no_frame_that_does_not_fit(damage: Callable[[bytes], by
 @pytest.mark.parametrize("at", Round)
 def test_a_bare_frame_cannot_skip_a_round_of_a_check(at: Round) -> None:
     committee = Committee(TINY, 1)
-    request = committee.ask("help", 1, 3 + MAX_LOT_TOKENS)
+    request = committee.ask("help", 1, 3 + SHORT_LOT_TOKENS)
     _prefer_short_path(committee.hosts[Side.A])
     run_to_token(committee, 2)
     engine.run_to_round(committee, Side.A, at)
