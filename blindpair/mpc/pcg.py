@@ -21,6 +21,9 @@ and the end of a round, its *renewal*, makes what the next one needs:
     128 blocks   are flipped to be level 5 of the next round's trees, which saves five levels
     130 blocks   are never flipped, so nobody sees their bits, and become the next round's base
 
+A circuit with few outputs can afford a level more for each: its trees start at level 4, and 830
+blocks are handed out. LPN is the same either way.
+
 Round 0 is nothing but a renewal. Its base and all its trees' levels must be sent whole, so to save
 bytes it has only the first twin, and twice the blocks. The kernel's second twin is thrown away.
 """
@@ -46,19 +49,10 @@ from blindpair.mpc.kernel.script import (
 )
 
 ROUND_BLOCKS = 1024
-_START_LEVEL = 5
-_START_NODES = 1 << _START_LEVEL
-_START_BLOCKS = ROUND_BLOCKS * _START_NODES * TWINS // BLOCK_OUTPUTS
 _BASE_BLOCKS = BASE_NODES // BLOCK_OUTPUTS
-_RENEWAL_BLOCKS = _START_BLOCKS + _BASE_BLOCKS
-USABLE_BLOCKS = ROUND_BLOCKS - _RENEWAL_BLOCKS
-_FIRST_BLOCKS = _RENEWAL_BLOCKS * TWINS
-
 _NODE_BYTES = 16
 _NODE = np.dtype((np.void, _NODE_BYTES))  # NumPy copies these far faster than pairs of words
 BASE_BYTES = BASE_NODES // TWINS * _NODE_BYTES
-STATE_BYTES = _RENEWAL_BLOCKS * BLOCK_OUTPUTS * _NODE_BYTES  # a round's base and starts
-FIRST_RENEWAL_BYTES = 5 * STATE_BYTES // 2  # besides that: both twins' outputs, and the first base
 
 
 class Run(NamedTuple):
@@ -67,49 +61,54 @@ class Run(NamedTuple):
     round: int
     first: int
     end: int
-
-    @property
-    def is_renewal(self) -> bool:
-        return self.round == 0 or self.first == USABLE_BLOCKS
-
-    @property
-    def level_bytes(self) -> int:
-        levels = BLOCK_LEVELS - _START_LEVEL if self.round else BLOCK_LEVELS
-        return (self.end - self.first) * levels * TWINS * _NODE_BYTES
-
-    @property
-    def size(self) -> int:
-        flipped = _START_BLOCKS if self.is_renewal else self.end - self.first
-        return self.level_bytes + flipped * BLOCK_BYTES
+    is_renewal: bool
+    level_bytes: int
+    size: int
 
 
-def runs(first_block: int, blocks: int) -> Iterator[Run]:
-    """What makes the next `blocks` usable ones. A round is renewed only when more is wanted."""
-    while blocks:
-        number, first = divmod(first_block, USABLE_BLOCKS)
-        if not first:
-            yield Run(number, USABLE_BLOCKS, ROUND_BLOCKS) if number else Run(0, 0, _RENEWAL_BLOCKS)
-        taken = min(blocks, USABLE_BLOCKS - first)
-        yield Run(number + 1, first, first + taken)
-        first_block += taken
-        blocks -= taken
+class Rounds:
+    """How they are cut, if their trees start at that level."""
 
+    def __init__(self, start_level: int) -> None:
+        self.start_level, self.start_nodes = start_level, 1 << start_level
+        self.renewal = ROUND_BLOCKS * self.start_nodes * TWINS // BLOCK_OUTPUTS + _BASE_BLOCKS
+        self.usable = ROUND_BLOCKS - self.renewal
+        self.state_bytes = self.renewal * BLOCK_OUTPUTS * _NODE_BYTES  # a round's base and starts
 
-def correction_bytes(first_block: int, blocks: int) -> int:
-    """What each host is sent for `blocks` usable blocks, after `first_block` earlier ones."""
-    return sum(run.size for run in runs(first_block, blocks))
+    def runs(self, first_block: int, blocks: int) -> Iterator[Run]:
+        """What makes the next `blocks` usable ones. A round is renewed only when more is wanted."""
+        while blocks:
+            number, first = divmod(first_block, self.usable)
+            if not first:
+                yield self._run(number, self.usable if number else 0, self.renewal, True)
+            taken = min(blocks, self.usable - first)
+            yield self._run(number + 1, first, taken, False)
+            first_block += taken
+            blocks -= taken
+
+    def _run(self, number: int, first: int, blocks: int, is_renewal: bool) -> Run:
+        level_bytes = (
+            blocks * (BLOCK_LEVELS - self.start_level * bool(number)) * TWINS * _NODE_BYTES
+        )
+        size = level_bytes + (blocks - _BASE_BLOCKS * is_renewal) * BLOCK_BYTES
+        return Run(number, first, first + blocks, is_renewal, level_bytes, size)
+
+    def correction_bytes(self, first_block: int, blocks: int) -> int:
+        """What each host is sent for `blocks` usable blocks, after `first_block` earlier ones."""
+        return sum(run.size for run in self.runs(first_block, blocks))
 
 
 class _Nodes:
     """One host's state in the current round. A dealer keeps host A's."""
 
-    def __init__(self, kernel: Kernel, side: Side, seed: bytes, manifest: bytes) -> None:
-        self._kernel = kernel
-        self._manifest = manifest
+    def __init__(
+        self, kernel: Kernel, rounds: Rounds, side: Side, seed: bytes, manifest: bytes
+    ) -> None:
+        self._kernel, self.rounds, self._manifest = kernel, rounds, manifest
         self.offset = _offset_share(side, seed)
         self.key = _round_key(manifest, 0)
         self.base = _first_base(seed).repeat(TWINS, 0)
-        self.starts = _roots(manifest, self.offset)
+        self.starts = _roots(manifest, self.offset, rounds.renewal * TWINS)
 
     def expand(self, first: int, levels: Words, flips: Octets, out: Words) -> Words:
         """Writes those blocks' outputs at the start of `out`, and returns the rest of it."""
@@ -120,24 +119,26 @@ class _Nodes:
 
     def renew(self, run: Run, levels: Words, flips: Octets) -> None:
         flips = np.concatenate([flips, np.zeros(_BASE_BLOCKS * BLOCK_BYTES, np.uint8)])
-        outputs = empty_nodes(_RENEWAL_BLOCKS)
+        outputs = empty_nodes(len(levels))
         if run.round:
             self.expand(run.first, levels, flips, outputs)
         else:
-            levels = levels.reshape(_FIRST_BLOCKS, -1, 1, 2).repeat(TWINS, 2)
+            levels = levels.reshape(len(levels) * TWINS, -1, 1, 2).repeat(TWINS, 2)
             flips = np.packbits(_unpacked(flips).repeat(TWINS), bitorder="little")
-            self.expand(0, levels, flips, both := empty_nodes(_FIRST_BLOCKS))
+            self.expand(0, levels, flips, both := empty_nodes(len(levels)))
             outputs.view(_NODE)[:] = both.view(_NODE)[::TWINS]
         self.key = _round_key(self._manifest, run.round + 1)
         self.base = outputs[-BASE_NODES:]
-        self.starts = outputs[:-BASE_NODES].reshape(ROUND_BLOCKS, _START_NODES, TWINS, 2)
+        self.starts = outputs[:-BASE_NODES].reshape(ROUND_BLOCKS, -1, TWINS, 2)
 
 
 class HostExpander:
     """No output is handed out twice."""
 
-    def __init__(self, kernel: Kernel, side: Side, seed: bytes, manifest: bytes) -> None:
-        self._nodes = _Nodes(kernel, side, seed, manifest)
+    def __init__(
+        self, kernel: Kernel, rounds: Rounds, side: Side, seed: bytes, manifest: bytes
+    ) -> None:
+        self._nodes = _Nodes(kernel, rounds, side, seed, manifest)
         self._consumed = 0
         self.offset = self._nodes.offset
 
@@ -149,7 +150,7 @@ class HostExpander:
         """(blocks * BLOCK_OUTPUTS, 2). `corrections` has the size that `correction_bytes` gives."""
         unread = np.frombuffer(corrections, np.uint8)
         outputs = unwritten = empty_nodes(blocks)
-        for run in runs(self._consumed, blocks):
+        for run in self._nodes.rounds.runs(self._consumed, blocks):
             levels = unread[: run.level_bytes].view(np.uint64)
             levels = levels.reshape(run.end - run.first, -1, TWINS, 2)
             flips = unread[run.level_bytes : run.size]
@@ -165,12 +166,10 @@ class HostExpander:
 class DealerExpander:
     """Follows host A's nodes, and knows where host B's differ."""
 
-    def __init__(self, kernel: Kernel, master: bytes, manifest: bytes) -> None:
+    def __init__(self, kernel: Kernel, rounds: Rounds, master: bytes, manifest: bytes) -> None:
         seed_of_a, seed_of_b = (seeds.host_seed(master, side) for side in Side)
-        self._kernel = kernel
-        self._master = master
-        self._of_a = _Nodes(kernel, Side.A, seed_of_a, manifest)
-        self._consumed = 0
+        self._kernel, self._master, self._consumed = kernel, master, 0
+        self._of_a = _Nodes(kernel, rounds, Side.A, seed_of_a, manifest)
         self.offset: Words = self._of_a.offset ^ _offset_share(Side.B, seed_of_b)
         base_bits = _first_base_bits(master)
         self._deal_round(0, base_bits)
@@ -184,7 +183,7 @@ class DealerExpander:
         """
         blocks = len(bits) // BLOCK_BYTES
         corrections: list[Words | Octets] = []
-        for run in runs(self._consumed, blocks):
+        for run in self._of_a.rounds.runs(self._consumed, blocks):
             levels = self._levels[run.first : run.end]
             samples = self._samples[run.first * BLOCK_BYTES : run.end * BLOCK_BYTES]
             if run.is_renewal:
@@ -200,9 +199,9 @@ class DealerExpander:
         return b"".join([np.ascontiguousarray(part).data for part in corrections])
 
     def _renew(self, run: Run, levels: Words, samples: Octets) -> Octets:
-        noise = _noise(self._master, run.round + 1)
-        places = (noise & (_START_NODES - 1)) * TWINS + np.arange(TWINS, dtype=np.uint64)
-        one_hot = (np.uint64(1) << places).sum(1)  # a block's starts fill one word
+        noise, nodes = _noise(self._master, run.round + 1), self._of_a.rounds.start_nodes
+        places = (noise & (nodes - 1)) * TWINS + np.arange(TWINS, dtype=np.uint64)
+        one_hot = (np.uint64(1) << places).sum(1).astype(f"u{nodes * TWINS // 8}")  # by block
         flips: Octets = samples[: one_hot.nbytes] ^ one_hot.view(np.uint8)
         self._of_a.renew(run, levels, flips)
         self._deal_round(run.round + 1, samples[one_hot.nbytes :])
@@ -214,7 +213,7 @@ class DealerExpander:
         self._levels = self._kernel.deal_levels(key, self.offset, self._of_a.starts, noise)
         self._samples = self._kernel.samples(key, 0, base_bits, noise)
         if number == 0:  # only the first twin's are sent, packed as densely as two twins' would be
-            self._levels = self._levels[:, :, 0].reshape(_RENEWAL_BLOCKS, -1, TWINS, 2)
+            self._levels = self._levels[:, :, 0].reshape(len(noise) // TWINS, -1, TWINS, 2)
             self._samples = _even_bits(self._samples)
 
 
@@ -250,9 +249,9 @@ def _offset_share(side: Side, seed: bytes) -> Words:
     return np.array([low & ~1 | side, high], np.uint64)
 
 
-def _roots(manifest: bytes, offset_share: Words) -> Words:
+def _roots(manifest: bytes, offset_share: Words, trees: int) -> Words:
     """Public salts keep them apart: two trees with one root would show the offset."""
-    salts = expand("pcg roots", manifest, size=_FIRST_BLOCKS * _NODE_BYTES)
+    salts = expand("pcg roots", manifest, size=trees * _NODE_BYTES)
     return (_as_nodes(salts) ^ offset_share).reshape(-1, 1, 1, 2).repeat(TWINS, 2)
 
 
