@@ -136,6 +136,7 @@ def _tree(**change: Any) -> dict[str, Any]:
         (_tree(word_bits=(5, 5, 5, 5, 4), mixing=np.ones((7, 5, 4), int)), "at most 32 words"),
         ({"first": replace(TINY.first, is_lagged=False)}, "take the token apart"),
         (_second(source=Wire((4, 4, 3, 2), 5)), "a MAC protects"),
+        ({"ring": 58, **_second(score=Wire((5, 5, 4), 4))}, "no wire wider than the stream"),
         ({"ring": 58, **_second(source=Wire((4, 4, 3, 2), 5))}, "no wider than the stream before"),
         ({"ring": 58, **_second(stream=Wire((4, 4, 2, 2), 6))}, "no wider than the stream before"),
     ],

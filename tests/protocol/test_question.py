@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
+from blindpair.model.model import KEY_BYTES
 from blindpair.mpc.job import Job, Side, masked_input_bytes
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
@@ -83,7 +84,7 @@ def test_the_longest_question_fits_a_poll() -> None:
     job = Job(64, 1023)
     masked_input = bytes(masked_input_bytes(job))
     sealed = seal_question(replace(TERMS, job=job), HOLDER, KEYS, MASTER, masked_input)
-    assert len(encode(sealed.question)) <= 4100
+    assert len(encode(sealed.question)) <= 4100 + KEY_BYTES
 
 
 def test_the_gateway_refuses_what_it_did_not_offer() -> None:

@@ -143,7 +143,8 @@ def linear(seed: int) -> Model:
         if layer.stream.bits <= before.stream.bits:
             names = {it.name for it in dataclasses.fields(LinearLayer)}
             kept = {name: part for name, part in vars(layer).items() if name in names}
-            if n == 0 and first.is_lagged and rng.random() < 0.7:
+            fits = max(layer.score.bits, layer.hidden.bits) <= first.stream.bits
+            if n == 0 and first.is_lagged and fits and rng.random() < 0.7:
                 kept["token_query"] = first.base[::-1]
             later[n] = LinearLayer(**kept)
     return dataclasses.replace(model, first=first, later=tuple(later))

@@ -43,7 +43,10 @@ export function continuation(model: Model, prompt: Bytes, { key, pieces }: Draws
     const position = prompt.length + index;
     const stream = transformer.output(position - 1);
     const logits = cooled(model, logitsOf(model, stream), draw);
-    const mixed = Int32Array.of(...draw, stream.reduce((all, each) => (all + each) | 0));
+    const mixed = Int32Array.of(
+      ...draw,
+      stream.reduce((all, each) => (all + each) | 0),
+    );
     const place =
       "exponential" in sampler
         ? invert(model.logit, sampler.exponential, logits, draw)
@@ -84,7 +87,8 @@ function variate(tree: Tree, level: number, mixed: Table, key: Bytes): number {
   let [total, start] = [0, 0];
   for (const [table, bits] of tree.wordBits.entries()) {
     const word = level * tree.wordBits.length + table;
-    const index = (item(key, word) + dot(mixed, tree.mixing, mixed.length * word)) & (2 ** bits - 1);
+    const index =
+      (item(key, word) + dot(mixed, tree.mixing, mixed.length * word)) & (2 ** bits - 1);
     total += entry(tree.entries, start + index);
     start += 2 ** bits;
   }
