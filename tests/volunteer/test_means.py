@@ -8,8 +8,11 @@ from blindpair.base.errors import BadInput
 from blindpair.gateway.health import Health
 from blindpair.model import catalogue
 from blindpair.model.model import parse
+from blindpair.mpc import histories
+from blindpair.mpc.engines import engine_for
 from blindpair.mpc.job import Job
 from blindpair.mpc.schedule import Engine
+from blindpair.mpc.sizes import sizes_of
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import Capacity
@@ -21,6 +24,17 @@ from blindpair.volunteer.node import Node, Settings
 from tests.support.asking import MODEL
 from tests.support.rig import Rig
 from tests.volunteer.test_limits import MINUTE_S, Machine
+
+
+@pytest.fixture
+def dear_prompts(monkeypatch):
+    """As in a model whose first layer keeps no running sums, so that a long prompt is large."""
+    monkeypatch.setattr(histories, "_is_tallied", lambda *_: False)
+    for kept in (caches := (engine_for, sizes_of)):
+        kept.cache_clear()
+    yield
+    for kept in caches:
+        kept.cache_clear()
 
 
 def lend(rig, seat, memory_mb, monkeypatch):
@@ -50,7 +64,7 @@ def lend(rig, seat, memory_mb, monkeypatch):
     ],
 )
 def test_it_runs_a_long_job_if_and_only_if_the_gateway_expects_it_to(
-    seat, memory_mb, is_able, monkeypatch
+    seat, memory_mb, is_able, monkeypatch, dear_prompts
 ):
     rig = Rig()
     known = lend(rig, seat, memory_mb, monkeypatch)
@@ -62,7 +76,7 @@ def test_it_runs_a_long_job_if_and_only_if_the_gateway_expects_it_to(
     assert [each.outcome for each in asking.ended.values()] == [Outcome.FULL] * (not is_able)
 
 
-def test_each_gateway_is_told_what_the_others_have_left(monkeypatch):
+def test_each_gateway_is_told_what_the_others_have_left(monkeypatch, dear_prompts):
     rig = Rig()
     idle = lend(rig, Seat.HOST_A, 300, monkeypatch).heartbeat
     rig.release(rig.seal(length=300, prompt="x" * 6144), Seat.HOST_A)
@@ -70,10 +84,10 @@ def test_each_gateway_is_told_what_the_others_have_left(monkeypatch):
     its, other = (rig.adverts[each, rig.member(Seat.HOST_A).key] for each in rig.gateways)
     assert (its.memory_kb, its.owed_s) == (idle.memory_kb, (0, 0))
     assert other.memory_kb < idle.memory_kb - 100_000
-    assert other.owed_s[0] == 6
+    assert other.owed_s[0] == 5
 
 
-def test_a_partner_that_rests_after_a_long_prompts_frame_stalls_no_other_answer():
+def test_a_partner_that_rests_after_a_long_prompts_frame_stalls_no_other_answer(dear_prompts):
     rig = Rig()
     earlier, slow = rig.ask(length=50), rig.member(Seat.HOST_B)
     rig.until(earlier.text)

@@ -85,17 +85,20 @@ def test_each_limit_bounds_the_capacity() -> None:
 
 
 def test_a_dealer_takes_no_more_than_its_line_can_start_in_time() -> None:
-    assert [capacity_for(1, 1500, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 30]
+    assert [capacity_for(1, 1500, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 54]
     with pytest.raises(BadInput):
         capacity_for(1, 1000, 500, 1.3)
 
 
 def test_a_dearer_model_takes_more_of_each_limit() -> None:
     assert dearness(catalogue.load("tiny")) == 1
-    assert 5 < dearness(catalogue.load("dictionary")) < 8
-    limits = [(0.25, 9000, 1000, 1000), (1, 1500, 1000, 1000), (1, 9000, 1000, 20)]
-    for each in limits:
+    assert 8 < dearness(catalogue.load("dictionary-0.6")) < 12
+    for each in [(0.25, 9000, 1000, 1000), (1, 1500, 1000, 1000)]:
         assert 1 < capacity_for(*each, 4).hosting <= capacity_for(*each).hosting / 4
+    # A seat's line would carry `tiny-0.6`.
+    older = dearness(catalogue.load("tiny-0.6"))
+    assert capacity_for(1, 9000, 1000, 20, older).hosting == 14
+    assert 1 < capacity_for(1, 9000, 1000, 20, 4 * older).hosting <= 14 / 4
     assert capacity_for(1, 1500, 500, 2, 4).hosting == 1
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.channels import TICK_S
 from blindpair.volunteer.pace import ENGINES_SHARE, Pace, Promise, time_a_token
@@ -31,7 +32,7 @@ def test_a_slow_host_shows_in_its_partners_promise_until_that_fades() -> None:
     honest, slow = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
     rig.ask(length=16)
     crawl(rig, slow, 5)
-    assert promised_s(rig, honest) > 1
+    assert promised_s(rig, honest) > EXCHANGES_PER_TOKEN / 7
     rig.wait(90)
     assert promised_s(rig, honest) < 0.03
 
