@@ -15,6 +15,7 @@ from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.lengths import ANSWER_LENGTHS, round_down
 from blindpair.protocol.needs import Means
 from blindpair.protocol.polls import Ask, Reason
+from tests.support import models
 from tests.support.rehearsal import Rehearsal
 
 SLOW = {"upload_bytes_per_s": 232_500, "download_bytes_per_s": 232_500}  # 2 Mbit/s
@@ -26,7 +27,8 @@ MIDDLING = {"memory_kb": 153_000}
 def means(name="tiny", **limits):
     model = catalogue.load(name)
     kinds = [False, True] if model.longest_prompt else [False]
-    return tuple(Means(model.digest, it, sizes_of(model, is_long=it), **limits) for it in kinds)
+    sized = models.untallied() if name == "tiny" else model  # whose long prompts are dear
+    return tuple(Means(model.digest, it, sizes_of(sized, is_long=it), **limits) for it in kinds)
 
 
 def committee(hosts, dealers=None, token_us=(15_000, 2400), **advert):
@@ -61,6 +63,12 @@ def test_a_question_that_no_host_has_the_memory_for_is_refused_for_free():
     assert isinstance(person.request.error, TooLong)
     assert "a prompt of up to 1024 bytes" in str(person.request.error)
     assert not world.ledger.records
+
+
+def test_with_running_sums_the_smallest_machines_host_the_longest_job():
+    tiny = catalogue.load("tiny")
+    small = (Means(tiny.digest, True, sizes_of(tiny, is_long=True), **SMALL),)
+    assert not objection(committee(small), 6144, 300)
 
 
 def test_no_first_part_is_paid_for_if_the_last_could_never_run():

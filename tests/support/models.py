@@ -80,6 +80,15 @@ def model(name: str) -> Model:
 
 
 @cache
+def untallied() -> Model:
+    """`tiny-0.6` with a decay that is not flat, so it opens and keeps every token of a prompt."""
+    model = catalogue.load("tiny-0.6")
+    decay = model.first.decay.copy()
+    decay[:, -1] = 0
+    return replace(model, first=replace(model.first, decay=decay))
+
+
+@cache
 def too_large() -> Model:
     """`tiny`, in a file that is too large for devices to replay."""
     tensors = safetensors.numpy.load(catalogue.read("tiny"))
