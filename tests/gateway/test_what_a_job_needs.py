@@ -13,7 +13,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Rules, with_model
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.lengths import ANSWER_LENGTHS, round_down
-from blindpair.protocol.needs import Means
+from blindpair.protocol.needs import Means, first_need
 from blindpair.protocol.polls import Ask, Reason
 from tests.support import models
 from tests.support.rehearsal import Rehearsal
@@ -89,7 +89,8 @@ def test_the_smallest_machines_deal_for_the_longest_job_but_do_not_host_it(is_re
 
 @pytest.mark.parametrize("is_retry", [False, True])
 def test_long_prompts_fill_the_memory_before_they_fill_the_seats(is_retry):
-    members = committee(means(), memory_kb=1_340_000)
+    each = first_need(means(), Job(6144, 50), is_host=True)
+    members = committee(means(), memory_kb=each.passing_kb + 25 * each.held_kb // 2)
     for number in range(12):
         assert not objection(members, 6144, 50, is_retry=is_retry)
         take_seats(members, bytes([number]), Job(6144, 50), None)
