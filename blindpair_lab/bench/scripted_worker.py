@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder
 from blindpair.gateway import messages, workers
 from blindpair.gateway.server import PING_S, REPLY_AFTER_S
-from blindpair.mpc.job import EXCHANGES_PER_TOKEN, MAX_LOT_TOKENS, Job, masked_input_bytes
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN, LONG_LOT_TOKENS, Job, masked_input_bytes
 from blindpair.mpc.kernel.script import ROUND_HASH_BYTES
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
 from blindpair.net.member import background
@@ -147,7 +147,7 @@ class _Worker:
         # Both hosts keep one pace, and pairs differ, or a batch's output would all come at once.
         token_s = (0.9 + 0.2 * manifest[0] / 255) * ANSWER_S / _JOB.answer_length
         ended = messages.Heard(link, [dispatch.Ended(manifest, dispatch.Outcome.FINISHED)])
-        self._later((_JOB.answer_length + MAX_LOT_TOKENS) * token_s, self._pipe.post, ended)
+        self._later((_JOB.answer_length + LONG_LOT_TOKENS) * token_s, self._pipe.post, ended)
         if self._seats.pop((link, manifest)).is_host:
             self._later(token_s, self._deliver, link, manifest, token_s, 0, 1)
 
@@ -156,7 +156,7 @@ class _Worker:
         sealed, fingerprints, encoded = (bytes(count * size) for size in sizes)
         delivery = messages.Delivery(manifest, index, sealed, fingerprints, encoded)
         self._pipe.post(messages.Heard(link, [delivery]))
-        if lot := min(MAX_LOT_TOKENS, _JOB.answer_length - index - count):
+        if lot := min(LONG_LOT_TOKENS, _JOB.answer_length - index - count):
             self._later(lot * token_s, self._deliver, link, manifest, token_s, index + count, lot)
 
     # The clients
