@@ -13,8 +13,9 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Rules, with_model
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.lengths import ANSWER_LENGTHS, round_down
-from blindpair.protocol.needs import Means
+from blindpair.protocol.needs import Means, first_need
 from blindpair.protocol.polls import Ask, Reason
+from tests.support import models
 from tests.support.rehearsal import Rehearsal
 
 SLOW = {"upload_bytes_per_s": 232_500, "download_bytes_per_s": 232_500}  # 2 Mbit/s
@@ -26,7 +27,8 @@ MIDDLING = {"memory_kb": 153_000}
 def means(name="tiny", **limits):
     model = catalogue.load(name)
     kinds = [False, True] if model.longest_prompt else [False]
-    return tuple(Means(model.digest, it, sizes_of(model, is_long=it), **limits) for it in kinds)
+    sized = models.untallied() if name == "tiny" else model  # whose long prompts are dear
+    return tuple(Means(model.digest, it, sizes_of(sized, is_long=it), **limits) for it in kinds)
 
 
 def committee(hosts, dealers=None, token_us=(15_000, 2400), **advert):
@@ -63,6 +65,12 @@ def test_a_question_that_no_host_has_the_memory_for_is_refused_for_free():
     assert not world.ledger.records
 
 
+def test_with_running_sums_the_smallest_machines_host_the_longest_job():
+    tiny = catalogue.load("tiny")
+    small = (Means(tiny.digest, True, sizes_of(tiny, is_long=True), **SMALL),)
+    assert not objection(committee(small), 6144, 300)
+
+
 def test_no_first_part_is_paid_for_if_the_last_could_never_run():
     world = lending(**SMALL)
     person = world.ask(1000, prompt="x" * 600)
@@ -81,7 +89,8 @@ def test_the_smallest_machines_deal_for_the_longest_job_but_do_not_host_it(is_re
 
 @pytest.mark.parametrize("is_retry", [False, True])
 def test_long_prompts_fill_the_memory_before_they_fill_the_seats(is_retry):
-    members = committee(means(), memory_kb=1_340_000)
+    each = first_need(means(), Job(6144, 50), is_host=True)
+    members = committee(means(), memory_kb=each.passing_kb + 25 * each.held_kb // 2)
     for number in range(12):
         assert not objection(members, 6144, 50, is_retry=is_retry)
         take_seats(members, bytes([number]), Job(6144, 50), None)
