@@ -137,7 +137,9 @@ class Outbox(Protocol):
 
 
 PING_INTERVAL_S = 0.5
-DEALER_PING_INTERVAL_S = 1.0  # a host has one partner, but a dealer for each request
+# A host has one partner, but a dealer for each request. Whatever of `SILENCE_S` has passed since a
+# link's last ping or chunk is lost to a machine that pauses, and a long lot's chunks are far apart.
+DEALER_PING_INTERVAL_S = 0.75
 _ROUND_TRIPS_KEPT = 32
 _WRAP_MS = 2**32
 
