@@ -5,9 +5,11 @@ earlier release can be read too, though only its sums can be checked. The disk i
 """
 
 import contextlib
+import errno
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 from blindpair.base.errors import BadInput, PeerFault
@@ -53,13 +55,14 @@ def salvage(
             members, fault = replica.furthest_first(root)
             copies = (scratch / str(at) for at in range(len(members)))
             sources = [partial(_replayed, *it, files) for it in zip(members, copies, strict=True)]
-        for source in sources:
+        # If neither of a seat's two adds up, the ledger began so, and every disk has that flaw.
+        for is_strict, source in product((True, False) if first else (True,), sources):
             try:
                 rows = source()
                 if aside is not None and (changes := _offices_changes(rows)) is not None:
                     aside |= changes
                     return None
-                copy_rows(rows, checked := _Checked(into))
+                copy_rows(rows, checked := _Checked(into, is_strict))
                 if checked.was_used():
                     return last_written_s(root)
             except Damaged as error:
@@ -91,7 +94,8 @@ def _seats_sources(
         """SQLite would write to the files."""
         (copy := scratch / part.value).mkdir()
         for file in (root / part.value).glob("*"):
-            shutil.copyfile(file, copy / file.name)
+            with contextlib.suppress(Damaged), _bad_sectors():  # A cut file is damaged too.
+                shutil.copyfile(file, copy / file.name)
         return copy
 
     try:
@@ -105,7 +109,8 @@ def _seats_sources(
         try:
             books = files.enter_context(contextlib.closing(Books(file, first.hash)))
             if not books.head and shelved.exists():
-                books.load(shelved, base.hash)
+                with _bad_sectors():
+                    books.load(shelved, base.hash)
             if books.head:
                 _catch_up(books, journal)
                 found.append(books)
@@ -113,6 +118,16 @@ def _seats_sources(
             fault = str(error)
     found.sort(key=lambda books: books.head.height if books.head else 0, reverse=True)
     return [partial(_written, books, scratch / "rows") for books in found], fault
+
+
+@contextlib.contextmanager
+def _bad_sectors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        raise Damaged("its disk cannot be read") from None
 
 
 def _catch_up(books: Books, journal: Journal | None) -> None:
@@ -159,8 +174,8 @@ def _offices_changes(rows: Rows) -> dict[str, bytes] | None:
 class _Checked:
     """The disk may be one of those that stopped the ledger, so its accounts must add up."""
 
-    def __init__(self, into: Sink) -> None:
-        self._into, self._balances = into, dict[str, bytes]()
+    def __init__(self, into: Sink, is_strict: bool) -> None:
+        self._into, self._is_strict, self._balances = into, is_strict, dict[str, bytes]()
 
     def clear(self) -> None:
         self._into.clear()
@@ -168,7 +183,7 @@ class _Checked:
 
     def update(self, values: Mapping[str, bytes], /) -> None:
         self._into.update(values)
-        part = read_audit(0, values)
+        part = read_audit(0, values if self._is_strict else {})
         if part.spoilt or any(at.digest != each.token.id for at, each in part.tokens.items()):
             raise Damaged("one of its records is damaged")
         many = (records.TOKENS, records.STUBS)
@@ -178,6 +193,6 @@ class _Checked:
         accounts = read_audit(0, self._balances)
         if accounts.folded.folded_below > accounts.floor:  # A restore into etcd was never finished.
             return False
-        if accounts.contradictions():
+        if self._is_strict and accounts.contradictions():
             raise Damaged("its accounts do not add up")
         return bool(accounts.groups)

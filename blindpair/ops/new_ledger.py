@@ -16,7 +16,6 @@ from blindpair.ledger.books import Terms, first_checkpoint
 from blindpair.ledger.calls import ATTEMPT_ID_BYTES, MAX_KEY_BYTES
 from blindpair.ledger.etcd import exports
 from blindpair.ledger.etcd.exports import Export
-from blindpair.ledger.etcd.replica import rows_at
 from blindpair.ledger.founding import SCRATCH
 from blindpair.net.folder import Folder, scratch_folder, sync_folder
 from blindpair.ops import amendments, review
@@ -76,8 +75,8 @@ def upgraded(folder: Path, scratch: Path, config: Config, terms: Terms) -> Itera
     if lineage(earlier) != config.previous:
         raise BadInput(f"{folder} is not of the upgrade that the groups signed")
     given = [Export(file, earlier) for file in sorted(folder.glob(f"*{exports.SUFFIX}"))]
-    found, revision = exports.vouched(given, len(earlier.replicas))
-    rows, proposed_at_s = rows_at(found.writes(), revision), config.expires_at_s - review.LIFETIME_S
+    rows, revision = exports.first_rows(given, len(earlier.replicas))
+    proposed_at_s = config.expires_at_s - review.LIFETIME_S
     with scratch_folder(scratch / SCRATCH) as draft:
         first = draft / "first"
         first_checkpoint(first, config, terms, rows, revision, max(0, proposed_at_s))

@@ -99,7 +99,11 @@ def is_reply_signed(seat: bytes, signature: bytes, said: bytes, root: bytes) -> 
 
 
 def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: float) -> bool:
-    """A member's check that a quorum of the seats have just saved a ticket for this committee.
+    """A member's check that the ledger has just saved a ticket for this committee.
+
+    An honest seat signs only what has been decided, so more seats than may lie are enough: three
+    of seven. A gateway has a quorum's signatures, but around an amendment those may be of other
+    seats than `config` has, or of fewer.
 
     It must also check the `nonce`, keep within the `length`, and run each `entry` only once.
     """
@@ -111,7 +115,7 @@ def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: flo
         root = _node(root, sibling)
     seats = {each.key for each in config.replicas} & receipt.signatures.keys()
     signed = sum(is_reply_signed(key, receipt.signatures[key], receipt.said, root) for key in seats)
-    return signed >= quorum(len(config.replicas))
+    return signed > len(config.replicas) - quorum(len(config.replicas))
 
 
 def _name(entry: Entry) -> bytes:

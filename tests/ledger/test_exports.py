@@ -9,9 +9,10 @@ import grpc
 import pytest
 from aetcd import rpc
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
-from blindpair.ledger import backup
+from blindpair.ledger import backup, records
 from blindpair.ledger.etcd import exports, replica, wal
 from blindpair.ledger.etcd.exports import Export, vouched
 from blindpair.ledger.etcd.replica import Extent, Write, rows_at
@@ -54,6 +55,7 @@ def real_etcd(root, snapshot_count=100_000):
         ):
             try:
                 keys = rpc.KVStub(channel)
+                keys.Alarm = rpc.MaintenanceStub(channel).Alarm
                 keys.Range(rpc.RangeRequest(key=b"?"), timeout=PATIENCE_S, wait_for_ready=True)
                 yield keys
             finally:
@@ -145,10 +147,38 @@ def test_a_replica_is_salvaged_though_its_log_never_heard_that_its_last_write_wa
         salvage(root, None, {}, tmp_path / "salvaging")
 
 
-def history(last, forged_from=None):
+@pytest.mark.parametrize(
+    ("flaw", "complaint"),
+    [
+        ({records.GROUPS + "elms": encode(records.Group(2**20))}, "do not add up"),
+        ({f"{records.TOKENS}0/{0:064}": b"junk"}, "records is damaged"),
+    ],
+)
+def test_an_old_replica_whose_accounts_are_unsound_is_not_salvaged(tmp_path, flaw, complaint):
+    """Its rows have no checksums, so nothing else can show the damage."""
+    with real_etcd(root := tmp_path / "replica") as keys:
+        for key, value in (VALUES | flaw).items():
+            keys.Txn(rpc.TxnRequest(success=[put(key, bytes(8) + value)]))
+    with pytest.raises(BadInput, match=complaint):
+        salvage(root, None, {}, tmp_path / "salvaging")
+
+
+def test_a_full_replica_is_read_as_etcd_had_it(tmp_path):
+    """0.5.0 and 0.6.0 then made a plain write each second. 0.4.0 raised etcd's alarm, which does
+    not see the writes in a nested transaction, so those go on."""
+    with real_etcd(root := tmp_path / "replica") as keys:
+        keys.Put(rpc.PutRequest(key=b"\xfe"))
+        keys.Alarm(rpc.AlarmRequest(action="ACTIVATE", memberID=1, alarm="NOSPACE"))
+        part = rpc.RequestOp(request_txn=rpc.TxnRequest(success=[put("key", b"kept")]))
+        revision = keys.Txn(rpc.TxnRequest(success=[part])).header.revision
+    extent, writes = read(root)
+    assert (extent.last, writes) == (revision, [Write("key", revision, b"kept")])
+
+
+def history(last, forged_from=None, forged=b"forged"):
     """Each revision writes a key of its own, and one that all share."""
     for revision in range(2, last + 1):
-        stored = b"forged" if forged_from and revision >= forged_from else b"true"
+        stored = forged if forged_from and revision >= forged_from else b"true"
         yield from (Write(f"own/{revision:03}", revision, stored), Write("all", revision, stored))
 
 
@@ -156,9 +186,9 @@ def history(last, forged_from=None):
 def signed(tmp_path):
     names = itertools.count()
 
-    def make(group, last, forged_from=None, first=1, term=2, signer=None):
-        path, writes = tmp_path / str(next(names)), iter(sorted(history(last, forged_from)))
-        extent = Extent(first, first, last, term)
+    def make(group, last, forged_from=None, first=1, term=2, signer=None, committed=0, **how):
+        path, writes = tmp_path / str(next(names)), iter(sorted(history(last, forged_from, **how)))
+        extent = Extent(first, committed or first, last, term)
         exports.write(path, CONFIG, group, SIGNERS[signer or group], extent, writes)
         return Export(path, CONFIG)
 
@@ -211,6 +241,28 @@ def test_one_of_three_can_add_nothing_and_its_damage_loses_nothing(signed):
     for lie in LIES:
         assert 6 <= start_of([behind, ahead, signed("c", **lie)], 3) <= 10, lie
     assert start_of([behind, ahead, signed("c", 10, forged_from=2, first=3)], 3) == 10
+
+
+def test_three_that_agree_outvote_two_damaged_disks(signed):
+    sound = [signed(group, last, first=3) for group, last in zip("abc", (4, 6, 10), strict=True)]
+    damaged = [signed(it, 10, forged_from=2, first=3, forged=it.encode()) for it in "de"]
+    assert start_of([*sound, *damaged], 5) == 10
+
+
+def test_one_against_one_decides_no_confirmed_write(signed):
+    """Either could be the damaged one. A third settles it."""
+    sound, damaged = signed("a", 10, committed=10), signed("b", 10, forged_from=8, committed=10)
+    with pytest.raises(BadInput, match="a and b differ"):
+        vouched([sound, damaged], 3)
+    assert start_of([sound, damaged, signed("c", 10)], 3) == 10
+
+
+def test_no_ledger_is_made_that_lacks_a_write_which_an_export_calls_confirmed(signed):
+    """One stopped early, and another's disk was rewound."""
+    early, whole, rewound = signed("a", 6), signed("b", 10, committed=9), signed("c", 5)
+    with pytest.raises(BadInput, match="export of b has confirmed writes"):
+        exports.first_rows([early, whole, rewound], 3)
+    assert exports.first_rows([early, whole], 3)[1] == 10
 
 
 def test_a_deposed_leaders_longer_log_gives_way(signed):

@@ -20,6 +20,7 @@ from tests.support.backups import copy_of
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, fold_settled_records
 from tests.support.ledger import LocalLedger
+from tests.support.ledger_faults import make_unreadable
 
 
 @pytest.fixture
@@ -117,9 +118,19 @@ async def test_a_sound_disk_is_read_though_more_tokens_were_spent_than_drawn(doo
     assert read_audit(0, salvaged(doomed, furthest_disks(doomed)[0])) == expected
 
 
-async def test_accounts_that_do_not_add_up_are_refused(doomed):
+@pytest.mark.parametrize("part", ["journal", "books", "checkpoints"])
+async def test_all_is_read_though_one_part_has_a_bad_sector(doomed, part):
+    expected, found = await used(doomed), []
+    for disk in furthest_disks(doomed):
+        make_unreadable(*(disk / part).iterdir())
+        found.append(salvaged(doomed, disk))
+    assert expected in found
+
+
+async def test_a_flaw_that_the_ledger_began_with_spoils_no_salvage(doomed):
+    """An upgrade or a restore can bring one, and all seven disks then have it."""
     async with Store(doomed.settings) as store:
-        await Accounts(store).grant("alder", 5, b"")
-        await store.put(records.GROUPS + "alder", encode(records.Group(5 + 2**20)))
-    with pytest.raises(BadInput, match="do not add up"):
-        salvaged(doomed, furthest_disks(doomed)[0])
+        await store.put(records.token_key(Book.made_up().id), b"junk")
+        await store.put(records.GROUPS + "elms", encode(records.Group(1)))
+    expected = await used(doomed)
+    assert expected in [salvaged(doomed, disk) for disk in furthest_disks(doomed)]

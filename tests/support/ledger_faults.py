@@ -184,6 +184,13 @@ class Rig:
         return [height for height, each in names.items() if len(each) > 1]
 
 
+def make_unreadable(*files: Path) -> None:
+    """Whoever reads one gets the error that a bad sector gives."""
+    for file in files:
+        file.unlink()
+        file.symlink_to("/proc/self/mem")
+
+
 def flip(file: Path, place: int, bit: int = 1) -> None:
     with file.open("r+b", buffering=0) as opened:
         byte = os.pread(opened.fileno(), 1, place)

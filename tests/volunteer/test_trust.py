@@ -92,7 +92,7 @@ def hosted(rig):
 
 
 FORGERIES = {
-    "four seats": lambda rig, part: paid_run(part, rig.gateways[0], signers=KEEPERS[:4]),
+    "two lying seats": lambda rig, part: paid_run(part, rig.gateways[0], signers=KEEPERS[:2]),
     "strangers": lambda rig, part: paid_run(
         part, rig.gateways[0], signers=[Signer.generate() for _ in KEEPERS]
     ),

@@ -33,6 +33,7 @@ _PURPOSE = "export of a replica"
 _WRITES_IN_A_PAGE = 32  # A roster may have 4 MiB.
 _MOST_FRAME_BYTES = 1 << 28
 _WITNESSES = 2  # so that one of them is honest
+_ADVICE = "See docs/guides/upgrading.md, under 'If the exports do not agree'"
 
 
 class _Head(Message):
@@ -123,6 +124,20 @@ class Export:
             raise BadInput("it is not signed")
 
 
+def first_rows(
+    exports: Sequence[Export], seats: int
+) -> tuple[Iterator[tuple[str, int, bytes]], int]:
+    """Those of the new ledger, and their revision. An upgrade cannot be undone, so whoever makes
+    it must first leave out any export that says that this would lose something."""
+    found, revision = vouched(exports, seats)
+    if ahead := [each.group for each in exports if each.extent.committed > revision]:
+        raise BadInput(
+            f"the export of {' and '.join(ahead)} has confirmed writes that no other bears out. "
+            + _ADVICE
+        )
+    return rows_at(found.writes(), revision), revision
+
+
 def vouched(exports: Sequence[Export], seats: int) -> tuple[Export, int]:
     """The export, and the revision in it, from which the new ledger starts.
 
@@ -137,8 +152,13 @@ def vouched(exports: Sequence[Export], seats: int) -> tuple[Export, int]:
     shared = {(each, each): each.extent.last for each in exports}
     for one, other in combinations(exports, 2):
         shared[one, other] = shared[other, one] = _shared(one, other)
-    # A liar can contradict an honest replica, but two cannot.
-    sound = [it for it in exports if sum(shared[it, other] == 0 for other in exports) < _WITNESSES]
+
+    def is_outvoted(one: Export) -> bool:
+        """A liar or a damaged disk can contradict an honest replica, but not two that agree."""
+        against = (other for other in exports if other is not one and shared[one, other] == 0)
+        return any(shared[pair] != 0 for pair in combinations(against, 2))
+
+    sound = [each for each in exports if not is_outvoted(each)]
     needed = max(1, min(_WITNESSES, majority - (seats - len(sound))))
     ends = []
     for one in sound:
@@ -150,12 +170,16 @@ def vouched(exports: Sequence[Export], seats: int) -> tuple[Export, int]:
     if not ends:
         raise BadInput(
             f"{majority} of the {seats} old replicas must agree, and those exports show no such "
-            "majority. See docs/guides/upgrading.md, under 'If the exports do not agree'"
+            f"majority. {_ADVICE}"
         )
     # Where logs have parted, the later leader's has all that was confirmed. A liar may claim a late
     # leader for a short log, so any further writes that follow from it are taken too.
     _, revision, _, leading = max(ends)
     revision, _, found = max(it[1:] for it in ends if shared[leading, it[-1]] >= revision)
+    rivals = [it for it in sound if 0 < shared[found, it] < min(it.extent.committed, revision)]
+    if rivals and sum(shared[found, each] >= revision for each in sound) < _WITNESSES:
+        names = " and ".join(sorted(each.group for each in (found, *rivals)))
+        raise BadInput(f"the exports of {names} differ on a confirmed write. {_ADVICE}")
     return found, revision
 
 

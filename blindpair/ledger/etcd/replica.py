@@ -22,7 +22,8 @@ from blindpair.ledger.etcd.wal import Fields, Log, read_log
 ROOT = "replica"  # in the role's folder
 
 _FIRST_REVISION = 1
-_OLD_STYLE, _TRANSACTION = 2, 6  # fields of a request. The first is etcd's own, about its members.
+# Fields of a request. The first is etcd's own, about its members.
+_OLD_STYLE, _PLAIN_PUT, _TRANSACTION = 2, 4, 6
 _PUT, _DELETE, _NESTED = 2, 3, 4  # fields of one of its steps
 _BY_VERSION, _BY_VALUE = 2, 3
 _SCHEMA = """
@@ -112,7 +113,8 @@ class Replica:
         if request.all(_OLD_STYLE, bytes):
             return False
         has_changed = False
-        for key, stored in list(self._steps(Fields(request.data(_TRANSACTION)))):
+        puts = ((it.data(1), it.data(2)) for it in map(Fields, request.all(_PLAIN_PUT, bytes)))
+        for key, stored in [*puts, *self._steps(Fields(request.data(_TRANSACTION)))]:
             if stored is not None or self._last(key)[1] is not None:
                 self._db.execute(_PUT_ROW, (key, revision, stored))
                 has_changed = True

@@ -10,7 +10,7 @@ from blindpair.ledger.calls import Batch, Part
 from blindpair.protocol import receipts
 from blindpair.protocol.receipts import GOOD_FOR_S, LedgerReceipt, Tree, is_paid
 from blindpair_lab.bench.books import MEMBERS, Book
-from tests.support.books import KEEPERS, START_S, BareLedger, charge
+from tests.support.books import KEEPERS, START_S, BareLedger, charge, seat_of
 from tests.support.charges import issued
 
 SAID = bytes(32)
@@ -59,15 +59,25 @@ def test_a_receipt_holds_and_has_one_size_whatever_its_batch(ledger, count):
     assert receipt_for(Book.made_up().use().entry, stamps, seats(ledger)) is None
 
 
+def test_a_receipt_holds_around_a_change_of_seats(ledger):
+    """The seats change after the roster does, and not at all while two of them are down."""
+    entry, config = Book.made_up().use().entry, ledger.config
+    receipt = receipt_for(entry, [receipts.stamp(entry, START_S)], seats(ledger))
+    newcomer = seat_of("newcomer", Signer.generate().public)
+    for replicas in ((newcomer, *config.replicas[1:]), (*config.replicas, newcomer)):
+        assert is_paid(replace(config, replicas=replicas), receipt, MEMBERS, START_S)
+
+
 def test_no_other_receipt_holds(ledger):
     entry = Book.made_up().use().entry
     stamps, config = [receipts.stamp(entry, START_S)], ledger.config
-    good, signers = receipt_for(entry, stamps, seats(ledger)), seats(ledger, 4)
-    fifth = ledger.signers[KEEPERS[4]].public
+    good, signers = receipt_for(entry, stamps, seats(ledger, 3)), seats(ledger, 2)
+    third = ledger.signers[KEEPERS[2]].public
+    assert is_paid(config, good, MEMBERS, START_S)
     bad = [
         receipt_for(entry, stamps, signers),
         receipt_for(entry, stamps, [*signers, Signer.generate(), ledger.signers["gateway"]]),
-        replace(good, signatures=good.signatures | {fifth: good.signatures[signers[0].public]}),
+        replace(good, signatures=good.signatures | {third: good.signatures[signers[0].public]}),
         replace(good, length=good.length + 1),
         replace(good, entry=bytes(32)),
         replace(good, nonce=b"another!"),
