@@ -13,6 +13,7 @@ from blindpair.protocol.rotation import BALLOTS
 REPORTS = "status/gateway/"
 COVER_DREW_AT = "status/cover"  # Unix time, written by the issuers
 RESTORED_FROM = "status/restored-from"  # a hash of the copies that filled it, and its own name
+UNCHECKED = RESTORED_FROM + "/unchecked"  # only in a salvage, if its rows had no checksums
 CODES = "codes/"
 CODE_HASHES = CODES + "hash/"
 CODES_CHANGED = CODES + "changed"

@@ -1,6 +1,6 @@
 """A flipped bit in one copy of a ledger gives way to what more of the other copies hold.
 
-A salvage checks only that the sums agree, which says nothing of names, codes, stubs or dates.
+The salvage of a replica of 0.6.0 or earlier checks only that the sums agree, which says nothing of names, codes, stubs or dates.
 """
 
 from collections import Counter
@@ -14,17 +14,20 @@ _LASTING_NAMES = (records.GROUPS, records.GRANTS, records.DRAWS, records.PAYOUTS
 _LASTING_VALUES = (records.GRANTS, records.DRAWS, layout.CODE_HASHES)
 
 
-def mended(copy: Mapping[str, bytes], others: Sequence[Mapping[str, bytes]]) -> dict[str, bytes]:
-    """The `others` are of the same ledger, and have folded the same. A tie changes nothing."""
+def mended(
+    copy: Mapping[str, bytes], others: Sequence[Mapping[str, bytes]], loses_ties: bool
+) -> dict[str, bytes]:
+    """The `others` are of the same ledger, and have folded the same."""
     values = dict(copy)
     lacking = Counter(key for other in others for key in other.keys() - copy.keys())
     for name in sorted(key for key in lacking if key.startswith(_LASTING_NAMES)):
         for misspelt in values.keys() & _one_bit_from(name):
-            if lacking[name] > 1 + sum(misspelt in other for other in others):
+            if lacking[name] + loses_ties > 1 + sum(misspelt in other for other in others):
                 values[name] = values.pop(misspelt)
     for key, ours in values.items():
         if key.startswith(_LASTING_VALUES):
-            held = [ours, *(other[key] for other in others if key in other)]
+            held = [other[key] for other in others if key in other]
+            held.insert(len(held) * loses_ties, ours)
             if _differ_by_a_bit(ours, common := max(held, key=held.count)):
                 values[key] = common
     return values

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.ledger import codes, layout, outvoting, records, stubs
+from blindpair.ledger import codes, layout, outvoting, parting, records, stubs
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import Sink, excess_after
 from blindpair.ledger.records import Group
@@ -55,6 +55,7 @@ class _Contents:
         tokens = self.records.total()
         self.name, accounts = hashed.digest(), read_audit(0, self.values)
         self.ledger = self.values.pop(layout.RESTORED_FROM, b"")  # It tells one from the next.
+        self.is_unchecked = self.values.pop(layout.UNCHECKED, None) is not None
         self.minted = accounts.minted
         self.has_records = bool(tokens or accounts.draws)
         self.folded_below = accounts.folded.folded_below
@@ -182,11 +183,20 @@ class Restore:
         *others, furthest = _with_the_most_folded_last(sorted(found, key=rank))
         is_summary = not any(each.has_records or each.ledger for each in found)
         self._summary = furthest.summary if is_summary else b""
-        self._alike = _mergeable(furthest, others)
-        peers = (it for it in self._alike[1:] if it.has_accounts and it.ledger == furthest.ledger)
-        values = outvoting.mended(furthest.values, [it.values for it in peers])
+        parted = _parted(furthest, others)
+        rest = (it for it in others if not parted or it.ledger != parted.ledger or it is parted)
+        self._floor, more = _agreed_floor(furthest, others), None
+        if parted:
+            self._floor, more = _take_sums(furthest, parted, self._floor)
+        self._alike = _mergeable(furthest, list(rest), parted)
+        peers = [it for it in self._alike[1:] if it.has_accounts and it.ledger == furthest.ledger]
+        loses_ties = furthest.is_unchecked and not all(it.is_unchecked for it in peers)
+        values = outvoting.mended(furthest.values, [it.values for it in peers], loses_ties)
         for other in reversed(others):
             _add_transfers(values, other.values, records.GRANTS)
+        if more:
+            parting.add(values, more)
+        for other in reversed(others):
             if other in self._alike:
                 _add_transfers(values, other.values, records.DRAWS)
             if furthest.spells_out(other):
@@ -204,7 +214,6 @@ class Restore:
             excess = read_audit(0, {records.EXCESS: values[records.EXCESS]}).excess
             values[records.EXCESS] = encode(excess + more)
         self.values = values if members is None else codes.restored(values, members)
-        self._floor = _agreed_floor(furthest, others)
         self.values |= self._opened_pools()
 
     def _opened_pools(self) -> dict[str, bytes]:
@@ -256,18 +265,44 @@ class Restore:
             records.FLOOR: encode(floor),
         }
         into.update(self.values | last)
-        for part in _best_tokens(self._alike):
+        for part in _best_tokens(sorted(self._alike, key=lambda it: it.is_unchecked)):
             into.update(part)
 
 
-def _mergeable(furthest: _Contents, others: Sequence[_Contents]) -> list[_Contents]:
+def _parted(furthest: _Contents, others: Sequence[_Contents]) -> _Contents | None:
+    """The furthest copy of another ledger, if only its sums can be merged."""
+    other = next((it for it in reversed(others) if it.ledger != furthest.ledger), None)
+    if not (other and (start := furthest.start or other.start)):
+        return None
+    has_more = other.has_records or other.sums > start.sums
+    return other if has_more and not _can_join_by_name(furthest, other) else None
+
+
+def _can_join_by_name(furthest: _Contents, other: _Contents) -> bool:
+    is_alike = other.folded == furthest.folded or furthest.spells_out(other)
+    return is_alike or furthest.meets(other) is not None or furthest.began_with_totals_of(other)
+
+
+def _take_sums(furthest: _Contents, other: _Contents, floor: int) -> tuple[int, parting.Sums]:
+    """In place of its records under the keys that either has begun to fold. Those stay retired."""
+    floors = (_noted_floor(each.values.get(records.FLOOR)) for each in (furthest, other))
+    below = furthest.folded_below + (furthest.folded_below < max(floors))
+    copies = (furthest.start or other.start or other, furthest, other)
+    more = parting.beyond_start(*(parting.sums(each.copy.items(), below) for each in copies))
+    other.leave_out(partial(_is_below, epoch=below))
+    return max(floor, below), more
+
+
+def _mergeable(
+    furthest: _Contents, others: Sequence[_Contents], parted: _Contents | None
+) -> list[_Contents]:
     """The furthest, and the copies whose draws and records can be added to it.
 
     Unless two copies have folded the same, a record in one may be in the other's totals.
     """
     found = [furthest]
     for other in others:
-        if other.folded == furthest.folded or furthest.spells_out(other):
+        if other is parted or other.folded == furthest.folded or furthest.spells_out(other):
             found.append(other)
         elif other.has_records and other.ledger != furthest.ledger:
             if (epoch := furthest.meets(other)) is not None:
@@ -275,10 +310,7 @@ def _mergeable(furthest: _Contents, others: Sequence[_Contents]) -> list[_Conten
             elif furthest.began_with_totals_of(other):
                 other.leave_out(furthest.has_folded())
             else:
-                raise BadInput(
-                    "those files are of two ledgers that have added up different records, so their "
-                    "draws and pay cannot be merged. Name the files of only one of them"
-                )
+                raise BadInput(parting.CANNOT_MERGE)
             found.append(other)
     return found
 
@@ -292,7 +324,10 @@ def _with_the_most_folded_last(ranked: list[_Contents]) -> list[_Contents]:
         if not furthest.spells_out(other) and furthest.meets(other) is not None:
             return [*(it for it in ranked if it is not other), other]
     for other in reversed([it for it in ahead if it.folded != furthest.folded]):
-        if other.began_with_totals_of(furthest):
+        has_more = other.folded_below > furthest.folded_below and (other.start or furthest.start)
+        if other.began_with_totals_of(furthest) or (
+            has_more and not _can_join_by_name(furthest, other)
+        ):
             return [*(it for it in ranked if it is not other), other]
     return ranked
 

@@ -54,14 +54,14 @@ async def pooled(returns: Returns, epoch: int, part: Audit, transaction: Transac
     """With the draws and the charges of `part`, which are being folded."""
     epoch = max(epoch, returns.pooled_until)
     drawn = _by_group(part.draws)
-    keys = [_share_key(group, epoch) for group in drawn]
+    keys = [share_key(group, epoch) for group in drawn]
     for group, key, stored in zip(drawn, keys, await transaction.read(*keys), strict=True):
         earlier = records.decode_transfer(stored).count if stored else 0
         transaction.write[key] = encode(Transfer(group, earlier + drawn[group]))
     pool = returns.pools.get(epoch, Pool())
     charged = pool.charged + part.charged - part.cut_short
     pool = replace(pool, drawn=pool.drawn + drawn.total(), charged=charged)
-    return replace(_with(returns, epoch, pool), cancelled=returns.cancelled + part.cut_short)
+    return replace(with_pool(returns, epoch, pool), cancelled=returns.cancelled + part.cut_short)
 
 
 async def shared(
@@ -75,7 +75,7 @@ async def shared(
             (stored,) = await transaction.read(key := records.GROUPS + share.group)
             group = records.decode_group(stored) if stored else Group()
             transaction.write[key] = encode(replace(group, returned=group.returned + count))
-    return _with(returns, epoch, pool)
+    return with_pool(returns, epoch, pool)
 
 
 def closed_below(returns: Returns, epoch: int) -> Returns:
@@ -86,13 +86,13 @@ def closed_below(returns: Returns, epoch: int) -> Returns:
     return replace(returns, pools=pools, unpaid=returns.unpaid + over)
 
 
-def _share_key(group: str, epoch: int) -> str:
+def share_key(group: str, epoch: int) -> str:
     """Cover's comes first. The groups follow by a hash, so in another order under each key."""
     name = records.transfer_name(group, str(epoch).encode())
     return f"{records.SHARES}{epoch}/{'0' * len(name) if group == COVER_ACCOUNT else name}"
 
 
-def _with(returns: Returns, epoch: int, pool: Pool) -> Returns:
+def with_pool(returns: Returns, epoch: int, pool: Pool) -> Returns:
     if pool == Pool() and epoch not in returns.pools:
         return returns
     return replace(returns, pools=dict(sorted((returns.pools | {epoch: pool}).items())))
@@ -154,6 +154,6 @@ class Opening:
         pools = {at: Pool(charged=count) for at, count in sorted(self._stubs.items()) if at > first}
         charged = max(0, totals.charged - sum(pool.charged for pool in pools.values()))
         returns = Returns({first: Pool(drawn.total(), charged), **pools}, pooled_until=first)
-        shares = {_share_key(name, first): Transfer(name, drawn[name]) for name in drawn}
+        shares = {share_key(name, first): Transfer(name, drawn[name]) for name in drawn}
         writes = {**dict(sorted(shares.items())), records.TOTALS: replace(totals, returns=returns)}
         return {key: encode(value) for key, value in writes.items()}

@@ -64,6 +64,7 @@ def salvage(
                     return None
                 copy_rows(rows, checked := _Checked(into, is_strict))
                 if checked.was_used():
+                    into.update({} if first else {layout.UNCHECKED: b""})
                     return last_written_s(root)
             except Damaged as error:
                 fault = str(error)

@@ -114,14 +114,15 @@ class LedgerChange:
         bundle, earlier, sent = self.bundle, self.earlier, self.sent
         admission = bundle.certificates.get(f"{self.ours.name}/ledger")
         terms = Terms(admission.trusted_callers if admission else b"")
-        if not earlier:
-            is_first = self.is_founder and not (bundle.ledger_number or bundle.ledger_chain)
-            return founding.empty_ledger(self.group, first, terms) if is_first else None
-        if earlier.ledger_seats or self._is_new_ledger(earlier):
+        if earlier and (earlier.ledger_seats or self._is_new_ledger(earlier)):
             return None
+        if not earlier and bundle.ledger_number:
+            return None
+        if not earlier and not bundle.ledger_chain:  # With a chain, it joins by the upgrade.
+            return founding.empty_ledger(self.group, first, terms) if self.is_founder else None
         if not sent.is_dir():
             raise BadInput(f"a seat also needs the office's folder {sent.name}: save it as {sent}")
-        if earlier.is_ledger_closed:
+        if earlier and earlier.is_ledger_closed:
             return new_ledger.restored(sent / new_ledger.RESTORED_FILE, self.group, first, terms)
         # The office might have kept the exports of an upgrade that was called off.
         own, revision = export_file(self.group, self.ours.name), _seats(bundle).first.head.revision

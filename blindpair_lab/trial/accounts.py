@@ -56,7 +56,9 @@ def _check_bound(history: History, record: Record) -> Findings:
         if not all(any(map(each.has, tickets)) for each in let_go):
             yield kind, "released an attempt whose ticket was not saved"
             return
-        if any(each.number > len(tickets) for at, each in started if at < books.from_at):
+        is_early = any(each.number > len(tickets) for at, each in started if at < books.from_at)
+        taken = (each for _, each in started if books.until_at < each.at)
+        if is_early or any(each.number < len(tickets) for each in taken):
             yield kind, "started an attempt whose ticket was not the next"
             return
         # A question that is asked again is first shown what it had before.

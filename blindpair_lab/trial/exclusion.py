@@ -344,8 +344,13 @@ def _lacks_its_denial(
     history: History, parties: list[Conduct], cheaters: list[Conduct], rest: Rest
 ) -> bool:
     """A false accuser may hold the dealers only until its partner has answered, if that one can."""
-    accusations = {lie.manifest for each in cheaters for lie in each.corruptions}
-    # One that has said the same of that attempt has nothing to deny.
+    accusations = {
+        lie.manifest
+        for liar in cheaters
+        for lie in liar.corruptions
+        if all(each.keys.intersection(_committee(history, liar, lie)) for each in parties)
+    }
+    # One that has said the same of this committee's attempt has nothing to deny.
     agrees = any(it.manifest in accusations and it.at <= rest.at for it in parties[1].corruptions)
     is_false = all(it.only_drops for it in cheaters) and parties[1] not in cheaters and not agrees
     blows = (each for each in history.blows if each.fault.do not in _HARMLESS)

@@ -25,7 +25,6 @@ from tests.support.backup_at_size import fill
 from tests.support.backups import copy_of, first_rows, put_back, rows_of
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
 CROWD = 12_000
@@ -222,14 +221,8 @@ async def test_two_ledgers_that_began_from_one_backup_are_merged(store: Store) -
     assert len(audit.tokens[book.id].entries) == 2
 
 
-@pytest.mark.parametrize(
-    ("since", "has_folded"),
-    [
-        (1, False),
-        (50, False),
-        pytest.param(50, True, marks=known_bug("U-restores-1", "cannot be merged")),
-    ],
-)
+@pytest.mark.parametrize("has_folded", [False, True])
+@pytest.mark.parametrize("since", [1, 50])
 async def test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_totals(
     store: Store, since: int, has_folded: bool
 ) -> None:
@@ -239,12 +232,16 @@ async def test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_total
     summary |= {records.payout_key(each): encode(3 * LENGTH) for each in MEMBERS}
     await fill(store, 4)
     lost = await copy_of(store)
-    await restored(store, summary | {records.TOTALS: encode(Totals(0, 3, 3, 3 * LENGTH))})
+    start = rows_of(Restore([summary | {records.TOTALS: encode(Totals(0, 3, 3, 3 * LENGTH))}]))
+    await emptied(store)
+    await store.overwrite(start)
     await fill(store, since)
     if has_folded:
         await Accounts(store).raise_floor(1)
         await fold_retired_epoch(store)
-    await restored(store, await copy_of(store), lost)
+    merged = Restore([await copy_of(store), lost], last_start=start if has_folded else None)
+    await emptied(store)
+    await put_back(store, merged)
     audit, total = await take_audit(store), 7 + since
     assert (audit.granted, audit.drawn, audit.charged, audit.violations()) == (*[total] * 3, [])
     assert audit.payouts == dict.fromkeys(MEMBERS, total * LENGTH)

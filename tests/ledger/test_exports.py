@@ -12,7 +12,7 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
-from blindpair.ledger import backup, records
+from blindpair.ledger import backup, layout, records
 from blindpair.ledger.etcd import exports, replica, wal
 from blindpair.ledger.etcd.exports import Export, vouched
 from blindpair.ledger.etcd.replica import Extent, Write, rows_at
@@ -141,6 +141,7 @@ def test_a_replica_is_salvaged_though_its_log_never_heard_that_its_last_write_wa
     assert salvage(root, None, found, tmp_path / "salvaging")
     kept = {key: it for key, it in VALUES.items() if key.startswith(backup.RESTORED)}
     assert found.items() >= (kept | {"codes/hash/the-last": b"alder"}).items()
+    assert layout.UNCHECKED in found
 
     segment.write_bytes(log.replace(b"accounts/group/alder", b"accounts/group/elder"))
     with pytest.raises(BadInput, match="log is damaged"):

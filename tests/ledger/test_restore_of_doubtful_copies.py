@@ -11,16 +11,18 @@ from blindpair.base.errors import BlindpairError
 from blindpair.issuer.folder import amend_members, read_members
 from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.audit import take_audit
+from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.backup import read
 from blindpair.ledger.codes import REVOKED, Codes
+from blindpair.ledger.restoring import Restore
 from blindpair_lab.bench.books import Book
 from tests.ledger.test_backup import restored
 from tests.ledger.test_office import KEEPERS, REPLICAS, apart, begin_restoring, left, restore
-from tests.support.backups import copy_of
+from tests.support.backups import copy_of, rows_of
 from tests.support.charges import enter
 from tests.support.folds import fold_settled_records
 from tests.support.known_bugs import known_bug
+from tests.support.paper_store import PaperStore
 
 __all__ = ["apart"]
 
@@ -90,6 +92,23 @@ async def test_sound_copies_outvote_the_furthest(ledger, prefix, damage, sound_c
         await restored(store, *[sound] * sound_copies, damaged)
         expected = {key: value for key, value in furthest.items() if key.startswith(prefix)}
         assert await read(store, prefix) == expected, "the damage is kept"
+
+
+@pytest.mark.parametrize("is_furthest", [False, True])
+@pytest.mark.parametrize(
+    ("prefix", "damage"),
+    [*((prefix, misspelt) for prefix in NAMES), *((prefix, with_a_bad_bit) for prefix in VALUES)],
+)
+async def test_one_backup_outvotes_one_old_replicas_salvage(prefix, damage, is_furthest):
+    older = await used(store := PaperStore())
+    await enter(store, Book.made_up())
+    furthest = await copy_of(store)
+    sound, salvaged = (older, furthest) if is_furthest else (furthest, older)
+    hit = next(key for key in older if key.startswith(prefix))
+    damaged = dict(damage(*each) if each[0] == hit else each for each in salvaged.items())
+    rows = rows_of(Restore([sound, damaged | {layout.UNCHECKED: b""}]))
+    assert (rows[hit], layout.UNCHECKED in rows) == (furthest[hit], False)
+    assert read_audit(0, rows).violations() == []
 
 
 async def test_older_copies_do_not_outvote_a_change(ledger):

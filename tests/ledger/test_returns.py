@@ -26,6 +26,7 @@ from tests.support import folds
 from tests.support.backups import copy_of, put_back, rows_of
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.known_bugs import known_bug
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 
@@ -217,6 +218,64 @@ async def test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_f
         assert audit.returned - audit.returns.unpaid == 18 + lost_draws
     with pytest.raises(BadInput, match="cannot be merged"):
         Restore(copies)
+
+
+@pytest.mark.parametrize("lost_draws", [0, 4, 400])
+@pytest.mark.parametrize("is_lost_first", [False, True])
+async def test_a_late_salvage_is_merged_though_both_ledgers_have_folded_since(
+    lost_draws, is_lost_first
+):
+    """One has folded key 0, and the other's fold stops after each write."""
+    lost = await used(PaperStore(), 0, (30, 10), 20)
+    start = rows_of(Restore([common := await copy_of(lost)]))
+    await (later := PaperStore()).overwrite(start)
+    await used(await used(lost, 0, (0, lost_draws), 3), 1, (8,), 2)
+    await used(await used(later, 0, (6,), 5), 1, (0, 9), 1)
+    first, second = (lost, later) if is_lost_first else (later, lost)
+    await retire(first, 1)
+    await Accounts(second).raise_floor(1)
+    is_cut = True
+    while is_cut:
+        is_cut = await cut_short(second, 1, fold_retired_epoch(second))
+        copies = common, await copy_of(lost), await copy_of(later)
+        rows = rows_of(Restore(copies, last_start=start), 1)
+        await (merged := PaperStore()).overwrite(rows)
+        assert len((await retire(merged, 1)).tokens) == 3
+        audit = await retire(merged, 2)
+        assert (audit.drawn, audit.charged, audit.paid) == (63 + lost_draws, 31, 31 * LENGTH)
+        assert (audit.unspent, audit.violations()) == (0, [])
+        assert audit.returned - audit.returns.unpaid == 32 + lost_draws
+    with pytest.raises(BadInput, match="cannot be merged"):  # It has been merged already.
+        Restore([copies[1], await copy_of(merged)], last_start=rows)
+
+
+@known_bug("U-restores-1", "cannot be merged")
+async def test_so_is_one_that_has_made_stubs_under_a_live_key():
+    lost = await used(PaperStore(), 0, (30, 10), 20)
+    start = rows_of(Restore([await copy_of(lost)]))
+    await (later := PaperStore()).overwrite(start)
+    await fold_settled_records(await used(lost, 0, (0, 4), 3), 2**32)
+    await fold_settled_records(await used(later, 0, (6,), 5), 2**32)
+    merged = Restore([await copy_of(lost), await copy_of(later)], last_start=start)
+    assert read_audit(0, rows_of(merged)).charged == 28
+
+
+@pytest.mark.parametrize("floor", [1, 2, 3, 4])
+async def test_so_is_one_whose_live_keys_were_in_the_totals_of_an_old_backup(floor):
+    """As 0.5.0 wrote it. The later ledger has folded some of those keys, or all."""
+    lost = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 2)
+    audit = await take_audit(lost)
+    summary = {key: it for key, it in lost.values().items() if not key.startswith(records.BY_EPOCH)}
+    summary |= {records.payout_key(key): encode(it) for key, it in audit.payouts.items()}
+    start = rows_of(Restore([summary | {records.TOTALS: encode((0, 56, 22, audit.paid))}]))
+    await (later := PaperStore()).overwrite(start)
+    await used(await used(lost, 0, (0, 4), 3), 1, (7,), 2)
+    await retire(await used(await used(later, 0, (6,), 5), 1, (0, 9), 1), floor)
+    copies = await copy_of(lost), await copy_of(later)
+    await put_back(merged := PaperStore(), Restore(copies, last_start=start), floor)
+    audit = await retire(merged, 5)
+    assert (audit.drawn, audit.charged, audit.paid) == (82, 33, 33 * LENGTH)
+    assert (audit.returned - audit.returns.unpaid, audit.violations()) == (49, [])
 
 
 async def test_so_are_draws_that_only_the_smaller_ledgers_return_could_pay_for():
