@@ -27,11 +27,12 @@ ABSENT = 0  # The version of a key that does not exist.
 ATTEMPT_ID_BYTES = 8  # Every stored value begins with the id of the write that left it.
 
 CALL_TIMEOUT_S = 1.0
-PATIENCE_S = 5.0  # Long enough for a new leader, and for one call lost on each side of the change.
+PATIENCE_S = 5.0  # Long enough for several rounds of the agreement, and for a link to be redialled.
 CALL_LIFE_BLOCKS = 4096
 
 MAX_KEY_BYTES = 256
 MAX_BATCH_PARTS = 1024
+MAX_PART_KEYS = 2048
 MAX_PAGE_KEYS = 4096
 MAX_BLOCK_CALLS = 256
 MAX_REQUEST_BYTES = 5 << 20  # The largest value is a roster, of 4 MiB.
@@ -41,7 +42,7 @@ MAX_REPLY_BYTES = 64 << 20
 Number = Annotated[int, Meta(ge=0, le=2**62)]  # a height, a revision or a version
 Key = Annotated[str, Meta(min_length=1, max_length=MAX_KEY_BYTES, pattern=r"\A[\x00-\x7f]*\Z")]
 _Place = Annotated[bytes, Meta(max_length=MAX_KEY_BYTES + 1)]  # in the order of keys
-_IN_A_PART = Meta(max_length=2048)
+_IN_A_PART = Meta(max_length=MAX_PART_KEYS)
 
 
 def payload(stored: bytes) -> bytes:
@@ -68,6 +69,14 @@ class Batch(Message, tag="batch"):
     @property
     def is_writing(self) -> bool:
         return any(part.writes for part in self.parts)
+
+
+class Glance(Batch, tag="glance"):
+    """A reading that waits for no vote, and is believed once one honest seat must have given it.
+
+    Liars can make it a block or two old, and it brings no receipts. So it serves only to prepare a
+    write that compares what it has read.
+    """
 
 
 class Listing(Message, tag="listing"):
@@ -115,7 +124,7 @@ class WantCheckpoint(Message, tag="checkpoint"):
     """For a backup, or because seats have replied differently. Its reply is `Noted`."""
 
 
-Request = Batch | Listing | Watch | Amend | WantCheckpoint
+Request = Batch | Glance | Listing | Watch | Amend | WantCheckpoint
 
 
 def needs_block(request: Request) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 import enum
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -35,48 +35,47 @@ async def write_batch(
     Call it on every batch boundary, whose Unix time is `now_s`. A use was entered if its entry is
     the record's last. If it is not, and `propose` would allow it, try again at the next boundary.
     After `Unavailable`, any of the uses may have been saved, or may yet be: repeat them.
-    `on_reading` is told what it held before. That takes one round trip, and no seat's disk.
+    `on_reading` is told what it held before. That takes one round trip to any three seats, and
+    waits for no vote or sync.
 
     Each token is a transaction of its own, so none can hold up another. The store sends them
     together, in the order of their hashes, which says nothing of who came first.
     """
-    tokens = sorted(uses)
-    keys = [[records.FLOOR], *map(_keys, tokens)]
-    floor, *entries = await asyncio.gather(*map(store.get_together, keys))
-    on_reading({it: _read(it, *floor, *its) for it, its in zip(tokens, entries, strict=True)})
+    keys = {token: _keys(token) for token in sorted(uses)}
+    glanced = await store.glance(sorted({records.FLOOR}.union(*keys.values())))
+    seen = {token: {key: glanced[key] for key in its} for token, its in keys.items()}
+    before = {token: _read(token, *its.values()) for token, its in seen.items()}
+    on_reading(before)
     # Any client can count the ledger's revisions. So even an empty batch makes one, or an issuer
     # would see when a quiet network has a question.
     _, *found = await asyncio.gather(
         store.put(records.BATCHES + store.name, b""),
-        *(
-            _write(store, token, uses[token], now_s, [*floor, *its])
-            for token, its in zip(tokens, entries, strict=True)
-        ),
+        *(_write(store, it, _after(before[it], uses[it], now_s), seen[it]) for it in keys),
     )
-    return dict(zip(tokens, found, strict=True))
+    return dict(zip(keys, found, strict=True))
 
 
 def _keys(token: TokenId) -> list[str]:
-    return [records.token_key(token), stubs.sheet_key(token)]
+    """None may have changed at the write, since a record that is folded away looks like an unused
+    token."""
+    return [records.FLOOR, records.token_key(token), stubs.sheet_key(token)]
+
+
+def _after(old: Found, use: Use, now_s: int) -> Record | None:
+    new = None if isinstance(old, Void) else propose(old, use, now_s)
+    return new if isinstance(new, Record) and new != old else None
 
 
 async def _write(
-    store: Store, token: TokenId, use: Use, now_s: int, entries: Sequence[Entry | None]
+    store: Store, token: TokenId, new: Record | None, seen: Mapping[str, Entry | None]
 ) -> Found:
-    old = _read(token, *entries)
-    if isinstance(old, Void):
-        return old
-    new = propose(old, use, now_s)
-    if not isinstance(new, Record) or new == old:
-        return old
-    # Neither the floor nor the sheet may have changed, since a record that is folded away looks
-    # like an unused token.
-    seen = dict(zip([records.FLOOR, *_keys(token)], entries, strict=True))
+    """Only a write that holds confirms the glance. Otherwise a quorum must say what there is."""
     versions = {name: each.version if each else ABSENT for name, each in seen.items()}
     values = {name: each.stored for name, each in seen.items() if each}
     if_absent = None
     try:
-        if await store.commit(Change(versions, {records.token_key(token): encode(new)}, values)):
+        write = {records.token_key(token): encode(new)}
+        if new and await store.commit(Change(versions, write, values)):
             return new
     except Overtaken:
         pass

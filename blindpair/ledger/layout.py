@@ -1,5 +1,6 @@
 """The keys that each role writes, and how large their values may be."""
 
+import functools
 import re
 from collections.abc import Iterable
 from enum import Enum, auto
@@ -100,6 +101,7 @@ MOST_READ_BYTES = MAX_REPLY_BYTES * 7 // 8
 batch in memory, and again at each replay, so a larger one could end them all."""
 
 
+@functools.lru_cache(maxsize=1 << 14)  # Each key of a batch is asked about several times.
 def kind_of(key: str) -> Kind | None:
     for pattern, kind in _PATTERNS:
         if pattern.fullmatch(key):

@@ -21,6 +21,7 @@ from blindpair.ledger.calls import (
     Batch,
     Call,
     Denied,
+    Glance,
     Listing,
     Outcomes,
     Reason,
@@ -204,10 +205,11 @@ class Quorum:
         for camp in tally.camps.values():
             camp.pop(seat, None)
         (camp := tally.camps[statement, word.root])[seat] = word
-        if isinstance(request, Read) and isinstance(request.request, Watch):
-            is_news = word.reply != _UNCHANGED
-            if is_news and len(camp) > self.succession.most_faulty:  # A hint needs one honest seat.
-                tally.end(word.reply)
+        asked = request.request if isinstance(request, Read) else None
+        is_hint = isinstance(asked, Watch | Glance) and word.reply != _UNCHANGED
+        if is_hint and len(camp) > self.succession.most_faulty:  # A hint needs one honest seat.
+            tally.end(word.reply)
+        if isinstance(asked, Watch):
             return
         tally.heard.add(seat)
         if len(camp) >= self.succession.quorum:

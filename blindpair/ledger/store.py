@@ -1,6 +1,6 @@
 """Keys and values on the ledger.
 
-Nothing returned is stale, and no write is acknowledged before a quorum has it. Every call either
+Nothing but a `glance` is stale, and no write is acknowledged before a quorum has it. Every call
 returns within a few seconds or raises `Unavailable`, which for a write means "outcome unknown".
 """
 
@@ -11,6 +11,7 @@ import os
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple, Protocol, Self, TypeVar
 
 import msgspec
@@ -24,12 +25,14 @@ from blindpair.ledger.calls import (
     ATTEMPT_ID_BYTES,
     CALL_TIMEOUT_S,
     MAX_BATCH_PARTS,
+    MAX_PART_KEYS,
     NO_KEY,
     PATIENCE_S,
     Amend,
     Batch,
     Denied,
     Full,
+    Glance,
     Line,
     Listing,
     Outcome,
@@ -123,6 +126,17 @@ class Store:
         outcome, _ = await self._batcher.submit(Part(reads=[*keys]))
         return [entry_of(row) if row else None for row in outcome.rows]
 
+    async def glance(self, keys: Sequence[str]) -> dict[str, Entry | None]:
+        """See `Glance`. The keys must differ."""
+
+        async def at(some: Sequence[str]) -> Sequence[Entry | None]:
+            reply, _ = await _ask(self._line, Glance([Part(reads=[*some])]), Outcomes)
+            rows = reply.parts[0].rows  # See `Outcome`.
+            return [row and entry_of(row) for row in rows] or await self.get_together(some)
+
+        parts = (keys[first:][:MAX_PART_KEYS] for first in range(0, len(keys), MAX_PART_KEYS))
+        return dict(zip(keys, chain(*await asyncio.gather(*map(at, parts))), strict=True))
+
     def receipt(self, entry: tickets.Entry) -> LedgerReceipt | None:
         return self._line.receipt(entry)
 
@@ -147,7 +161,7 @@ class Store:
 
     async def amend(self, proof: Proof | None) -> Versions:
         """Show the ledger an amendment, or only ask which it knows."""
-        return (await _ask(self._line, Amend(proof), Versions, CALL_TIMEOUT_S))[0]
+        return (await _ask(self._line, Amend(proof), Versions))[0]
 
     async def list(
         self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S
@@ -350,7 +364,9 @@ class _Batcher:
         return batch
 
 
-async def _ask(line: Line, request: Request, kind: type[T], timeout_s: float) -> tuple[T, bool]:
+async def _ask(
+    line: Line, request: Request, kind: type[T], timeout_s: float = CALL_TIMEOUT_S
+) -> tuple[T, bool]:
     reply, repeated = await line.call(request, timeout_s)
     if not isinstance(reply, kind):
         raise Unavailable("the ledger's reply does not fit the request")

@@ -11,6 +11,7 @@ from blindpair.ledger import wire
 from blindpair.ledger.calls import (
     Batch,
     Denied,
+    Glance,
     Listing,
     Outcome,
     Outcomes,
@@ -96,6 +97,19 @@ async def test_five_alike_are_believed_and_four_are_not(tmp_path, request_):
             await line.call(request_, BRIEF_S)
         replies[-1] = YES
         assert await line.call(request_, AMPLE_S) == (YES, False)
+
+
+async def test_a_glance_is_believed_from_three_alike_and_not_from_two(tmp_path):
+    replies, glance = [NO, NO, YES, YES, None, None, None], Glance(READ.parts)
+
+    async def reply(index, _):
+        return replies[index]
+
+    async with scripted(tmp_path, reply) as (line, _):
+        with pytest.raises(Unavailable, match="no majority"):
+            await line.call(glance, BRIEF_S)
+        replies[-1] = YES
+        assert await line.call(glance, AMPLE_S) == (YES, False)
 
 
 async def test_a_word_under_another_key_does_not_count(tmp_path):

@@ -72,7 +72,7 @@ NOT_FUZZED = {
         *(f"ledger.calls.{each}" for each in ("Amend", "Batch", "Block", "Call", "Head")),
         *(
             f"ledger.calls.{each}"
-            for each in ("Listing", "Part", "Seats", "WantCheckpoint", "Watch")
+            for each in ("Glance", "Listing", "Part", "Seats", "WantCheckpoint", "Watch")
         ),
         "ledger.succession",
         "ledger.wire",

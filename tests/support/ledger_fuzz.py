@@ -79,10 +79,11 @@ class Fuzzer:
             request = Listing(first, first + b"\xff")
         else:
             request = Batch([self._part() for _ in range(random.choice((1, 1, 1, 2, 3)))])
+        encoded = encode(request)
         if random.random() < 0.4:
             with contextlib.suppress(OverflowError):
-                request = self._altered(msgspec.msgpack.decode(encode(request)))
-        return self._garbled(encode(request)) if random.random() < 0.05 else encode(request)
+                encoded = encode(self._altered(msgspec.msgpack.decode(encoded)))
+        return self._garbled(encoded) if random.random() < 0.05 else encoded
 
     def _name_of_a_key(self) -> str:
         return self._key().decode("latin-1")

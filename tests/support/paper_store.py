@@ -29,6 +29,9 @@ class PaperStore(Store):
         await asyncio.sleep(0)
         return list(map(self.entries.get, keys))
 
+    async def glance(self, keys):
+        return dict(zip(keys, await self.get_together(keys), strict=True))
+
     async def list(self, prefix, *_, **__):
         return await self.between(*span_of(prefix))
 

@@ -318,7 +318,7 @@ def _batch(draft: Draft, caller: Caller, batch: Batch, complaints: list[str]) ->
         else:
             outcomes.append(Outcome(holds, [_read(draft, key) for key in part.reads]))
             shown += map(draft.row, part.reads)
-    return Outcomes(outcomes, _stamps(caller, shown))
+    return Outcomes(outcomes, [] if isinstance(batch, calls.Glance) else _stamps(caller, shown))
 
 
 def _holds(draft: Draft, part: Part) -> bool:

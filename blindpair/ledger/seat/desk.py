@@ -7,7 +7,7 @@ from functools import partial
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import wire
+from blindpair.ledger import calls, wire
 from blindpair.ledger.calls import PATIENCE_S, Batch, Listing, Refusal, Watch, Watched, decode_call
 from blindpair.ledger.credentials import NOBODY, Holder
 from blindpair.ledger.dialling import MOST_OPEN, NUMBER_BYTES
@@ -123,7 +123,8 @@ class Desk:
         revision = read.request.revision if isinstance(read.request, Listing) else 0
         async with asyncio.timeout(PATIENCE_S):
             await self._progress.until(lambda: agreement.is_caught_up)
-            due = agreement.read_height or 0
+            is_glance = isinstance(read.request, calls.Glance)
+            due = agreement.head.height if is_glance else agreement.read_height or 0
             await self._progress.until(
                 lambda: keeper.head and keeper.height >= due and keeper.head.revision >= revision
             )
