@@ -132,7 +132,7 @@ class Store:
         async def at(some: Sequence[str]) -> Sequence[Entry | None]:
             reply, _ = await _ask(self._line, Glance([Part(reads=[*some])]), Outcomes)
             rows = reply.parts[0].rows  # See `Outcome`.
-            return [row and entry_of(row) for row in rows] or await self.get_together(some)
+            return [entry_of(it) if it else None for it in rows] or await self.get_together(some)
 
         parts = (keys[first:][:MAX_PART_KEYS] for first in range(0, len(keys), MAX_PART_KEYS))
         return dict(zip(keys, chain(*await asyncio.gather(*map(at, parts))), strict=True))
