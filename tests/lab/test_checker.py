@@ -251,6 +251,13 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         both(dealt((1.1, "m1"), is_paid=False), books(reading(1.2), BOOKS)),
         Kind.LOST_CHARGE,
     ),
+    "a start on a ticket that was used long before": (
+        both(
+            record(0, replays=[Replay(40, [Attempt(40, "again", COMMITTEE, number=1)])]),
+            dealt((40.1, "again"), is_paid=False),
+        ),
+        Kind.OVERSPEND,
+    ),
     "one attempt started twice": (dealt((6.1, "m1"), (9, "m1"), is_paid=False), Kind.OVERSPEND),
     "one attempt run twice": (dealt((6.1, "m1"), (9, "m1")), Kind.OVERSPEND),
     "two attempts on one ticket": (
@@ -580,6 +587,15 @@ def test_two_hosts_that_both_call_a_check_failed_may_hold_two_dealers(lie, is_al
     volunteers = among(replace(ACCUSER, rests=rests), partner, resting("c", rests))
     found = check(replace(clean(), volunteers=volunteers))
     assert ("c" not in {each.subject for each in found}) == is_allowed
+
+
+def test_but_not_if_they_agreed_only_beside_other_dealers() -> None:
+    history, rests, lie = clean(), rest(6, "xbcd"), Corruption(4, "earlier")
+    history.records[1].attempts = [Attempt(3.0, "earlier", [*"xbef"])]
+    accuser = replace(ACCUSER, corruptions=[lie, *ACCUSER.corruptions], rests=rests)
+    partner = replace(ACCUSER, name="b", keys=frozenset("b"), corruptions=[lie], rests=rests)
+    found = check(replace(history, volunteers=among(accuser, partner, resting("c", rests))))
+    assert "c" in {each.subject for each in found}
 
 
 @pytest.mark.parametrize(("victim", "at"), [("c", 10.0), ("c", 26.0), ("e", 10.0)])

@@ -279,6 +279,26 @@ def test_a_replica_that_stopped_long_before_is_not_taken_for_a_liar(signed):
         vouched(given, 5)
 
 
+def test_no_export_that_one_group_can_sign_changes_the_ledger(signed, tmp_path):
+    honest = [signed(group, last) for group, last in zip("abcd", (4, 6, 10, 10), strict=True)]
+    draws, numbers, taken = random.Random(1), [*range(14), 2**62], 0
+    for _ in range(400):
+        writes = sorted(history(draws.randrange(14)))
+        for at in draws.sample(range(len(writes)), min(len(writes), draws.randrange(3))):
+            change = {"key": "al", "revision": draws.choice(numbers), "stored": None}
+            field = draws.choice(list(change))
+            writes[at] = writes[at]._replace(**{field: change[field]})
+        extent = Extent(*draws.choices(numbers, k=4))
+        exports.write(tmp_path / "lie", CONFIG, "e", SIGNERS["e"], extent, iter(writes))
+        try:
+            lie = Export(tmp_path / "lie", CONFIG)
+        except BadInput:
+            continue
+        assert start_of([*honest, lie], 5) == 10
+        taken += 1
+    assert taken > 100
+
+
 def test_only_a_replicas_group_can_sign_an_export(signed):
     for group, signer in (("a", "b"), ("f", "f")):
         with pytest.raises(BadInput, match="no export of one of this federation's replicas"):

@@ -7,6 +7,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger import layout, records, shares
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import books, chores
 from blindpair.ledger.books.table import PAST_S
 from blindpair.ledger.calls import (
@@ -229,6 +230,19 @@ async def test_a_bad_record_fails_alone_and_a_ticket_opens_by_the_blocks_time(le
     for wait_s, tickets in ((15, 4), (1, 5)):
         ledger.wait(wait_s)
         assert len((await ledger.enter(book, number=4))[0].entries) == tickets
+
+
+async def test_neither_height_nor_revision_tells_how_many_a_batch_charged(ledger):
+    """Any caller sees both. Here each call gets just one block, as it does as a rule."""
+    await ledger.publish(0)
+    for count in (0, 1, 300):
+        before = ledger.head
+        await ledger.enter(*(issued() for _ in range(count)))
+        assert (ledger.head.height, ledger.head.revision) == (
+            before.height + 1,
+            before.revision + 2,
+        )
+    assert (await take_audit(ledger.office.store)).charged == 301
 
 
 async def test_a_full_ledger_takes_later_tickets_and_no_new_charge(tmp_path):
