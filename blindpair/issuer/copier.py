@@ -44,7 +44,7 @@ class CodeCopier:
     async def _copy_up_to(self, version: int) -> None:
         """Every draw waits for this, so it reads only what has changed."""
         if ABSENT < self._copied < version:
-            self._known |= await self._codes.changed_since(self._copied, self._known)
+            self._known |= await self._codes.changed_since(self._copied)
         else:
             self._known = await self._codes.list()
         await asyncio.to_thread(copy_members, self._folder, self._known)

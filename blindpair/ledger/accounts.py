@@ -119,16 +119,6 @@ class Accounts:
         for draw in draws:
             draw.is_decided = True
 
-    async def raise_floor(self, epoch: int) -> None:
-        """Retire every token key numbered below `epoch`, for good."""
-
-        async def body(transaction: Transaction) -> None:
-            (floor,) = await transaction.read(records.FLOOR)
-            if records.number(floor) < epoch:
-                transaction.write[records.FLOOR] = encode(epoch)
-
-        await self._store.transact(body)
-
 
 async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
     """Draws of one group, as if one after another, with everything fetched in one round trip."""

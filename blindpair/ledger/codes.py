@@ -1,12 +1,11 @@
 """The hashes of members' codes, each with the group that pays for it. Issuers keep a copy."""
 
 import contextlib
-import itertools
 from collections.abc import Iterable, Mapping
 
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Entry, Store, span_of
+from blindpair.ledger.store import ABSENT, Entry, Store
 
 ROOT = layout.CODES
 # These stand in place of a group. Only the first is for good.
@@ -16,8 +15,6 @@ FORMER_COVER = "/former cover"  # An amendment may give its group that role agai
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
 _SIGNED, _PURPOSE = " signed ", "revocation of a code"
-_FILTERED_AT_ONCE = 4000
-_FILTERING_S = 5.0  # A call that is tried again at other replicas only adds to their load.
 
 
 def awaiting_cover(group_key: bytes) -> str:
@@ -87,14 +84,8 @@ class Codes:
     async def list(self) -> dict[str, str]:
         return self._among(await self._store.list(_HASHES))
 
-    async def changed_since(self, version: int, known: Iterable[str]) -> dict[str, str]:
-        """A seat loads a whole range to filter it, so the `known` hashes cut it into short ones."""
-        (first, end), found = span_of(_HASHES), dict[str, Entry]()
-        cuts = sorted(known)[_FILTERED_AT_ONCE::_FILTERED_AT_ONCE]
-        now = await self._store.revision()
-        for span in itertools.pairwise([first, *(first + cut.encode() for cut in cuts), end]):
-            found |= await self._store.between(*span, now, _FILTERING_S, least_version=version + 1)
-        return self._among(found)
+    async def changed_since(self, version: int) -> dict[str, str]:
+        return self._among(await self._store.list(_HASHES, least_version=version + 1))
 
     def _among(self, entries: Mapping[str, Entry]) -> dict[str, str]:
         shown = (key for key in entries if self._with_signatures or _SIGNED not in key)

@@ -33,9 +33,6 @@ MANDATES = "codes/mandate/"  # Like the codes, they are the office's to rewrite.
 # share's return depends on all the charges and draws.
 BY_EPOCH = (STUBS, TOKENS, BARS, DRAWS, SHARES)
 
-# etcd walks all of a range to return any of it, so an epoch is listed by its digests' first byte.
-BUCKETS = [f"{byte:02x}" for byte in range(256)]
-
 
 class NoCredit(BadInput):
     """The group's balance does not cover the draw."""

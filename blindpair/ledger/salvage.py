@@ -7,7 +7,7 @@ earlier release can be read too, though only its sums can be checked. The disk i
 import contextlib
 import errno
 import shutil
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -15,8 +15,8 @@ from pathlib import Path
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger import layout, records
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.backup import Sink, copy_rows
-from blindpair.ledger.books import Books, checkpoint
+from blindpair.ledger.backup import Rows, Sink, copy_rows, read_checkpoint
+from blindpair.ledger.books import Books
 from blindpair.ledger.calls import payload
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd import replica
@@ -24,9 +24,6 @@ from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.seat.journal import Journal
 from blindpair.ledger.succession import Checkpoint
 from blindpair.net.folder import scratch_folder
-
-Rows = Callable[[], Iterable[tuple[str, int, bytes]]]
-"""Reads them afresh, in order: each key, with its version and stored value."""
 
 _OFFICES = (records.GROUPS, records.GRANTS, layout.CODES)
 
@@ -76,12 +73,6 @@ def salvage(
 def last_written_s(root: Path) -> int:
     files = (*root.glob("*/member/wal/*.wal"), *root.glob("*/*.db*"))
     return int(max((each.stat().st_mtime for each in files), default=0))
-
-
-def read_checkpoint(path: Path, name: bytes) -> Iterator[tuple[str, int, bytes]]:
-    """Without the books' own rows."""
-    rows = (row for page in checkpoint.read(path, name)[1] for row in page if row.key.isascii())
-    return ((row.key.decode(), row.version, row.stored) for row in rows)
 
 
 def _seats_sources(

@@ -9,7 +9,7 @@ import contextlib
 import copy
 import os
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from typing import NamedTuple, Protocol, Self, TypeVar
@@ -100,20 +100,20 @@ class Store:
     def __init__(self, settings: StoreSettings, line: Line | None = None) -> None:
         line = line or Quorum(settings.credentials)
         self.name = line.name  # It ends the keys that are this machine's alone.
-        self._line, self._batcher = line, _Batcher(line)
+        self.line, self._batcher = line, _Batcher(line)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         self._batcher.close()
-        await self._line.close()
+        await self.line.close()
 
     @contextlib.contextmanager
     def lane(self, timeout_s: float = CALL_TIMEOUT_S) -> Iterator[Self]:
         """The same store, for calls that must not queue behind any others, or need longer tries."""
         lane = copy.copy(self)
-        lane._batcher = _Batcher(self._line, timeout_s)
+        lane._batcher = _Batcher(self.line, timeout_s)
         try:
             yield lane
         finally:
@@ -130,7 +130,7 @@ class Store:
         """See `Glance`. The keys must differ."""
 
         async def at(some: Sequence[str]) -> Sequence[Entry | None]:
-            reply, _ = await _ask(self._line, Glance([Part(reads=[*some])]), Outcomes)
+            reply, _ = await _ask(self.line, Glance([Part(reads=[*some])]), Outcomes)
             rows = reply.parts[0].rows  # See `Outcome`.
             return [entry_of(it) if it else None for it in rows] or await self.get_together(some)
 
@@ -138,7 +138,7 @@ class Store:
         return dict(zip(keys, chain(*await asyncio.gather(*map(at, parts))), strict=True))
 
     def receipt(self, entry: tickets.Entry) -> LedgerReceipt | None:
-        return self._line.receipt(entry)
+        return self.line.receipt(entry)
 
     async def revision(self) -> int:
         """A point in history that includes every write acknowledged so far."""
@@ -157,48 +157,36 @@ class Store:
         To miss nothing, take the revision, then read, and then watch.
         """
         watch = Watch(after, tuple(keys), tuple(prefixes))
-        return (await _ask(self._line, watch, Watched, timeout_s))[0].has_changed
+        return (await _ask(self.line, watch, Watched, timeout_s))[0].has_changed
 
     async def amend(self, proof: Proof | None) -> Versions:
         """Show the ledger an amendment, or only ask which it knows."""
-        return (await _ask(self._line, Amend(proof), Versions))[0]
+        return (await _ask(self.line, Amend(proof), Versions))[0]
 
     async def list(
-        self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S
-    ) -> dict[str, Entry]:
-        """Every key under `prefix`, as of one recent revision (by default, now)."""
-        if not revision:  # Seats agree on a short listing far more often than on their revision.
-            listing = Listing(*span_of(prefix), limit=_PAGE_KEYS)
-            if (page := (await _ask(self._line, listing, Page, page_timeout_s))[0]).rest is None:
-                return {key: entry_of(row) for key, row in page.rows.items()}
-        revision = revision or await self.revision()
-        return await self.between(*span_of(prefix), revision, page_timeout_s)
-
-    async def between(
         self,
-        first: bytes,
-        end: bytes,
-        revision: int,
+        prefix: str,
+        revision: int | None = None,
         page_timeout_s: float = CALL_TIMEOUT_S,
         least_version: int = ABSENT,
     ) -> dict[str, Entry]:
-        """The keys from `first` up to `end`, without it."""
-        listing = Listing(first, end, revision, _PAGE_KEYS, least_version)
-        pages = self._pages(listing, page_timeout_s)
-        return {key: entry_of(row) async for page in pages for key, row in page.rows.items()}
+        """Every key under `prefix`, as of one recent revision (by default, now)."""
+        listing = Listing(*span_of(prefix), revision or 0, _PAGE_KEYS, least_version)
+        pages = await self._pages(listing, page_timeout_s)
+        return {key: entry_of(row) for page in pages for key, row in page.rows.items()}
 
-    async def count(self, first: bytes, end: bytes, timeout_s: float) -> int:
-        """Likewise. It may be stale, so it serves only to plan a reading."""
-        pages = self._pages(Listing(first, end, is_count=True), timeout_s)
-        return sum([page.count async for page in pages])
+    async def count(self, prefix: str, revision: int) -> int:
+        pages = await self._pages(Listing(*span_of(prefix), revision, is_count=True), PATIENCE_S)
+        return sum(page.count for page in pages)
 
-    async def _pages(self, listing: Listing, timeout_s: float) -> AsyncIterator[Page]:
-        while True:
-            page, _ = await _ask(self._line, listing, Page, timeout_s)
-            yield page
-            if page.rest is None:
-                return
-            listing = replace(listing, first=page.rest)
+    async def _pages(self, listing: Listing, timeout_s: float) -> Sequence[Page]:
+        """Seats agree on one page far more often than on their revision, so that comes second."""
+        pages = [(await _ask(self.line, listing, Page, timeout_s))[0]]
+        if pages[0].rest and not listing.revision:
+            return await self._pages(replace(listing, revision=await self.revision()), timeout_s)
+        while rest := pages[-1].rest:
+            pages.append((await _ask(self.line, replace(listing, first=rest), Page, timeout_s))[0])
+        return pages
 
     async def compare_and_set(self, key: str, version: int, value: bytes | None) -> bool:
         return await self.commit(Change({key: version}, {key: value}))

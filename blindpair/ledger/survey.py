@@ -20,19 +20,24 @@ async def survey(
 
     None for one that takes no calls.
     """
+    line = Quorum(folder)
+    try:
+        line.seats.follow(seats)
+        return await standings(line, [key for _, key in seats], patience_s)
+    finally:
+        await line.close()
 
+
+async def standings(
+    line: Quorum, keys: Sequence[bytes], patience_s: float = PATIENCE_S
+) -> list[Standing | None]:
     async def ask(seat: Dialler) -> Standing | None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(patience_s):
                 return await seat.ask(wire.AskStanding(), wire.decode_standing)
         return None
 
-    line = Quorum(folder)
-    try:
-        line.seats.follow(seats)
-        return await asyncio.gather(*(ask(line.seats.by_key[key]) for _, key in seats))
-    finally:
-        await line.close()
+    return await asyncio.gather(*(ask(line.seats.by_key[key]) for key in keys))
 
 
 def serves(standing: Standing | None) -> bool:

@@ -125,13 +125,13 @@ class AskBlocks(Message, tag="blocks"):
 
 
 class AskPiece(Message, tag="piece"):
-    """Of a checkpoint. Piece 0 is the hashes of the others."""
+    """Of a checkpoint, by a seat or for a backup. Piece 0 is the hashes of the others."""
 
     hash: Bytes32
     number: Count
 
 
-FromCaller = Order | Read | Confirmed | AskChanges | AskStanding
+FromCaller = Order | Read | Confirmed | AskChanges | AskStanding | AskPiece
 FromSeat = Gossip | Standing | AskBlocks | AskPiece | AskChanges
 
 MOST_DECISIONS = 256

@@ -2,7 +2,9 @@
 
 import contextlib
 import fcntl
+import tempfile
 from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault
@@ -11,11 +13,11 @@ from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, n
 from blindpair.ledger import backup, codes, layout, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import Audit, read_audit
-from blindpair.ledger.calls import Full
+from blindpair.ledger.calls import Full, payload
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store, Transaction
-from blindpair.net.folder import Folder, write_if_room
+from blindpair.net.folder import Folder, scratch_folder, write_if_room
 from blindpair.net.lasting import decode_notice
 from blindpair.ops import new_ledger
 from blindpair.ops.backups import Backup, Draft, writing
@@ -119,10 +121,16 @@ class Treasurer:
         }
         return {group.name: records.Group() for group in self.office.config.groups} | stored
 
+    async def sums(self) -> backup.Sums:
+        with tempfile.TemporaryDirectory() as folder:
+            return backup.add_up(await backup.fetch_rows(self.store, Path(folder, "rows")))
+
     async def back_up(self, draft: Draft) -> None:
-        await backup.copy_ledger(self.store, draft)
+        with scratch_folder(draft.scratch) as folder:
+            backup.copy_rows(rows := await backup.fetch_rows(self.store, folder / "rows"), draft)
+            chains = {key: payload(it) for key, _, it in rows() if key.startswith(layout.CHAINS)}
         with contextlib.suppress(OSError):  # A full disk here must not stop a backup to another.
-            _take(self.office, await backup.read(self.store, layout.CHAINS))
+            _take(self.office, chains)
             await self.office.gather()
         draft.update(enclosed(self.office.enclosure()))
 

@@ -92,8 +92,8 @@ class Backup:
 class Draft:
     """A backup that is being written. `writing` makes one."""
 
-    def __init__(self, file: BinaryIO) -> None:
-        self._file = file
+    def __init__(self, file: BinaryIO, scratch: Path) -> None:
+        self._file, self.scratch = file, scratch  # a name for a folder beside it
         self.taken_at_s = int(time.time())
         self.former: Path | None = None  # where the file's former content went, once it is saved
         self.clear()
@@ -134,7 +134,7 @@ def writing(named: Path) -> Iterator[Draft]:
     with os.fdopen(os.open(unfinished, flags, 0o600), "wb") as file:
         _lock(file, unfinished)
         try:
-            yield (draft := Draft(file))
+            yield (draft := Draft(file, unfinished.with_suffix(".scratch")))
             draft.finish()
             if path.exists():
                 draft.former = path.replace(_name_for_former(path, Backup(unfinished)))

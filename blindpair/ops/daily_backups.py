@@ -9,10 +9,10 @@ from pathlib import Path
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
+from blindpair.ledger.backup import read_checkpoint
 from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import payload
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.salvage import read_checkpoint
 from blindpair.net.folder import Folder, read_file, scratch_folder, write_if_room
 from blindpair.ops import new_ledger
 from blindpair.ops.backups import Backup, writing

@@ -4,7 +4,6 @@ import shutil
 from unittest import mock
 
 from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.backup import add_up
 from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder
 from blindpair.ops import accounts
@@ -12,7 +11,7 @@ from blindpair.ops.accounts import Treasurer
 from blindpair.ops.backups import Backup
 from blindpair.protocol import drawing
 from tests.ledger.test_office import apart, begin_restoring, left, restore
-from tests.support.backups import copy_of
+from tests.support.backups import add_up, copy_of
 from tests.support.charges import enter, issued, publish_keys
 from tests.support.ledger import ledger
 

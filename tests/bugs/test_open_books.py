@@ -2,10 +2,9 @@
 
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.backup import add_up
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
-from tests.support.backups import copy_of, put_back
+from tests.support.backups import add_up, copy_of, put_back
 from tests.support.charges import enter, issued, publish_keys
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger

@@ -12,6 +12,7 @@ from blindpair.issuer.members import code_hash, new_code
 from blindpair.net.calls import Rejected
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.privacy_pass import Draw, TokenKey
+from tests.support.folds import raise_floor
 from tests.support.issuers import GROUP, OPENING_CREDIT, Issuers, issuer_key
 from tests.support.ledger import LocalLedger
 from tests.support.web import PATIENCE_S, exchange, raw_post
@@ -130,7 +131,7 @@ async def test_no_code_is_stored_and_the_ledger_holds_nothing_of_one(issuers: Is
 
 async def test_an_expired_key_sells_nothing(issuers: Issuers) -> None:
     issuers.publish(0, 1)
-    await issuers.accounts.raise_floor(1)
+    await raise_floor(issuers.store, 1)
     with pytest.raises(Rejected, match="expired"):
         await send(issuers, new_draw(1, key_epoch=0))
     await send(issuers, new_draw(1, key_epoch=1))

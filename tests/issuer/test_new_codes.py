@@ -8,15 +8,17 @@ import pytest
 
 from blindpair.base.errors import Refused, Unavailable
 from blindpair.issuer import copier
-from blindpair.issuer.folder import IssuerFolder, read_members
+from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.issuer.service import Issuer
+from blindpair.ledger.books.table import Table
 from blindpair.ledger.codes import REVOKED, Codes
 from blindpair.net.calls import Rejected
 from blindpair.net.http import serve
 from blindpair.net.member import background
 from blindpair.protocol.privacy_pass import READY_PATH
 from tests.issuer.test_issuer import new_draw, send
+from tests.support.books import BareLedger
 from tests.support.issuers import GROUP
 from tests.support.waiting import PATIENCE_S, eventually
 
@@ -67,16 +69,16 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
 ):
     monkeypatch.setattr(copier, "_LOOK_EVERY_S", 3600)
     monkeypatch.setattr(copier, "_CATCH_UP_S", PATIENCE_S)
-    between, sizes = issuers.store.between, []
+    listed, sizes = issuers.store.list, []
 
     async def counted(*arguments, **options):
-        sizes.append(len(found := await between(*arguments, **options)))
+        sizes.append(len(found := await listed(*arguments, **options)))
         return found
 
     stolen, *others = (new_code() for _ in range(50))
     await Codes(issuers.store).put({code_hash(each): GROUP for each in (stolen, *others)})
     async with copying_issuer(issuers) as codes:
-        monkeypatch.setattr(issuers.store, "between", counted)
+        monkeypatch.setattr(issuers.store, "list", counted)
         await codes.put({code_hash(stolen): REVOKED})
         with pytest.raises(Rejected, match="not known"):
             await send(issuers, new_draw(1), -1, stolen)
@@ -84,21 +86,21 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
     assert sizes == [1]
 
 
-async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(issuers, monkeypatch):
+async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(tmp_path, monkeypatch):
     """It filters only what it has loaded. Such a call timed out, and was repeated for ever."""
-    monkeypatch.setattr("blindpair.ledger.codes._FILTERED_AT_ONCE", 10)
-    between, loaded = issuers.store.between, []
+    monkeypatch.setattr("blindpair.ledger.calls.MAX_PAGE_KEYS", 10)
+    ledger = BareLedger(tmp_path)
+    office, issuer, loaded = Codes(ledger.office.store), Codes(ledger.issuer.store), []
+    page = Table.page
 
-    async def counted(first, end, revision, *arguments, **options):
-        loaded.append(len(await between(first, end, revision)))
-        return await between(first, end, revision, *arguments, **options)
+    def counted(*arguments):
+        loaded.append(len(found := page(*arguments)))
+        return found
 
     hashes = [code_hash(new_code()) for _ in range(50)]
-    await Codes(issuers.store).put(dict.fromkeys(hashes, GROUP))
-    async with copying_issuer(issuers) as codes:
-        monkeypatch.setattr(issuers.store, "between", counted)
-        await codes.put(revoked := dict.fromkeys(["!first", *hashes, "~last"], REVOKED))
-        await eventually(
-            lambda: read_members(issuers.folder).items() >= revoked.items(), PATIENCE_S
-        )
-    assert max(loaded) <= 12
+    await office.put(dict.fromkeys(hashes, GROUP))
+    version = await issuer.version()
+    await office.put(revoked := dict.fromkeys(["!first", *hashes[::2], "~last"], REVOKED))
+    monkeypatch.setattr(Table, "page", counted)
+    assert await issuer.changed_since(version) == revoked
+    assert max(loaded) <= 10

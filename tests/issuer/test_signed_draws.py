@@ -14,7 +14,6 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger import records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.backup import add_up
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.records import Group, Mandate, NoConsent, Totals, Transfer
 from blindpair.ledger.restoring import Restore
@@ -22,6 +21,7 @@ from blindpair.ledger.store import Store
 from blindpair.ops.accounts import Treasurer
 from blindpair.protocol import config, drawing, privacy_pass
 from tests.ledger.test_gate import is_allowed, step
+from tests.support.backups import add_up
 from tests.support.issuers import GROUP, issuers
 from tests.support.ledger import ledger
 

@@ -28,7 +28,7 @@ from blindpair.net.member import background
 from blindpair.protocol.tickets import Members
 from blindpair_lab.bench.books import MEMBERS, Book
 from tests.support.charges import enter
-from tests.support.folds import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch, raise_floor
 from tests.support.ledger import PATIENCE_S, LocalLedger
 
 OTHERS: Members = (b"a" * 32, b"x" * 32, b"y" * 32, b"z" * 32)
@@ -190,7 +190,7 @@ async def test_a_charge_that_was_on_its_way_as_its_key_was_folded_is_not_saved(
         if records.token_key(BOOK.id) in change.write:
             monkeypatch.undo()
             await enter(store, BOOK)
-            await Accounts(store).raise_floor(1)
+            await raise_floor(store, 1)
             await fold_retired_epoch(store)
             await audit_when(store, lambda each: each.folded.folded_below == 1)
         return await commit(change)
@@ -256,8 +256,8 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store, c
     await Accounts(store).draw("opening", 1, b"current", 1)
     await enter(store, *spent, current := Book.made_up(1))
     await write_batch(store, {short.id: short.use(0, 9, OTHERS)}, 0)
-    await Accounts(store).raise_floor(1)
-    await Accounts(store).raise_floor(0)
+    await raise_floor(store, 1)
+    await raise_floor(store, 0)
     rival = asyncio.gather(fold_retired_epoch(store), fold_retired_epoch(store))
     audit = await audit_when(store, lambda each: each.folded.folded_below == 1)
     await rival
@@ -347,7 +347,7 @@ async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(unshared: S
         await Accounts(store).draw("opening", 1, b"spent", book.id.epoch)
     await write_batch(store, {book.id: book.use() for book in books}, 0)
     await Accounts(store).draw("opening", 7, b"never spent", 500)
-    await Accounts(store).raise_floor(floor)
+    await raise_floor(store, floor)
     await enter(store)  # The books fold with each block, and a gateway makes one for each batch.
     audit = await audit_when(store, lambda each: each.folded.folded_below == floor)
     assert (list(audit.tokens), audit.draws) == ([current.id], [records.Transfer("opening", 1)])

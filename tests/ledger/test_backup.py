@@ -1,32 +1,45 @@
-"""Backups count every token once, in short ranges, and a restore loses and repeats nothing."""
+"""Backups count every token once, and a restore loses and repeats nothing."""
 
+import asyncio
 import os
 import re
 from collections.abc import AsyncIterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, Unavailable
+from blindpair.base.errors import BadInput
 from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.dialling import Dialler
 from blindpair.ledger.records import Totals
 from blindpair.ledger.restoring import Restore
-from blindpair.ledger.store import Change, Entry, Store
+from blindpair.ledger.store import Change, Store
+from blindpair.ledger.wire import AskPiece
+from blindpair.net.member import background
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from tests.support.backup_at_size import fill
-from tests.support.backups import copy_of, first_rows, put_back, rows_of
+from tests.support.backups import (
+    copy_of,
+    fetched_copy_of,
+    first_rows,
+    put_back,
+    read,
+    rows_of,
+)
 from tests.support.charges import enter
-from tests.support.folds import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch, raise_floor
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
+from tests.support.waiting import patiently
 
 CROWD = 12_000
 EMPTY = {records.TOTALS: encode(Totals())}
@@ -42,30 +55,47 @@ async def store(tmp_path: Path) -> AsyncIterator[Store]:
 
 
 async def test_every_token_counts_once_through_an_outage_and_a_fold(
-    store: Store, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Epoch 77 is far from the floor, where nobody would look for it."""
-    for epoch, count in ((0, CROWD), (1, 300), (77, 5)):
-        await fill(store, count, epoch)
-    between, sizes = store.between, list[int]()
+    """All seats are killed, and the records folded, while their checkpoint is being copied."""
+    ask, events, count = Dialler.ask, [], CROWD + 305
 
-    async def eventful(first: bytes, *rest: Any) -> dict[str, Entry]:
-        if first.endswith(b"token/0/80") and not await store.get(records.FLOOR):
-            await Accounts(store).raise_floor(1)
-            with monkeypatch.context() as patch:  # The fold's own listings are not the backup's.
-                patch.setattr(store, "between", between)
-                await fold_retired_epoch(store)
-            raise Unavailable("the ledger has no majority")
-        entries = await between(first, *rest)
-        sizes.append(len(entries))
-        return entries
+    async def upset() -> None:
+        ledger.kill(*ledger.everyone)
+        ledger.start(*ledger.everyone[2:])
+        await patiently(lambda: raise_floor(store, 1))
+        await patiently(lambda: fold_retired_epoch(store))
 
-    monkeypatch.setattr(store, "between", eventful)
-    sums, count = await backup.add_up(store), CROWD + 305
-    assert max(sizes) < CROWD / 20
-    assert (await take_audit(store)).folded.charged == CROWD
+    async def eventful(seat: Dialler, request: Any, decode: Any) -> Any:
+        if isinstance(request, AskPiece) and request.number == 3:
+            events.append(events[0] if events else asyncio.create_task(upset()))
+            await asyncio.shield(events[0])
+        return await ask(seat, request, decode)
+
+    with LocalLedger(tmp_path) as ledger:
+        ledger.start(*ledger.everyone)
+        await ledger.serving(*ledger.everyone)
+        async with Store(ledger.settings) as store, Store(ledger.settings_of("office")) as office:
+            for epoch, size in ((0, CROWD), (1, 300), (77, 5)):
+                await fill(store, size, epoch)
+            monkeypatch.setattr(Dialler, "ask", eventful)
+            sums = backup.add_up(await backup.fetch_rows(office, tmp_path / "rows"))
+            assert (await take_audit(store)).folded.charged == CROWD
     assert (sums.charged, sums.paid) == (count, count * LENGTH)
     assert sums.payouts == dict.fromkeys(MEMBERS, count * LENGTH)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [lambda at: f"0/{at:064x}", lambda at: f"{at + 9}/{0:064}"],
+    ids=["one bucket", "an epoch each"],
+)
+def test_the_sums_count_spoilt_records_and_made_up_machines_whatever_their_keys_share(name) -> None:
+    paid = {at.to_bytes(32): 1 + at for at in range(1500)}
+    values = {records.TOKENS + name(at): b"spoilt" for at in range(1500)}
+    values |= {records.payout_key(key): encode(each) for key, each in paid.items()}
+    sums = backup.add_up(lambda: [(key, 1, bytes(8) + it) for key, it in sorted(values.items())])
+    assert (sums.charged, sums.payouts) == (1500, paid)
 
 
 async def test_the_tally_counts_what_the_audit_does(store: Store) -> None:
@@ -74,7 +104,7 @@ async def test_the_tally_counts_what_the_audit_does(store: Store) -> None:
         await fill(store, count, epoch)
     await Accounts(store).grant("alder", 100, b"")
     await Accounts(store).draw("alder", 10, b"", 1)
-    await Accounts(store).raise_floor(1)
+    await raise_floor(store, 1)
     await fold_retired_epoch(store)
     assert await backup.tally(store) == backup.Tally(CROWD + 112, CROWD + 22, CROWD + 12)
 
@@ -98,7 +128,7 @@ async def restored(store: Store, *copies: dict[str, bytes]) -> None:
 
 async def emptied(store: Store) -> None:
     """As if this were a new ledger."""
-    keys = [*await backup.read(store, records.ROOT, *backup.RESTORED), layout.RESTORED_FROM]
+    keys = [*await read(store, records.ROOT, *backup.RESTORED), layout.RESTORED_FROM]
     await store.commit(Change({}, dict.fromkeys(keys)))
 
 
@@ -113,8 +143,8 @@ def test_every_kind_of_key_is_backed_up_or_listed_as_needless() -> None:
 async def test_every_kind_that_is_backed_up_comes_back(store: Store) -> None:
     values = {f"{prefix}0/a": b"junk" for prefix in backup.RESTORED if prefix.endswith("/")}
     await store.commit(Change({}, values))
-    await restored(store, await copy_of(store))
-    assert (await backup.read(store, *backup.RESTORED)).items() >= values.items()
+    await restored(store, await fetched_copy_of(store))
+    assert (await read(store, *backup.RESTORED)).items() >= values.items()
 
 
 async def test_the_audit_allows_for_the_draws_that_a_restore_lacks_and_no_more(
@@ -125,7 +155,7 @@ async def test_the_audit_allows_for_the_draws_that_a_restore_lacks_and_no_more(
     await accounts.grant("alder", 12, b"")
     await accounts.draw("alder", 2, b"", 0)
     await enter(store, *(retired := [Book.made_up(0), Book.made_up(0)]))
-    await accounts.raise_floor(1)
+    await raise_floor(store, 1)
     await fold_retired_epoch(store)
     await accounts.draw("alder", 7, b"before", 1)
     await enter(store, *books[:4])
@@ -163,21 +193,17 @@ async def test_a_draw_that_is_repeated_after_a_restore_is_debited_once(store: St
     assert await Accounts(store).balance("alder") == 68
 
 
-async def test_a_backup_adds_up_though_draws_go_on_meanwhile(
-    store: Store, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    await Accounts(store).grant("alder", 1000, b"")
+async def test_a_backup_adds_up_though_draws_go_on_meanwhile(store: Store) -> None:
+    await Accounts(store).grant("alder", 10**6, b"")
     await fill(store, 1)
-    between = store.between
 
-    async def busy(first: bytes, *rest: Any) -> dict[str, Entry]:
-        if first.decode() in (records.PAYOUTS, records.TOKENS, records.GROUPS, records.DRAWS):
-            await Accounts(store).draw("alder", 1, os.urandom(8), 0)
-            await enter(store, Book.made_up())
-        return await between(first, *rest)
+    async def busy() -> None:
+        while True:
+            await patiently(partial(Accounts(store).draw, "alder", 1, os.urandom(8), 0))
+            await patiently(partial(enter, store, Book.made_up()))
 
-    monkeypatch.setattr(store, "between", busy)
-    audit = read_audit(0, await copy_of(store))
+    async with background(busy()):
+        audit = read_audit(0, await fetched_copy_of(store))
     assert audit.violations() == []
     assert 0 < audit.charged <= audit.drawn
 
@@ -195,7 +221,7 @@ async def test_a_restore_keeps_all_that_the_copies_hold_between_them(
     await Codes(store).put({"stolen": "", "new": "alder"})
     await store.put(page, b"later notices")
     if has_folded:
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         await fold_retired_epoch(store)
     newer, before = await copy_of(store), await take_audit(store)
     for copies in ((older, newer), (newer, older)):
@@ -235,14 +261,14 @@ async def test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_total
 ) -> None:
     """As a backup of 0.5.0 had them. Either ledger may have gone further."""
     await fill(store, 3)
-    summary = await backup.read(store, records.GROUPS, records.GRANTS)
+    summary = await read(store, records.GROUPS, records.GRANTS)
     summary |= {records.payout_key(each): encode(3 * LENGTH) for each in MEMBERS}
     await fill(store, 4)
     lost = await copy_of(store)
     await restored(store, summary | {records.TOTALS: encode(Totals(0, 3, 3, 3 * LENGTH))})
     await fill(store, since)
     if has_folded:
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         await fold_retired_epoch(store)
     await restored(store, await copy_of(store), lost)
     audit, total = await take_audit(store), 7 + since
@@ -261,7 +287,7 @@ async def test_two_ledgers_from_one_backup_are_not_taken_for_one(store: Store) -
     """The first has folded its charges, so nothing tells whether they are the second's too."""
     await restored(store, EMPTY)
     await fill(store, 9)
-    await Accounts(store).raise_floor(1)
+    await raise_floor(store, 1)
     await fold_retired_epoch(store)
     first = await copy_of(store)
     await restored(store, EMPTY)
@@ -277,4 +303,4 @@ async def test_a_registrys_large_values_do_not_make_a_backup_useless(tmp_path: P
         ledger.start(*ledger.everyone)
         await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
-            assert await backup.read(store, layout.UPHELD) == junk
+            assert await read(store, layout.UPHELD) == junk

@@ -19,7 +19,7 @@ from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import Record, Stub
 from tests.support.backup_at_size import fill
 from tests.support.charges import enter, issued, publish_keys
-from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
 from tests.support.ledger import PATIENCE_S, LocalLedger, patched
 
 QUOTA_BYTES = 4 << 20
@@ -137,7 +137,7 @@ async def test_stubs_change_no_total_and_go_with_their_key(ledger):
             found = await enter(store, *old, number=number)
             assert [each.number for each in found] == [number + 1] * 3
 
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         await fold_retired_epoch(store)
         await assert_the_same_totals()
         assert list(await store.list(records.STUBS)) == [stubs.sheet_key(old[2].id)]

@@ -33,7 +33,7 @@ from blindpair_lab.bench.books import Book
 from tests.support import changed_calls
 from tests.support.backups import copy_of
 from tests.support.charges import enter, issued, publish_keys, seat
-from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
 from tests.support.ledger import LocalLedger, held_bytes
 from tests.support.ledger_fuzz import CLIENTS, fuzz
 
@@ -253,7 +253,7 @@ async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
         assert (spoilt, type(other)) == (Void.SPENT, Record)
         assert "a record cannot be read" in (await take_audit(office)).violations()
         assert read_audit(0, await copy_of(office)).charged == 3
-        await Accounts(office).raise_floor(1)
+        await raise_floor(office, 1)
         await fold_retired_epoch(office)
         assert (await take_audit(office)).folded.charged == 2
 
@@ -344,7 +344,7 @@ async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger
             a, b, c, d = (os.urandom(32) for _ in range(4))
             uses[book.id] = book.use(members=(a, b, c, d))
         await write_batch(rogue, uses, int(time.time()))
-        await Accounts(keeper).raise_floor(1)
+        await raise_floor(keeper, 1)
         await fold_retired_epoch(keeper)
         left = len((await keeper.list(records.PAYOUTS)).keys() - {records.payout_key(listed)})
     assert not left, f"{left} made-up machines are on the books"

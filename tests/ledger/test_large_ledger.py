@@ -8,18 +8,18 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.ledger import backup, layout, records
-from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.books import books
+from blindpair.ledger import backup, records
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.records import TokenId
+from blindpair.ledger.seat.checkpoints import PIECE_BYTES
 from blindpair.ledger.store import Store
 from blindpair.net.links import split_address
 from blindpair.protocol.tickets import OPENS_AFTER_S, Members
 from blindpair_lab.bench.books import Book
-from tests.support.backups import copy_of
+from tests.support.backups import fetched_copy_of
 from tests.support.charges import enter
-from tests.support.ledger import LocalLedger
+from tests.support.folds import raise_floor
+from tests.support.ledger import SEATS, LocalLedger
 
 
 @pytest.fixture
@@ -42,7 +42,7 @@ async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> N
         for number, now_s in enumerate(OPENS_AFTER_S):
             uses = {at: it.use(number, 300 - number, committee()) for at, it in books.items()}
             await write_batch(store, uses, now_s)
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         for _ in range(40):
             await store.put("a block", b"")  # as each gateway's batch is, in a federation
             await asyncio.sleep(1)
@@ -88,11 +88,9 @@ async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -
             await enter(store, *(Book.made_up() for _ in range(500)))
     async with office_behind(ledger, 10) as office:
         await office.revision()
-        await copy_of(office)
+        await fetched_copy_of(office)
 
 
-@pytest.mark.parametrize("prefix", [layout.NOTICES, layout.UPHELD, records.TOKENS])
-def test_full_pages_reach_an_office_on_a_home_line_in_time(prefix: str) -> None:
-    """A flood of complaints fills every registry's. The line of 10 Mbit/s has time to spare."""
-    (kind,) = (kind for kind in layout.KINDS if kind.prefix == prefix)
-    assert (books._PAGE_BYTES + kind.most_bytes) * 8 / 10e6 < backup.PAGE_TIMEOUT_S / 2
+def test_a_piece_from_every_seat_reaches_an_office_on_a_home_line_in_time() -> None:
+    """The line of 10 Mbit/s has time to spare."""
+    assert SEATS * PIECE_BYTES * 8 / 10e6 < backup._OUTAGE_PATIENCE_S / 2

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.ledger import backup, records
+from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.charging import Void
@@ -22,9 +22,9 @@ from blindpair.ledger.store import Change, Store
 from blindpair.ops.backups import Backup
 from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, MEMBERS
-from tests.support.backups import first_rows
+from tests.support.backups import add_up, first_rows
 from tests.support.charges import enter, issued, publish_keys
-from tests.support.folds import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch, raise_floor
 from tests.support.ledger import LocalLedger
 
 STORED = json.loads(Path(__file__).with_name("stored_by_0.4.0.json").read_bytes())
@@ -63,8 +63,8 @@ async def assert_whole(store: Store, returned: int = 0, cancelled: int = 0) -> N
 
 async def test_old_records_are_paid_before_and_after_they_are_folded(store: Store) -> None:
     await assert_whole(store)
-    assert (await backup.add_up(store)).payouts == PAYOUTS
-    await Accounts(store).raise_floor(2)
+    assert (await add_up(store)).payouts == PAYOUTS
+    await raise_floor(store, 2)
     await fold_retired_epoch(store)
     await assert_whole(store, FOUND["drawn"] - FOUND["charged"] + CUT_SHORT, CUT_SHORT)
     assert [await store.list(prefix) for prefix in records.BY_EPOCH] == [{}] * 5

@@ -13,7 +13,7 @@ from blindpair.protocol.tickets import Record
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support.backups import copy_of
 from tests.support.charges import seat, signed_roster
-from tests.support.folds import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch, raise_floor
 from tests.support.ledger import LocalLedger
 
 GONE, PRESENT, EARLY, MADE_UP = (
@@ -37,7 +37,7 @@ async def test_a_fold_pays_whoever_was_ever_seated_or_worked_before_the_lists(tm
                 use = (book := Book.made_up()).use(members=members)
                 record = Record(use.token, use.holder, since_s - (members == EARLY), (use.entry,))
                 await store.put(records.token_key(book.id), encode(record))
-            await Accounts(store).raise_floor(1)
+            await raise_floor(store, 1)
             await fold_retired_epoch(store)
             audit, copy = await take_audit(store), await copy_of(store)
     assert not audit.tokens

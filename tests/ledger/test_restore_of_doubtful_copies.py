@@ -12,12 +12,11 @@ from blindpair.issuer.folder import amend_members, read_members
 from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.backup import read
 from blindpair.ledger.codes import REVOKED, Codes
 from blindpair_lab.bench.books import Book
 from tests.ledger.test_backup import restored
 from tests.ledger.test_office import KEEPERS, REPLICAS, apart, begin_restoring, left, restore
-from tests.support.backups import copy_of
+from tests.support.backups import copy_of, read
 from tests.support.charges import enter
 from tests.support.folds import fold_settled_records
 from tests.support.known_bugs import known_bug

@@ -10,7 +10,7 @@ from blindpair.ledger.store import Store
 from blindpair.protocol import rotation
 from blindpair.protocol.tickets import Record
 from tests.support.charges import enter, issued, publication, publish_keys, token_key
-from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
 from tests.support.ledger import LocalLedger
 
 
@@ -37,7 +37,7 @@ async def test_a_charged_token_keeps_its_tickets_until_it_is_folded(tmp_path):
             await enter(gateway, stubbed)
             await fold_settled_records(keeper, time.time() + SETTLED_AFTER_S)
             await enter(gateway, whole)
-            await Accounts(keeper).raise_floor(1)
+            await raise_floor(keeper, 1)
             assert await enter(gateway, unspent) == [Void.EXPIRED]
             *paid, refused = await enter(gateway, *books, number=1)
             assert [(type(each), each.stub.number) for each in paid] == [(Record, 2)] * 2

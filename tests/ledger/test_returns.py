@@ -23,9 +23,9 @@ from blindpair.ledger.store import Change, Store, Transaction
 from blindpair.ops.commands import office
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support import folds
-from tests.support.backups import copy_of, put_back, rows_of
+from tests.support.backups import add_up, copy_of, put_back, rows_of
 from tests.support.charges import enter
-from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 
@@ -105,7 +105,7 @@ async def test_what_an_issuer_minted_is_noted_and_takes_nothing_from_the_next_ke
     audit = await retire(store, 2)
     assert (returns_in(audit), audit.minted, audit.unspent) == ((15, 5), 4, 0)
     assert audit.violations() == ["more tokens are charged than were drawn"]
-    assert (await backup.add_up(store)).minted == 4
+    assert (await add_up(store)).minted == 4
 
 
 async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_do():
@@ -113,7 +113,7 @@ async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_d
     await enter(store, *(books := [Book.made_up(0), Book.made_up(1)]))
     for number in (1, 2):
         await fold_settled_records(store, 2**32)
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         await enter(store, *books, number=number)
     audit = await retire(store, 1)
     assert (returns_in(audit), audit.unspent) == ((15, 5), 32)
@@ -123,7 +123,7 @@ async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_d
 async def test_a_fold_that_is_killed_at_any_write_or_has_a_rival_returns_the_same(monkeypatch):
     monkeypatch.setattr(folds, "_AT_ONCE", 2)
     start = await used(PaperStore(), 0, (7, 5, 3), 4)
-    await Accounts(start).raise_floor(1)
+    await raise_floor(start, 1)
     expected = returns_in(await retire(PaperStore(start.values()), 1))
     assert sum(expected) == 11
     for writes in itertools.count():
@@ -140,7 +140,7 @@ async def test_a_fold_that_is_killed_at_any_write_or_has_a_rival_returns_the_sam
 @pytest.mark.parametrize("size", [1, 2, 5, 100])
 async def test_the_slices_may_be_of_any_size_and_of_several_kinds(size):
     store = await used(PaperStore(), 0, (30, 10, 20), 30)
-    await Accounts(store).raise_floor(1)
+    await raise_floor(store, 1)
     while keys := [key for it in records.BY_EPOCH for key in await store.list(it)][:size]:
         assert await store.transact(lambda it, keys=keys: folding.fold_slice(0, keys, it))
     assert returns_in(await retire(store, 1)) == (15, 5, 10)
@@ -150,7 +150,7 @@ async def test_a_restore_returns_all_once_whichever_copies_have_folded_what():
     store = await used(await used(PaperStore(), 0, (30, 10), 8), 1, (8, 8), 4)
     await fold_settled_records(store, 2**32)
     copies = [await copy_of(await used(store, 0, (), 12))]
-    await Accounts(store).raise_floor(1)
+    await raise_floor(store, 1)
     while await cut_short(store, 1, fold_retired_epoch(store)):
         copies.append(await copy_of(store))
     copies.append(await copy_of(store))
@@ -177,7 +177,7 @@ async def test_a_late_salvage_is_merged_though_one_ledger_has_folded_a_retired_k
 ):
     """Each has draws and charges of its own under the next key."""
     lost = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 2)
-    await Accounts(lost).raise_floor(1)
+    await raise_floor(lost, 1)
     later = await restored(common := await copy_of(lost))
     await used(lost, 1, (0, 24 if is_lost_further else 4), 3)
     await used(later, 1, (4 if is_lost_further else 24,), 6)
@@ -205,7 +205,7 @@ async def test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_f
     await used(await used(later, 0, (6,), 5), 1, (0, 9), 1)
     if is_crowded:
         await fold_settled_records(later, 2**32)
-    await Accounts(later).raise_floor(1)
+    await raise_floor(later, 1)
     is_cut = True
     while is_cut:
         is_cut = await cut_short(later, 1, fold_retired_epoch(later))
@@ -256,7 +256,7 @@ async def test_what_an_earlier_release_folded_comes_back_wherever_it_stopped(is_
     store = await used(await used(PaperStore(), 1, (4, 16), 2), 2, (10, 0), 3)
     await fold_settled_records(store, 2**32)
     await used(await used(store, 0, (56, 4), 15), 1, (), 3)
-    await Accounts(store).raise_floor(2)
+    await raise_floor(store, 2)
     values = store.values()
     order = [f"{prefix}{epoch}/" for epoch in (0, 1) for prefix in records.BY_EPOCH]
     keys = [key for prefix in order for key in values if key.startswith(prefix)]
@@ -335,7 +335,7 @@ async def test_what_members_leave_goes_back_to_their_groups_and_not_to_cover(cha
     start = await used(PaperStore(), 0, (30, 10), charges)
     await Accounts(start).grant(COVER_ACCOUNT, GRANT, b"")
     await Accounts(start).draw(COVER_ACCOUNT, 900, b"", 0)
-    await Accounts(start).raise_floor(1)
+    await raise_floor(start, 1)
     store, copies = PaperStore(start.values()), [await copy_of(start)]
     while await cut_short(store, 1, fold_retired_epoch(store)):
         copies.append(await copy_of(store))

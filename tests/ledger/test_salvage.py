@@ -18,7 +18,7 @@ from blindpair.ledger.store import Store
 from blindpair_lab.bench.books import Book
 from tests.support.backups import copy_of
 from tests.support.charges import enter
-from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
 from tests.support.ledger import LocalLedger
 from tests.support.ledger_faults import make_unreadable
 
@@ -111,7 +111,7 @@ async def test_a_sound_disk_is_read_though_more_tokens_were_spent_than_drawn(doo
     async with Store(doomed.settings) as store:
         await Accounts(store).grant("alder", 1, b"")
         await enter(store, Book.made_up(), Book.made_up())
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         await fold_retired_epoch(store)
         expected = read_audit(0, await copy_of(store))
     assert expected.minted == 1

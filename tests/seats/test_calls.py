@@ -18,6 +18,7 @@ from blindpair.ledger.calls import Batch, Denied, Part, Reason
 from blindpair.ledger.credentials import Authority, Credentials, Holder, holder_in
 from blindpair.ledger.dialling import NUMBER_BYTES
 from blindpair.ledger.layout import HANDOVERS, REPORTS
+from blindpair.ledger.records import GRANTS
 from blindpair.ledger.seat import node
 from blindpair.ledger.seat.status import read_status
 from blindpair.ledger.store import Store
@@ -27,6 +28,7 @@ from blindpair.net.member import background
 from blindpair.protocol.receipts import is_paid, sign_reply
 from blindpair_lab.bench.books import MEMBERS
 from blindpair_lab.cheating.seats import EMBEZZLES
+from tests.support.backups import fetched_copy_of
 from tests.support.charges import enter, issued, signed_roster
 from tests.support.ledger import EVERYONE, PATIENCE_S, LocalLedger
 from tests.support.seat_trials import LIARS, WITH_LIARS
@@ -55,6 +57,27 @@ def lying(seats, lie):
 
 def has_lied(seats, how):
     return all(f'"{how}"' in seats.said(index) for index in LIARS)
+
+
+@pytest.mark.parametrize("lie", ["forges", "forgets", "dawdles"])
+async def test_a_backup_has_every_confirmed_write_though_two_seats_lie(seats, lie):
+    async with Store(seats.settings_of("office")) as office:
+        with lying(seats, lie):
+            name, stored = await patiently(lambda: Accounts(office).grant(lie, 5, b""))
+            assert (await patiently(lambda: fetched_copy_of(office)))[GRANTS + name] == stored
+
+
+@pytest.mark.parametrize("role", ["gateway", "issuer", "registry", "office"])
+async def test_only_those_who_may_read_everything_get_a_checkpoint(seats, role):
+    async with seats.line() as keeper, seats.line(seats.settings_of(role)) as line:
+        seat = line.seats.by_key[seats.config.replicas[1].key]
+        while True:
+            (before,) = await seats.standings(keeper, 1)
+            asked = wire.AskPiece(before.checkpoints[0].checkpoint.hash, 1)
+            piece = await seat.ask(asked, wire.decode_piece)
+            if (await seats.standings(keeper, 1))[0].checkpoints == before.checkpoints[:1]:
+                break
+    assert bool(piece) == (role == "office")
 
 
 async def test_a_gateway_has_a_receipt_for_a_ticket_that_it_wrote_or_read(seats):

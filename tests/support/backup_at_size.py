@@ -23,7 +23,7 @@ from blindpair.ledger.store import Change, Store, StoreSettings
 from blindpair.net.member import background
 from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, loaded
-from tests.support.backups import copy_of, first_rows
+from tests.support.backups import fetched_copy_of, first_rows
 from tests.support.ledger import LocalLedger, held_bytes
 
 _SLICE = 500
@@ -67,7 +67,7 @@ async def _copy_under_load(ledger: LocalLedger, count: int) -> dict[str, bytes]:
             history = await begun
             await asyncio.sleep(5)
             before, began_s = len(history.closed), time.monotonic()
-            values = await copy_of(store)
+            values = await fetched_copy_of(store)
             charged = read_audit(0, values).charged
             _say(f"copied {charged} tokens in {time.monotonic() - began_s:.0f} s")
             _say(f"{len(history.closed) - before} more were spent meanwhile")

@@ -1,14 +1,41 @@
 """Copies of a ledger that are small enough to hold in memory."""
 
-from blindpair.ledger import records
-from blindpair.ledger.backup import copy_ledger
+import tempfile
+from pathlib import Path
+
+from blindpair.ledger import backup, records
+from blindpair.ledger.calls import ATTEMPT_ID_BYTES
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 
 
+async def listed_rows(store: Store) -> backup.Rows:
+    """What `backup.fetch_rows` gives, without its wait for a checkpoint, and also on paper."""
+    entries = await store.list("", page_timeout_s=20)
+    rows = [(key, it.version, bytes(ATTEMPT_ID_BYTES) + it.value) for key, it in entries.items()]
+    return lambda: rows
+
+
 async def copy_of(store: Store) -> dict[str, bytes]:
-    await copy_ledger(store, values := dict[str, bytes]())
+    backup.copy_rows(await listed_rows(store), values := dict[str, bytes]())
     return values
+
+
+async def fetched_copy_of(store: Store) -> dict[str, bytes]:
+    """As the office takes it."""
+    with tempfile.TemporaryDirectory() as folder:
+        rows = await backup.fetch_rows(store, Path(folder, "rows"))
+        backup.copy_rows(rows, values := dict[str, bytes]())
+    return values
+
+
+async def add_up(store: Store) -> backup.Sums:
+    return backup.add_up(await listed_rows(store))
+
+
+async def read(store: Store, *prefixes: str) -> dict[str, bytes]:
+    parts = [await store.list(prefix, page_timeout_s=20) for prefix in prefixes]
+    return {key: entry.value for part in parts for key, entry in part.items()}
 
 
 def rows_of(restore: Restore, known_floor: int = 0) -> dict[str, bytes]:

@@ -33,13 +33,13 @@ from playwright.sync_api import Error, sync_playwright
 from blindpair.base.errors import BlindpairError
 from blindpair.client.purse import Purse
 from blindpair.ledger import records
-from blindpair.ledger.backup import read
 from blindpair.model import catalogue, reference
 from blindpair.ops.office import Office
 from blindpair.protocol.privacy_pass import BATCH_PREFIX
 from tests.ledger.test_federation import audit
 from tests.support.agents import processes_of
 from tests.support.apart import GROUPS, Apart
+from tests.support.backups import read
 from tests.support.browser import CHROMIUM, CHROMIUM_OPTIONS
 from tests.support.network import COMMAND
 from tests.support.restore_drill import Drill

@@ -7,10 +7,21 @@ write anything. The books' way of finding the keys is tested in tests/ledger/boo
 import contextlib
 from functools import partial
 
+from blindpair.base.codec import encode
 from blindpair.ledger import folding, layout, records, returning
 from blindpair.ledger.store import Contested, Transaction, slices
 
 _AT_ONCE = 8  # records, each of which may pay 64 machines
+
+
+async def raise_floor(store, epoch: int) -> None:
+    """Retires every token key below `epoch`, as the books do for a roster."""
+
+    async def body(transaction: Transaction) -> None:
+        if records.number(*await transaction.read(records.FLOOR)) < epoch:
+            transaction.write[records.FLOOR] = encode(epoch)
+
+    await store.transact(body)
 
 
 async def fold_retired_epoch(store) -> None:

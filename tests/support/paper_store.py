@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.store import ABSENT, Entry, Store, span_of
+from blindpair.ledger.store import ABSENT, Entry, Store
 
 
 class PaperStore(Store):
@@ -33,14 +33,10 @@ class PaperStore(Store):
         return dict(zip(keys, await self.get_together(keys), strict=True))
 
     async def list(self, prefix, *_, **__):
-        return await self.between(*span_of(prefix))
+        return {key: self.entries[key] for key in sorted(self.entries) if key.startswith(prefix)}
 
-    async def between(self, first, end, *_):
-        return {key: self.entries[key] for key in self._keys(first, end)}
-
-    async def count(self, first, end, _timeout_s):
-        await asyncio.sleep(0)
-        return len(self._keys(first, end))
+    async def count(self, prefix, _revision):
+        return len(await self.list(prefix))
 
     async def commit(self, change):
         await asyncio.sleep(0)
@@ -56,6 +52,3 @@ class PaperStore(Store):
             if value is not None:
                 self.entries[key] = Entry(value, self._revision)
         return True
-
-    def _keys(self, first, end):
-        return sorted(key for key in self.entries if first <= key.encode() < end)

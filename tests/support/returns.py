@@ -2,12 +2,11 @@
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records
-from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Change
 from blindpair_lab.bench.books import Book
-from tests.support.folds import fold_retired_epoch
+from tests.support.folds import fold_retired_epoch, raise_floor
 
 RECORD = encode(Book.made_up().record())
 
@@ -19,7 +18,7 @@ async def charge(store, epoch, *digests):
 
 async def retire(store, below):
     """Returns the audit, once those keys are folded."""
-    await Accounts(store).raise_floor(below)
+    await raise_floor(store, below)
     while (audit := await take_audit(store)).folded.folded_below < below:
         await fold_retired_epoch(store)
     assert audit.contradictions() == []

@@ -30,7 +30,7 @@ class CallRefused(Event):
 
 class Bookkeeper:
     def __init__(self, holdings: Holdings, checkpoints: Checkpoints) -> None:
-        self._holdings, self._checkpoints = holdings, checkpoints
+        self._holdings, self.checkpoints = holdings, checkpoints
         self.books, self.worker, self.progress = (
             holdings.books,
             holdings.on_books,
@@ -89,12 +89,12 @@ class Bookkeeper:
         return [each.block for each in await self._holdings.since(self.height + 1)]
 
     async def _load(self) -> None:
-        await self.progress.until(lambda: self._checkpoints.has_file)
-        checkpoint = self._checkpoints.certified.checkpoint
+        await self.progress.until(lambda: self.checkpoints.has_file)
+        checkpoint = self.checkpoints.certified.checkpoint
         self.head = None
 
         def load() -> Seats:
-            self.books.load(self._checkpoints.file(checkpoint), checkpoint.hash)
+            self.books.load(self.checkpoints.file(checkpoint), checkpoint.hash)
             return self.books.due_seats
 
         self.due_seats = await self.worker.begin(load, also=(Part.CHECKPOINTS,))
@@ -123,7 +123,7 @@ class Bookkeeper:
         for holder, reason in applied.complaints[:1]:
             log(CallRefused(holder.role, holder.group, reason))
         if snapshot:
-            self._checkpoints.take(snapshot)
+            self.checkpoints.take(snapshot)
 
     def _word(self, name: bytes, reply: Reply, head: Head, block: bytes) -> Word:
         stamps = reply.stamps if isinstance(reply, Outcomes) else []

@@ -50,7 +50,7 @@ def shelve(draft: Path, checkpoint: Checkpoint, hashes: bytes) -> None:
 
 
 class Reader:
-    """One seat's way into our checkpoint. It can finish one that we have meanwhile replaced."""
+    """One guest's way into our checkpoint. It can finish one that we have meanwhile replaced."""
 
     def __init__(self, checkpoint: Checkpoint, file: Path) -> None:
         self.hash, self._hashes = checkpoint.hash, file.with_suffix(".pieces").read_bytes()
@@ -81,7 +81,7 @@ class Checkpoints:
         self.has_file = file.exists() and file.with_suffix(".pieces").exists()
         self.ours: Signed | None = None  # a later one, which only we may have signed yet
         self._due: Snapshot | None = None
-        self._readers: dict[bytes, Reader] = {}
+        self._readers: dict[object, Reader] = {}
         self._shelf = asyncio.Lock()
 
     async def close(self) -> None:
@@ -125,15 +125,15 @@ class Checkpoints:
             await self.worker.begin(shelve, self._holdings.disk.copy, signed.checkpoint, hashes)
             await self._rely_on(max(signed, self.certified, key=lambda it: it.height))
 
-    def piece(self, seat: bytes, name: bytes, number: int) -> bytes | None:
+    def piece(self, guest: object, name: bytes, number: int) -> bytes | None:
         """In the worker's thread. A file is closed when its last reader is dropped."""
-        checkpoint, reader = self.certified.checkpoint, self._readers.get(seat)
+        checkpoint, reader = self.certified.checkpoint, self._readers.get(guest)
         if not reader or reader.hash != name:
             if not (self.has_file and name == checkpoint.hash):
                 return None
             reader = Reader(checkpoint, self.file(checkpoint))
         reader.used_at_s = time.monotonic()
-        self._readers[seat] = reader
+        self._readers[guest] = reader
         return reader.piece(number)
 
     def _verdict(self) -> Signed | None:

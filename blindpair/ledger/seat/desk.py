@@ -98,6 +98,9 @@ class Desk:
                 return await self._read(guest, caller, request)
             case AskChanges(version):
                 return self._succession.changes_after(version)[: wire.MOST_DECISIONS]
+            case wire.AskPiece(name, number) if holder.role in KEEPERS:
+                shelf = self._keeper.checkpoints
+                return await guest.work(shelf.worker, shelf.piece, holder, name, number)
         return self._standing() if holder.role in KEEPERS else None
 
     async def _order(

@@ -9,7 +9,9 @@ import os
 import random
 import time
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+from pathlib import Path
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import wire
@@ -17,6 +19,7 @@ from blindpair.ledger.dialling import Dialler
 from blindpair.ledger.seat.checkpoints import PIECE_BYTES, Checkpoints, piece_hash
 from blindpair.ledger.seat.holdings import Holdings
 from blindpair.ledger.seat.peers import Peers
+from blindpair.ledger.seat.pulse import Pulse
 from blindpair.ledger.seat.voting import Voting
 from blindpair.ledger.succession import Checkpoint, Signed
 from blindpair.net.logs import Event, log
@@ -113,72 +116,71 @@ class Fetcher:
         return is_wanted and bool(self._useful())
 
     async def _copy(self, signed: Signed) -> None:
-        checkpoint, worker = signed.checkpoint, self._checkpoints.worker
-        found: list[bytes] = []
+        """In time it gives up, if an honest seat lacks the checkpoint and there is another."""
 
-        async def keep_hashes(_: int, piece: bytes) -> None:
-            found.append(piece)
-
-        if not await self._gather(signed, {0: checkpoint.pieces}, keep_hashes):
-            return
-        log(Copying(signed.height, checkpoint.size_bytes))
-        hashes = {at // 32 + 1: found[0][at : at + 32] for at in range(0, len(found[0]), 32)}
-        copy = self._holdings.disk.copy
-
-        def write(number: int, piece: bytes) -> None:
-            """Each is synced, since one sync of gigabytes would hold up the journal's."""
-            with copy.open("r+b") as file:
-                file.seek((number - 1) * PIECE_BYTES)
-                file.write(piece)
-                file.flush()
-                os.fdatasync(file.fileno())
-
-        def begin() -> None:
-            with copy.open("wb") as file:
-                os.posix_fallocate(file.fileno(), 0, checkpoint.size_bytes)
-
-        await worker.begin(begin)
-        if await self._gather(signed, hashes, lambda *piece: worker.begin(write, *piece)):
-            await self._checkpoints.take_copy(signed, found[0])
-            self._voting.skip_to(checkpoint.head)
-        else:
-            await worker.begin(copy.unlink)
-
-    async def _gather(
-        self,
-        signed: Signed,
-        hashes: Mapping[int, bytes],
-        keep: Callable[[int, bytes], Awaitable[None]],
-    ) -> bool:
-        """From all seats at once. A piece that one holds back comes round again to the others.
-
-        In time it gives up, if an honest seat lacks the checkpoint and there is another.
-        """
-        missing, lacking, news = OrderedDict(hashes), set[bytes](), self._peers.news
-
-        async def drain(seat: Dialler) -> None:
-            while missing:
-                missing.move_to_end(number := next(iter(missing)))
-                asked = wire.AskPiece(signed.checkpoint.hash, number)
-                piece = await seat.ask(asked, wire.decode_piece)
-                if piece and piece_hash(piece) == hashes[number]:
-                    lacking.discard(seat.key)
-                    if number in missing:
-                        await keep(number, piece)
-                        missing.pop(number, None)
-                else:
-                    lacking.add(seat.key)
-                    await asyncio.sleep(_USELESS_S / 4)
-                news.beat()
-
-        def is_over() -> bool:
-            if not missing or not self._needs_checkpoint() or sources != self._peers.diallers:
+        def gives_up(lacking: int) -> bool:
+            if not self._needs_checkpoint() or sources != self._peers.diallers:
                 return True
-            is_lacked = len(lacking) > self._holdings.succession.most_faulty
-            others = [each for each in self._useful() if each.checkpoint != signed.checkpoint]
+            is_lacked = lacking > self._holdings.succession.most_faulty
+            others = [each for each in self._useful() if each.checkpoint != checkpoint]
             return is_lacked and bool(others) and time.monotonic() > began_s + self._patience_s
 
+        checkpoint, on_disk = signed.checkpoint, self._checkpoints.worker.begin
         sources, began_s = dict(self._peers.diallers), time.monotonic()
-        async with background(*map(drain, sources.values())):
-            await news.until(is_over)
-        return not missing
+        file, news = self._holdings.disk.copy, self._peers.news
+        log(Copying(signed.height, checkpoint.size_bytes))
+        if hashes := await copy_checkpoint(
+            checkpoint, sources.values(), file, on_disk, news, gives_up
+        ):
+            await self._checkpoints.take_copy(signed, hashes)
+            self._voting.skip_to(checkpoint.head)
+        else:
+            await on_disk(partial(file.unlink, missing_ok=True))
+
+
+async def copy_checkpoint(
+    checkpoint: Checkpoint,
+    seats: Iterable[Dialler],
+    file: Path,
+    on_disk: Callable[..., Awaitable[None]],
+    news: Pulse,
+    gives_up: Callable[[int], bool],
+) -> bytes | None:
+    """From all seats at once. A piece that one holds back comes round again to the others.
+
+    It returns piece 0, or None if it `gives_up`. That is asked with each piece of `news`, and told
+    how many seats lack the checkpoint.
+    """
+    missing, lacking, hashes = OrderedDict({0: checkpoint.pieces}), set[bytes](), bytearray()
+
+    def write(number: int, piece: bytes) -> None:
+        """Each is synced, since one sync of gigabytes would hold up the journal's."""
+        with file.open("r+b" if number else "wb") as opened:
+            if not number:
+                os.posix_fallocate(opened.fileno(), 0, checkpoint.size_bytes)
+                return
+            opened.seek((number - 1) * PIECE_BYTES)
+            opened.write(piece)
+            opened.flush()
+            os.fdatasync(opened.fileno())
+
+    async def drain(seat: Dialler) -> None:
+        while missing:
+            missing.move_to_end(number := next(iter(missing)))
+            piece = await seat.ask(wire.AskPiece(checkpoint.hash, number), wire.decode_piece)
+            if number in missing and piece and piece_hash(piece) == missing[number]:
+                lacking.discard(seat.key)
+                await on_disk(write, number, piece)
+                if missing.pop(number, None) and not number:
+                    hashes.extend(piece)
+                    missing.update(
+                        (at // 32 + 1, piece[at : at + 32]) for at in range(0, len(piece), 32)
+                    )
+            elif number in missing:
+                lacking.add(seat.key)
+                await asyncio.sleep(_USELESS_S / 4)
+            news.beat()
+
+    async with background(*map(drain, seats)):
+        await news.until(lambda: not missing or gives_up(len(lacking)))
+    return None if missing else bytes(hashes)

@@ -182,9 +182,7 @@ def _show_balances(found: "Mapping[str, Group]") -> None:
 @app.command()
 def payouts(folder: Folder) -> None:
     """List the shares that volunteers have earned: one for each output token they worked on."""
-    from blindpair.ledger.backup import add_up
-
-    sums = _in_ledger(folder, lambda treasurer: add_up(treasurer.store))
+    sums = _in_ledger(folder, lambda treasurer: treasurer.sums())
     roster = asyncio.run(_office(folder).roster())
     rows = [
         (machine.operator if (machine := roster.machine(key)) else "(away)", key.hex()[:8], shares)
