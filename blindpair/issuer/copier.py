@@ -8,6 +8,8 @@ from pathlib import Path
 from blindpair.base.errors import Unavailable
 from blindpair.issuer.folder import IssuerFolder, copy_members
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.layout import CODES_CHANGED
+from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT
 
 _LOOK_EVERY_S = 2.0
@@ -20,17 +22,19 @@ class CodeCopier:
         self._copied = ABSENT  # the codes' version
         self._known: dict[str, str] = {}  # as of that version
         self._is_behind = asyncio.Event()
-        self._looks_begun = self._last_good_look = 0
+        self._looks_begun = self._last_good_look = self._awaited_look = 0
         self._has_looked = asyncio.Condition()
         self.has_ledger = False
 
     async def run(self) -> None:
-        """Copy them all, by the clock: looking one up would tell the ledger who is drawing."""
+        """Copy them all: looking one up would tell the ledger who is drawing."""
+        lookout = Lookout(self._codes.store, lambda: self._codes.version(), [CODES_CHANGED])
         while True:
             self._looks_begun += 1
+            is_awaited = self._is_behind.is_set() or self._awaited_look > self._last_good_look
             self._is_behind.clear()
             with contextlib.suppress(Unavailable):
-                version = await self._codes.version()
+                version = await lookout.read(is_quiet=not is_awaited)
                 if version != self._copied or not await asyncio.to_thread(self._is_readable):
                     await self._copy_up_to(version)
                 async with self._has_looked:
@@ -64,8 +68,8 @@ class CodeCopier:
 
     async def await_next_look(self) -> None:
         """The same, but slower, and with no call of its own: for strangers, who could flood it."""
-        begun = self._looks_begun
-        await self._until(lambda: self._last_good_look > begun)
+        self._awaited_look = look = self._looks_begun + 1
+        await self._until(lambda: self._last_good_look >= look)
 
     async def _until(self, is_current: Callable[[], bool]) -> None:
         try:

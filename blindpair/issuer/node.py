@@ -13,6 +13,7 @@ from blindpair.issuer.service import Issuer
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.layout import COVER_DREW_AT
+from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
 from blindpair.net.http import collect_seldom, serve, server_tls
 from blindpair.net.links import split_address
@@ -53,10 +54,11 @@ async def run(settings: Settings) -> None:
 
 async def _keep_voting(member: Member, store: Store) -> None:
     voter = Voter(member.folder.path, member.signer.public, member.folder.secret("sealing"))
+    lookout = Lookout(store, lambda: store.list(BALLOTS), prefixes=[BALLOTS])
     while True:
         with contextlib.suppress(Unavailable):
             roster = member.follower.roster
-            entries = await store.list(BALLOTS)
+            entries = await lookout.read()
             ballots = open_ballots(roster, [entry.value for entry in entries.values()])
             ours = voter.ballot(roster, ballots)
             # Off the roster we cannot open our last ballot, which may have the keys' only copy.
@@ -65,6 +67,7 @@ async def _keep_voting(member: Member, store: Store) -> None:
                 # By version, or one that went unanswered could land later, and replace the next.
                 key = BALLOTS + store.name
                 version = entries[key].version if key in entries else ABSENT
+                lookout.close()
                 await store.compare_and_set(key, version, sign_ballot(member.signer, ours))
         await asyncio.sleep(_LOOK_EVERY_S)
 

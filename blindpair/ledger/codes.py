@@ -70,22 +70,22 @@ class Codes:
     """An issuer's copy must be `with_signatures`, which are those of the revocations."""
 
     def __init__(self, store: Store, *, with_signatures: bool = False) -> None:
-        self._store, self._with_signatures = store, with_signatures
+        self.store, self._with_signatures = store, with_signatures
 
     async def put(self, group_by_hash: Mapping[str, str]) -> None:
         writes = {_HASHES + key: group.encode() for key, group in group_by_hash.items()}
-        await self._store.overwrite(writes, also=_CHANGED)
+        await self.store.overwrite(writes, also=_CHANGED)
 
     async def version(self) -> int:
         """It changes whenever `list` would."""
-        entry = await self._store.get(_CHANGED)
+        entry = await self.store.get(_CHANGED)
         return entry.version if entry else ABSENT
 
     async def list(self) -> dict[str, str]:
-        return self._among(await self._store.list(_HASHES))
+        return self._among(await self.store.list(_HASHES))
 
     async def changed_since(self, version: int) -> dict[str, str]:
-        return self._among(await self._store.list(_HASHES, least_version=version + 1))
+        return self._among(await self.store.list(_HASHES, least_version=version + 1))
 
     def _among(self, entries: Mapping[str, Entry]) -> dict[str, str]:
         shown = (key for key in entries if self._with_signatures or _SIGNED not in key)

@@ -7,11 +7,13 @@ nothing.
 
 import asyncio
 import contextlib
+from functools import partial
 from pathlib import Path
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger import layout
+from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import write_if_room
 from blindpair.protocol.amendments import decode_chain
@@ -44,12 +46,14 @@ async def spread(
         return directory.chain is not None and version < directory.latest.version
 
     seen: dict[str, Entry] = {}
+    read = partial(store.list, layout.CHAINS, page_timeout_s=READING_S)
+    chains = Lookout(store, read, prefixes=[layout.CHAINS])
     handed_version, handed_keys = 1, Publication()
     while True:
         if is_behind(path.read_bytes() if path.exists() else b""):
             await asyncio.to_thread(write_if_room, path, encode(directory.chain))
         with contextlib.suppress(Unavailable):
-            entries = await store.list(layout.CHAINS, page_timeout_s=READING_S)
+            entries = await chains.read(is_quiet=not news.wants_reading)
             news.note_reading()
             for name, other in entries.items():
                 if seen.get(name) != other:
@@ -58,6 +62,7 @@ async def spread(
             if is_behind(entry.value if entry else b""):
                 handed_keys = Publication()  # The ledger may be new, and its books need the keys.
                 version = entry.version if entry else ABSENT
+                chains.close()
                 await store.compare_and_set(key, version, encode(directory.chain))
             # An amendment may come while we are down, and must find the token keys that are in use.
             keys = directory.newest.listing.publication if directory.rosters else handed_keys

@@ -12,7 +12,8 @@ class News:
         # Until the ledger has shown the newest, our only roster may be a handover of any age.
         self.gives_rosters = False
         self.awaits_ledger = True  # Meanwhile only the roster on our disk can prove an amendment.
-        self.has_read_ledger = asyncio.Event()  # It is cleared again at once.
+        self.wants_reading = False
+        self._has_read_ledger = asyncio.Event()  # It is cleared again at once.
         self.senders: dict[bytes, Callable[[], None]] = {}  # each posts one machine its update
 
     def announce(self, is_new_epoch: bool = False) -> None:
@@ -22,9 +23,15 @@ class News:
             self.new_epoch.set()
             self.new_epoch = asyncio.Event()
 
+    async def next_reading(self) -> None:
+        """Of the ledger. However many wait, there is at most one a second."""
+        self.wants_reading = True
+        await self._has_read_ledger.wait()
+
     def note_reading(self) -> None:
-        self.has_read_ledger.set()
-        self.has_read_ledger.clear()
+        self.wants_reading = False
+        self._has_read_ledger.set()
+        self._has_read_ledger.clear()
 
     def hurry(self, keys: Iterable[bytes]) -> None:
         """Among thousands, a volunteer waits seconds for its turn. A dispute cannot."""

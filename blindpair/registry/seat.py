@@ -97,11 +97,16 @@ class Seat:
     async def run(self, page_hash: bytes, publish: Publish) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
         keys = _keys(layout.AGENDAS, self._config) + _keys(layout.STATEMENTS, self._config)
-        with contextlib.closing(Lookout(self._store, keys)) as table:
+        lookout = Lookout(self._store, lambda: self._store.get_together(keys), keys)
+        with contextlib.closing(lookout) as table:
             await self._follow(table, keys, page_hash, publish)
 
     async def _follow(
-        self, table: Lookout, keys: list[str], page_hash: bytes, publish: Publish
+        self,
+        table: Lookout[Sequence[Entry | None]],
+        keys: list[str],
+        page_hash: bytes,
+        publish: Publish,
     ) -> None:
         last, changed_s, thought_s, is_busy = None, 0.0, 0.0, True
         while True:

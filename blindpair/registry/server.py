@@ -239,7 +239,7 @@ class Server:
             case heartbeat.Ready():  # A stranger's call must not cost the ledger one.
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(LEDGER_PATIENCE_S):
-                        await self._news.has_read_ledger.wait()
+                        await self._news.next_reading()
                     link.post(encode(heartbeat.Ruling()))
             case heartbeat.Upholding() if self._is_registry(link.peer):
                 await self._send(link, lambda: encode(saved_words(self._folder)))

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from unittest import mock
 
 import pytest
 
 from blindpair.base.errors import Refused, Unavailable
 from blindpair.issuer import copier
-from blindpair.issuer.folder import IssuerFolder
+from blindpair.issuer.folder import IssuerFolder, read_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.issuer.service import Issuer
 from blindpair.ledger.books.table import Table
@@ -56,6 +57,17 @@ async def test_an_issuer_without_the_ledger_calls_no_code_unknown_nor_itself_wel
                 await issuers.caller.get(
                     issuers.url(-1) + READY_PATH, timeout_s=PATIENCE_S, max_bytes=9999
                 )
+
+
+async def test_an_issuer_asks_for_the_codes_only_when_they_change(issuers, monkeypatch):
+    monkeypatch.setattr(copier, "_LOOK_EVERY_S", 0.01)
+    monkeypatch.setattr(issuers.store, "watch", partial(issuers.store.watch, timeout_s=PATIENCE_S))
+    async with copying_issuer(issuers) as codes:
+        with mock.patch.object(codes, "version", wraps=codes.version) as version:
+            await asyncio.sleep(0.5)
+            await codes.put({(hashed := code_hash(new_code())): GROUP})
+            await eventually(lambda: hashed in read_members(issuers.folder), PATIENCE_S)
+        assert 1 <= version.call_count <= 3
 
 
 async def test_a_damaged_copy_of_the_codes_is_made_again(issuers):

@@ -298,6 +298,12 @@ class SlowLedger:
         self.entries: dict[str, Entry] = {}
         self.late: Change | None = None
 
+    async def glance(self, keys: list[str]) -> dict[str, None]:
+        return dict.fromkeys(keys)
+
+    async def watch(self, *_: object) -> None:
+        await asyncio.Future()
+
     async def list(self, _prefix: str) -> dict[str, Entry]:
         return dict(self.entries)
 

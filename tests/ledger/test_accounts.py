@@ -355,7 +355,9 @@ async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(unshared: S
 
 
 async def test_a_lookout_reads_again_only_when_told_of_a_change(store: Store) -> None:
-    with contextlib.closing(Lookout(store, ["key"])) as lookout:
+    with contextlib.closing(
+        Lookout(store, lambda: store.get_together(["key"]), ["key"])
+    ) as lookout:
         assert await lookout.read(is_quiet=True) == [None]
         with mock.patch.object(store, "get_together", side_effect=AssertionError):
             assert await lookout.read(is_quiet=True) == [None]
