@@ -1,7 +1,9 @@
 """One confirmed write, on just five disks, of which some then go bad."""
 
+import asyncio
 import contextlib
 import os
+import shutil
 import sqlite3
 
 import pytest
@@ -17,7 +19,7 @@ from tests.support.ledger import EVERYONE, MAY_BE_FULL, PATIENCE_S, patched
 from tests.support.ledger_faults import seated
 from tests.support.one_write import VALUE, logged
 from tests.support.seat_trials import assert_stopped
-from tests.support.slow_disks import can_slow_disks, slow_disks
+from tests.support.slow_disks import can_slow_disks, slow_disks, unreadable
 from tests.support.waiting import patiently
 
 
@@ -174,6 +176,53 @@ async def test_two_stalled_disks_hold_no_write_up_and_seven_slow_ones_still_save
         with slow_disks(rig.ledger, 1.5, *EVERYONE):
             await put(rig)
         assert await get(rig) == VALUE
+
+
+@pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
+async def test_a_journal_that_gives_read_errors_is_one_bad_disk(tmp_path):
+    """Its seat is one of the five holders, and another is rewound."""
+    waits = "import time\nwhile (folder / 'wait').exists(): time.sleep(0.05)"
+    async with seated(tmp_path, patched(waits)) as rig:
+        await stop_with_the_write_on_five(rig, 1)
+        journal = rig.settle(0, Part.JOURNAL)
+        (mark := rig.ledger.folder(0) / "wait").touch()
+        rig.ledger.start(0)
+        with unreadable(rig.ledger, 0, journal):
+            mark.unlink()
+            await logged(rig, 0, '"set_aside": ["journal"]')
+        rig.ledger.start(1, 2, 5, 6)
+        assert await get(rig) == VALUE
+        assert set_aside(rig, 0) == {"journal"}
+
+
+SLOW_TO_LOAD = """
+import time
+from blindpair.ledger.books import Books
+load = Books.load
+def slowly(*arguments):
+    if (folder / "large").exists():
+        print("begins to load", file=sys.stderr, flush=True)
+        time.sleep(70)
+    load(*arguments)
+Books.load = slowly
+"""
+
+
+async def test_a_ledger_that_takes_over_a_minute_to_load_returns_after_a_power_cut(tmp_path):
+    """A seat loads only when it has lost its books, so all do here. A pause stands for the size."""
+    async with seated(tmp_path, patched(SLOW_TO_LOAD)) as rig:
+        await stop_with_the_write_on_five(rig)
+        for index in EVERYONE:
+            (rig.ledger.folder(index) / "large").touch()
+            shutil.rmtree(rig.disk(index).path(Part.BOOKS))
+        rig.ledger.start(*EVERYONE)
+        await logged(rig, 0, "begins to load")
+        await assert_stopped(rig, State.REFILLING.value, *EVERYONE)
+        await asyncio.sleep(60)
+        assert await get(rig) == VALUE
+        await rig.ledger.serving(*EVERYONE)
+        assert all(rig.ledger.said(index).count("begins to load") == 1 for index in EVERYONE)
+        assert not any(set_aside(rig, index) for index in EVERYONE)
 
 
 async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(tmp_path):

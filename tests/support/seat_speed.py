@@ -8,6 +8,8 @@ python -m tests.support.seat_speed large 2048     # a ledger of so many MiB, sta
 
 import asyncio
 import contextlib
+import multiprocessing
+import os
 import shutil
 import signal
 import statistics
@@ -20,16 +22,18 @@ from unittest import mock
 
 import psutil
 
-from blindpair.base.codec import encode
+from blindpair.base.codec import Decoder, encode
 from blindpair.ledger import records
+from blindpair.ledger.backup import tally
 from blindpair.ledger.calls import ATTEMPT_ID_BYTES
 from blindpair.ledger.charging import write_batch
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store
 from blindpair.net.member import background
-from blindpair.protocol.tickets import Record
+from blindpair.protocol.tickets import Use
 from blindpair_lab.bench.books import Book
 from blindpair_lab.cheating.seats import LIES
-from tests.support.charges import issued, publish_keys
+from tests.support.charges import issued, publish_keys, token_key
 from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.ledger_faults import seated
 from tests.support.ledger_trials import idle_cores
@@ -39,6 +43,7 @@ from tests.support.waiting import patiently
 
 _USUAL: dict[str, Any] = {"checkpoint_bytes": 64 << 20}
 _BATCH_S = 1.5
+_MOST_LOADED_S = 300
 
 
 def _say(text: str) -> None:
@@ -50,16 +55,58 @@ def _used_s(ledger: LocalLedger) -> float:
     return sum(sum(psutil.Process(ledger.pid(each)).cpu_times()[:2]) for each in ledger.everyone)
 
 
-def _spread(times_s: list[float]) -> str:
-    median_s = statistics.median(times_s)
-    return f"{len(times_s)} batches, median {median_s:.2f} s, slowest {max(times_s):.2f} s"
+Times = list[tuple[float, float]]  # of each batch: until committees could start, and in all
 
 
-async def _charge(store: Store, uses, times_s: list[float]) -> None:
-    began_s = time.monotonic()
-    found = await patiently(lambda: write_batch(store, uses, int(time.time())))
-    assert all(isinstance(each, Record) for each in found.values())
-    times_s.append(time.monotonic() - began_s)
+def _spread(times_s: Times) -> str:
+    def of(some_s) -> str:
+        return f"median {statistics.median(some_s):.3f} s, slowest {max(some_s):.2f} s"
+
+    starts_s, writes_s = zip(*times_s, strict=True)
+    return f"{len(times_s)} batches; to the start {of(starts_s)}; to the receipt {of(writes_s)}"
+
+
+async def _charge(store: Store, uses, times_s: Times) -> None:
+    def note(_) -> None:
+        read_at_s.append(time.monotonic())
+
+    began_s, read_at_s = time.monotonic(), list[float]()
+    with store.lane() as lane:
+        found = await patiently(lambda: write_batch(lane, uses, int(time.time()), note))
+    assert all(found[token].entries == (use.entry,) for token, use in uses.items())
+    times_s.append((read_at_s[0] - began_s, time.monotonic() - began_s))
+
+
+def _pile(size: int) -> bytes:
+    return encode([(it.id, it.use()) for it in (issued() for _ in range(size))])
+
+
+async def _piles(per_s: int, seconds: int) -> list[bytes]:
+    """Real tokens, for two gateways. They are kept encoded, or the collector's walk through
+    millions of objects would pass for the ledger's delay."""
+    token_key(0)
+    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        return pool.map(_pile, [int(per_s * _BATCH_S / 2)] * (2 * int(seconds / _BATCH_S)))
+
+
+async def _gateways(ledger: LocalLedger, piles: list[bytes], times_s: Times) -> None:
+    """Two, with their own rights. Their batches leave together on every boundary, as real ones do,
+    whether or not the last has been answered."""
+    decode = Decoder(list[tuple[TokenId, Use]])
+    async with (
+        Store(ledger.settings_of("gateway", "1")) as one,
+        Store(ledger.settings_of("gateway", "2")) as other,
+        asyncio.TaskGroup() as batches,
+    ):
+        for store in (one, other):
+            await patiently(store.revision)
+        began_s = time.monotonic()
+        for turn in range(len(piles) // 2):
+            due = [(store, dict(decode(piles.pop()))) for store in (one, other)]
+            await asyncio.sleep(began_s + turn * _BATCH_S - time.monotonic())
+            for store, uses in due:
+                batches.create_task(_charge(store, uses, times_s))
+            await asyncio.sleep(_BATCH_S * 0.9)
 
 
 @contextlib.asynccontextmanager
@@ -72,7 +119,7 @@ async def _charging(ledger: LocalLedger):
             await _charge(store, {each.id: each.use() for each in books}, times_s)
             await asyncio.sleep(0.05)
 
-    times_s: list[float] = []
+    times_s = Times()
     async with Store(ledger.settings) as store:
         await patiently(lambda: store.put("first", b""))
         async with background(charge()):
@@ -120,47 +167,24 @@ async def delays(folder: Path, seconds: str = "10") -> None:
             _say(f"two seats, {fault}: {_spread(times_s)}")
 
 
-async def rate(folder: Path, per_s: str = "1000", seconds: str = "60", kind: str = "real") -> None:
-    """Two gateways, with their own rights and real tokens, which are made beforehand. With tokens
-    that are `made-up`, the seats check neither."""
-    size, batches = int(int(per_s) * _BATCH_S / 2), int(int(seconds) / _BATCH_S)
-    is_real = kind == "real"
-    make = issued if is_real else Book.made_up
-    piles = [
-        [{it.id: it.use() for it in (make() for _ in range(size))} for _ in range(batches)]
-        for _ in "12"
-    ]
-    with LocalLedger(folder, is_for_tests=not is_real, **_USUAL) as ledger:
-        ledger.start(*EVERYONE)
-        await ledger.serving(*EVERYONE)
-        await publish_keys(ledger)
-
-        async def gateway(machine: int) -> None:
-            settings = ledger.settings_of("gateway", str(machine)) if is_real else ledger.settings
-            async with Store(settings) as store:
-                for turn, uses in enumerate(piles[machine]):
-                    await asyncio.sleep(
-                        began_s + (turn + machine / 2) * _BATCH_S - time.monotonic()
-                    )
-                    await _charge(store, uses, times_s)
-
-        times_s: list[float] = []
+async def rate(folder: Path, per_s: str = "1000", seconds: str = "60", ms: str = "50") -> None:
+    """With round trips of `ms` between any two, through one forwarder."""
+    piles, times_s = await _piles(int(per_s), int(seconds)), Times()
+    count = len(piles) * int(int(per_s) * _BATCH_S / 2)
+    async with seated(folder, one_way_s=int(ms) / 2000, is_for_tests=False, **_USUAL) as rig:
+        await publish_keys(ledger := rig.ledger)
         began_s, before_s = time.monotonic(), _used_s(ledger)
-        await asyncio.gather(gateway(0), gateway(1))
-        took_s, used_s, count = (
-            time.monotonic() - began_s,
-            _used_s(ledger) - before_s,
-            2 * size * batches,
-        )
-        _say(
-            f"{count} charges in {took_s:.0f} s: {count / took_s:.0f} a second; {_spread(times_s)}"
-        )
-        _say(
-            f"{used_s / took_s:.2f} cores, or {1000 * used_s / count:.2f} ms a charge, in all seven"
-        )
+        await _gateways(ledger, piles, times_s)
+        took_s, used_s = time.monotonic() - began_s, _used_s(ledger) - before_s
+        async with Store(ledger.settings) as store:
+            assert (await tally(store)).charged == count
+        checkpoints = ledger.said(0).count("CheckpointCertified")
+    _say(f"{count} charges in {took_s:.0f} s, and {checkpoints} checkpoints; {_spread(times_s)}")
+    _say(f"{used_s / took_s:.2f} cores, or {1000 * used_s / count:.2f} ms a charge, in all seven")
 
 
-async def large(folder: Path, mebibytes: str = "2048") -> None:
+async def large(folder: Path, mebibytes: str = "2048", per_s: str = "1000") -> None:
+    piles = await _piles(int(per_s), _MOST_LOADED_S)
     stored = bytes(ATTEMPT_ID_BYTES) + encode(issued().record(charged_at_s=int(time.time())))
     count = (int(mebibytes) << 20) // (len(stored) + 90)
     step = 2**256 // count
@@ -192,20 +216,28 @@ async def large(folder: Path, mebibytes: str = "2048") -> None:
         with timed("their first start, which loads it"):
             ledger.start(*EVERYONE)
             await until_all(serves)
-        async with _charging(ledger) as times_s:
-            await asyncio.sleep(5)
-        _say(f"then {_spread(times_s)}")
-        with timed("all killed, and started again"):
-            ledger.kill(*EVERYONE)
-            ledger.start(*EVERYONE)
-            await until_all(serves)
-        async with _charging(ledger) as times_s:
+        await publish_keys(ledger)
+        async with background(_gateways(ledger, piles, times_s := Times())):
+
+            def tell(when: str) -> None:
+                assert piles, "the load has run out"
+                _say(f"{when}: {_spread(times_s)}")
+                times_s.clear()
+
+            await asyncio.sleep(15)
+            tell(f"at {per_s} charges a second")
             with timed("a wiped seat refilled"):
                 ledger.kill(0)
                 await asyncio.to_thread(shutil.rmtree, ledger.folder(0) / "disk")
                 ledger.start(0)
                 await until_all(serves)
-        _say(f"meanwhile {_spread(times_s)}")
+            tell("meanwhile")
+            with timed("all killed, and started again"):
+                ledger.kill(*EVERYONE)
+                ledger.start(*EVERYONE)
+                await until_all(serves)
+            await asyncio.sleep(10)
+            tell("through that restart")
 
 
 def _main(name: str, *arguments: str) -> None:

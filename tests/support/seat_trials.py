@@ -6,6 +6,7 @@
     python -m tests.support.seat_trials faults       # kills, pauses and cuts, one after another
     python -m tests.support.seat_trials lies         # two seats that lie, in each way
     python -m tests.support.seat_trials changes      # six of the seats replaced, one by one
+    python -m tests.support.seat_trials handovers    # the same beside liars, and in power cuts
 
 The faults, the load and the seeds are those of `ledger_trials.py`, and it too needs root.
 """
@@ -25,7 +26,7 @@ from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.store import Store
 from blindpair_lab.bench.ledger_load import Load
 from blindpair_lab.cheating.seats import LIES
-from tests.support import ledger_trials
+from tests.support import ledger_trials, seat_changes
 from tests.support.ledger import EVERYONE, HONEST, LYING, SEATS, patched
 from tests.support.ledger_faults import FAULTS, Rig, endure, progress, seated, small_disks
 from tests.support.ledger_storm import Storm
@@ -193,6 +194,12 @@ def _plays(kind: str, count: int, first_seed: int) -> dict[str, Any]:
     trials: dict[str, Any]
     if kind == "faults":
         return {"faults": _faults}
+    if kind == "handovers":
+        seeds = range(first_seed, first_seed + 3)
+        cuts = {
+            f"power cuts {it}": partial(seat_changes.power_cuts, it, count or 15) for it in seeds
+        }
+        return cuts | {"liars at each change": seat_changes.liars_at_each_change}
     if kind == "lies":
         trials = {lie: partial(two_liars, lie) for lie in LIES} | {"paused pairs": paused_pairs}
         lying = partial(_play, program=WITH_LIARS, one_way_s=_ONE_WAY_S)
@@ -209,7 +216,9 @@ def _plays(kind: str, count: int, first_seed: int) -> dict[str, Any]:
     return {name: partial(_play, trial=trial) for name, trial in trials.items()}
 
 
-def _main(kinds="faults,changes,lies,table,storm", count="0", first_seed="0", only="") -> int:
+def _main(
+    kinds="faults,changes,handovers,lies,table,storm", count="0", first_seed="0", only=""
+) -> int:
     passed: list[bool] = []
     plays: dict[str, Any] = {}
     for kind in kinds.split(","):

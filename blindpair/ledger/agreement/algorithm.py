@@ -252,8 +252,12 @@ class Agreement:
         return self.head.seats[(self._height + number) % len(self.head.seats)]
 
     def _propose(self) -> None:
-        """Lines 14-19. It waits for no sync: two proposals in a round can only waste the round."""
-        if self._proposer(self._round) == self._me and not self._proposal:
+        """Lines 14-19. It waits for no sync: two proposals in a round can only waste the round.
+
+        In round 0 it waits for the call that woke the others, which is usually on its way.
+        """
+        is_ready = self._round or self._valid or self._application.has_work()
+        if self._proposer(self._round) == self._me and not self._proposal and is_ready:
             block = self._valid.block if self._valid else self._application.propose(self.head)
             name = self._application.name(block)
             self._proposal = Proposal(self._round, name, _prevotes_of(self._valid))
