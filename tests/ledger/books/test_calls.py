@@ -295,7 +295,7 @@ async def test_long_listings_are_whole_and_show_none_of_the_books_own_rows(ledge
     version = await codes.version()
     await codes.put(new := {"00000": "birch", "04999": "birch"})
     assert await Codes(store).list() == known | new
-    assert await Codes(store).changed_since(version, []) == new
+    assert await Codes(store).changed_since(version) == new
     assert await store.count(layout.CODE_HASHES, 0) == 5000
     assert len(await ledger.office.store.list("")) == 5001
 
