@@ -72,7 +72,8 @@ class Batch(Message, tag="batch"):
 
 
 class Glance(Batch, tag="glance"):
-    """A reading that waits for no vote, and is believed once one honest seat must have given it.
+    """A reading that waits for no vote. A quorum must answer, which shows that a write can follow,
+    but only so many need agree that one of them is honest.
 
     Liars can make it a block or two old, and it brings no receipts. So it serves only to prepare a
     write that compares what it has read.

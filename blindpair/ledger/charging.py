@@ -35,7 +35,7 @@ async def write_batch(
     Call it on every batch boundary, whose Unix time is `now_s`. A use was entered if its entry is
     the record's last. If it is not, and `propose` would allow it, try again at the next boundary.
     After `Unavailable`, any of the uses may have been saved, or may yet be: repeat them.
-    `on_reading` is told what it held before. That takes one round trip to any three seats, and
+    `on_reading` is told what it held before. That takes one round trip to any five seats, and
     waits for no vote or sync.
 
     Each token is a transaction of its own, so none can hold up another. The store sends them

@@ -206,23 +206,27 @@ class Quorum:
             camp.pop(seat, None)
         (camp := tally.camps[statement, word.root])[seat] = word
         asked = request.request if isinstance(request, Read) else None
-        is_hint = isinstance(asked, Watch | Glance) and word.reply != _UNCHANGED
-        if is_hint and len(camp) > self.succession.most_faulty:  # A hint needs one honest seat.
-            tally.end(word.reply)
         if isinstance(asked, Watch):
+            is_news = word.reply != _UNCHANGED
+            if is_news and len(camp) > self.succession.most_faulty:  # A hint needs one honest seat.
+                tally.end(word.reply)
             return
         tally.heard.add(seat)
+        if len(tally.heard) < self.succession.quorum:
+            return
+        heights = (each.height for it in tally.camps.values() for each in it.values())
+        self._height, self._height_at_s = statistics.median_low(heights), time.monotonic()
+        most = [*max(tally.camps.values(), key=len).values()]
         if len(camp) >= self.succession.quorum:
             signatures = {key: each.signature for key, each in camp.items()}
             self._keep(Confirmed(statement, word.root, signatures), word.reply)
             if any(it.block == word.block != b"" and it != statement for it, _ in tally.camps):
                 self._have_books_compared()
             tally.end(word.reply)
-        elif len(tally.heard) >= self.succession.quorum:
+        elif isinstance(asked, Glance) and len(most) > self.succession.most_faulty:
+            tally.end(most[0].reply)
+        else:
             tally.is_split.set()
-        if len(tally.heard) >= self.succession.quorum:
-            heights = (each.height for it in tally.camps.values() for each in it.values())
-            self._height, self._height_at_s = statistics.median_low(heights), time.monotonic()
 
     def _have_books_compared(self) -> None:
         """A seat has told another outcome of the same block. If it is honest, it will repair."""

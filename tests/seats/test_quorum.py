@@ -99,16 +99,23 @@ async def test_five_alike_are_believed_and_four_are_not(tmp_path, request_):
         assert await line.call(request_, AMPLE_S) == (YES, False)
 
 
-async def test_a_glance_is_believed_from_three_alike_and_not_from_two(tmp_path):
-    replies, glance = [NO, NO, YES, YES, None, None, None], Glance(READ.parts)
+@pytest.mark.parametrize(
+    ("too_few", "enough"),
+    [
+        ([YES, YES, YES, YES], [YES, YES, YES, YES, NO]),
+        ([YES, YES, NO, NO, Outcomes([])], [YES, YES, NO, NO, YES]),
+    ],
+)
+async def test_a_glance_needs_five_replies_of_which_three_are_alike(tmp_path, too_few, enough):
+    replies, glance = dict(enumerate(too_few)), Glance(READ.parts)
 
-    async def reply(index, _):
-        return replies[index]
+    async def reply(index, request):
+        return replies.get(index) if isinstance(request, Read) else None
 
     async with scripted(tmp_path, reply) as (line, _):
         with pytest.raises(Unavailable, match="no majority"):
             await line.call(glance, BRIEF_S)
-        replies[-1] = YES
+        replies.update(enumerate(enough))
         assert await line.call(glance, AMPLE_S) == (YES, False)
 
 

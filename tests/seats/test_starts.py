@@ -33,11 +33,11 @@ Journal.save = stuck
 """
 
 
-async def test_a_start_waits_for_no_block_though_every_seat_is_locked_and_four_are_paused(tmp_path):
+async def test_a_start_waits_for_no_block_though_every_seat_is_locked_and_two_are_paused(tmp_path):
     spent, fresh, readings = Book.made_up(), Book.made_up(), []
     uses = {each.id: each.use() for each in (spent, fresh)}
     async with seated(tmp_path, patched(STUCK)) as rig, Store(rig.ledger.settings) as store:
-        ledger, paused = rig.ledger, (0, 2, 4, 6)
+        ledger, paused = rig.ledger, (2, 3)
         await patiently(lambda: enter(store, spent))
         await rig.whole()
 
