@@ -53,7 +53,7 @@ async def test_the_offices_revocations_outlast_a_restore_that_has_lost_them(tmp_
     version = await codes.version()
     await treasurer.revoke(long)
     await treasurer.revoke_short_codes("alder")
-    copy_members(issuer, await codes.changed_since(version, backup))
+    copy_members(issuer, await codes.changed_since(version))
     assert (await Codes(ledger.office.store).list()).keys() == backup.keys()
     for _ in range(2):
         forget_good_codes(issuer, office.signer().public)

@@ -58,7 +58,7 @@ async def test_every_token_counts_once_through_an_outage_and_a_fold(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """All seats are killed, and the records folded, while their checkpoint is being copied."""
-    ask, events, count = Dialler.ask, [], CROWD + 305
+    ask, events, count = Dialler.ask, list[Any](), CROWD + 305
 
     async def upset() -> None:
         ledger.kill(*ledger.everyone)

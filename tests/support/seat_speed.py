@@ -72,7 +72,7 @@ async def _charge(store: Store, uses, times_s: Times) -> None:
 
     began_s, read_at_s = time.monotonic(), list[float]()
     with store.lane() as lane:
-        found = await patiently(lambda: write_batch(lane, uses, int(time.time()), note))
+        found: Any = await patiently(lambda: write_batch(lane, uses, int(time.time()), note))
     assert all(found[token].entries == (use.entry,) for token, use in uses.items())
     times_s.append((read_at_s[0] - began_s, time.monotonic() - began_s))
 
@@ -92,7 +92,7 @@ async def _piles(per_s: int, seconds: int) -> list[bytes]:
 async def _gateways(ledger: LocalLedger, piles: list[bytes], times_s: Times) -> None:
     """Two, with their own rights. Their batches leave together on every boundary, as real ones do,
     whether or not the last has been answered."""
-    decode = Decoder(list[tuple[TokenId, Use]])
+    decode = Decoder[Any](list[tuple[TokenId, Use]])
     async with (
         Store(ledger.settings_of("gateway", "1")) as one,
         Store(ledger.settings_of("gateway", "2")) as other,
