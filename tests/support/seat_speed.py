@@ -4,10 +4,13 @@ python -m tests.support.seat_speed idle           # a start's processor time, an
 python -m tests.support.seat_speed delays         # the slowest write beside two bad seats
 python -m tests.support.seat_speed rate 1000 600  # so many charges a second, for so long
 python -m tests.support.seat_speed large 2048     # a ledger of so many MiB, started and copied
+python -m tests.support.seat_speed federation 2   # a real one, at so many questions a second
 """
 
 import asyncio
 import contextlib
+import itertools
+import json
 import multiprocessing
 import os
 import shutil
@@ -33,12 +36,21 @@ from blindpair.net.member import background
 from blindpair.protocol.tickets import Use
 from blindpair_lab.bench.books import Book
 from blindpair_lab.cheating.seats import LIES
+from blindpair_lab.commands.network import make_plan
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.network import launch
+from blindpair_lab.local.processes import Process
+from blindpair_lab.local.wire import Forward
+from blindpair_lab.trial.asker import DRAW_AHEAD_S
+from blindpair_lab.trial.run import run_trial
+from blindpair_lab.workloads.workload import parse
 from tests.support.charges import issued, publish_keys, token_key
 from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.ledger_faults import seated
 from tests.support.ledger_trials import idle_cores
 from tests.support.seat_trials import LIARS, WITH_LIARS, tell_lies
-from tests.support.slow_disks import slow_disks
+from tests.support.slow_disks import slow_disks, slow_syncs
+from tests.support.trials import asks, fault
 from tests.support.waiting import patiently
 
 _USUAL: dict[str, Any] = {"checkpoint_bytes": 64 << 20}
@@ -144,27 +156,27 @@ async def delays(folder: Path, seconds: str = "10") -> None:
     """At 50 ms between any two. Neighbours propose in turn, so they are the worst pair to lose."""
     async with seated(folder, WITH_LIARS, one_way_s=0.025, **_USUAL) as rig:
         ledger, pair = rig.ledger, (2, 3)
-        for fault in ("none", "killed", "paused", "cut off", "syncing for 3 s", *LIES):
+        for harm in ("none", "killed", "paused", "cut off", "syncing for 3 s", *LIES):
             await ledger.serving(*EVERYONE)
             with contextlib.ExitStack() as undo:
                 async with _charging(ledger) as times_s:
                     await asyncio.sleep(0.5)
-                    if fault == "killed":
+                    if harm == "killed":
                         ledger.kill(*pair)
                         undo.callback(ledger.start, *pair)
-                    elif fault == "paused":
+                    elif harm == "paused":
                         ledger.send(signal.SIGSTOP, *pair)
                         undo.callback(ledger.send, signal.SIGCONT, *pair)
-                    elif fault == "cut off":
+                    elif harm == "cut off":
                         await rig.cut(*pair)
-                    elif fault in LIES:
-                        tell_lies(rig, fault, *LIARS)
+                    elif harm in LIES:
+                        tell_lies(rig, harm, *LIARS)
                         undo.callback(tell_lies, rig, "")
-                    elif fault != "none":
+                    elif harm != "none":
                         await asyncio.to_thread(undo.enter_context, slow_disks(ledger, 3, *pair))
                     await asyncio.sleep(float(seconds))
             await rig.cut()
-            _say(f"two seats, {fault}: {_spread(times_s)}")
+            _say(f"two seats, {harm}: {_spread(times_s)}")
 
 
 async def rate(folder: Path, per_s: str = "1000", seconds: str = "60", ms: str = "50") -> None:
@@ -240,9 +252,53 @@ async def large(folder: Path, mebibytes: str = "2048", per_s: str = "1000") -> N
             tell("through that restart")
 
 
+def _seats_in(folder: Path) -> list[Process]:
+    return [it.process for it in Layout(folder).census().nodes if it.role == "ledger"]
+
+
+async def federation(folder: Path, per_s: str = "2", volunteers: str = "16") -> None:
+    """Every link to a seat has round trips of 50 ms. Two seats are paused, then two are down, and
+    then two take 3 s to sync, each for 25 s. Unlike a trial's checker, it excuses no wait."""
+    is_playing = asyncio.Event()
+
+    def forward(node, public, private, one_way_s, name):
+        return Forward(node, public, private, 0.025 if "ledger" in node else one_way_s, name)
+
+    def hear(news: str) -> None:
+        if news.startswith("Playing"):
+            is_playing.set()
+
+    async def slow_two() -> None:
+        await is_playing.wait()
+        await asyncio.sleep(DRAW_AHEAD_S + 85)
+        with slow_syncs(3, *(each.pid for each in _seats_in(folder / "trial")[2:4])):
+            await asyncio.sleep(25)
+
+    plan = make_plan(int(volunteers), 20)
+    async with launch(folder / "idle", make_plan(4, 0)):
+        await asyncio.sleep(15)
+        used_s = [sum(each.core_s() for each in _seats_in(folder / "idle"))]
+        for _ in range(3):
+            await asyncio.sleep(10)
+            used_s.append(sum(each.core_s() for each in _seats_in(folder / "idle")))
+    _say(f"idle: {[round((b - a) / 10, 3) for a, b in itertools.pairwise(used_s)]} cores")
+    lines = asks(int(115 * float(per_s)), 1 / float(per_s))
+    lines += [
+        fault(at, do, "ledger", count=2, for_s=25) for at, do in ((15, "pause"), (50, "restart"))
+    ]
+    workload = parse(json.dumps(each) for each in sorted(lines, key=lambda line: line["at"]))
+    with mock.patch("blindpair_lab.local.wiring.Forward", forward):
+        async with background(slow_two()):
+            report = await run_trial(workload, folder / "trial", plan, hear)
+    _say(f"{report.finished} of {report.asks} answered; broken promises: {report.violations}")
+    waits_s = report.ledger_wait_p50_s, report.ledger_wait_max_s
+    _say(f"the longest wait for a boundary: {report.batch_wait_max_s} s")
+    _say(f"the median and the longest wait for the ledger: {waits_s} s")
+
+
 def _main(name: str, *arguments: str) -> None:
     with tempfile.TemporaryDirectory(prefix="seats-") as folder:
-        bench = {each.__name__: each for each in (idle, delays, rate, large)}[name]
+        bench = {each.__name__: each for each in (idle, delays, rate, large, federation)}[name]
         asyncio.run(bench(Path(folder), *arguments))
 
 

@@ -42,17 +42,21 @@ def can_slow_disks() -> bool:
 
 def slow_disks(ledger: LocalLedger, delay_s: float, *indexes: int):
     """Every sync of those replicas takes that much longer."""
-    return _injected(ledger, indexes, "fsync,fdatasync", f"delay_enter={round(delay_s * 10**6)}")
+    return slow_syncs(delay_s, *map(ledger.pid, indexes))
+
+
+def slow_syncs(delay_s: float, *pids: int):
+    return _injected(pids, "fsync,fdatasync", f"delay_enter={round(delay_s * 10**6)}")
 
 
 def unreadable(ledger: LocalLedger, index: int, *files: Path):
     """The kernel answers each read of those files as it does for a bad sector."""
-    return _injected(ledger, [index], "pread64", "error=EIO", *(f"-P{each}" for each in files))
+    return _injected([ledger.pid(index)], "pread64", "error=EIO", *(f"-P{each}" for each in files))
 
 
 @contextlib.contextmanager
-def _injected(ledger: LocalLedger, indexes, calls: str, fault: str, *only: str) -> Iterator[None]:
-    family = [Process.of(ledger.pid(index)) for index in indexes]
+def _injected(pids, calls: str, fault: str, *only: str) -> Iterator[None]:
+    family = list(map(Process.of, pids))
     command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", f"trace={calls}", *only]
     command += ["-e", f"inject={calls}:{fault}"]
     with subprocess.Popen(command + [f"--attach={each.pid}" for each in family]) as tracer:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import sys
 import time
 from functools import partial
@@ -208,6 +209,7 @@ async def run(settings: Settings, make_seat: type[Seat] = Seat) -> None:
     folder = Folder(settings.dir)
     disk, links = Disk(folder.path), Links(folder.signer())
     sys.setswitchinterval(0.001)  # Or each vote would wait 5 ms for the books' thread.
+    gc.freeze()  # Or each full collection would stop the votes for 40 ms, to walk the modules.
     with alone_in(folder.path):
         succession = Succession.read(folder.path)
         seat = make_seat(disk, links, succession)
