@@ -161,6 +161,8 @@ def test_a_network_of_the_last_release_is_upgraded_with_its_verdicts_and_pardons
     shown = {
         name: earlier.output("office", name, "--dir", office) for name in ("evictions", "balances")
     }
+    heading, *rows = shown["evictions"].splitlines(keepends=True)
+    shown["evictions"] = "".join([heading, *sorted(rows)])  # That release kept no order.
     stop_and_keep(old, ports, lambda: earlier.output("down", "--dir", old.root))
     tokens = tokens_in(old)
     # A pardon admits the operator's new machines. The other operator's new machine stays out.

@@ -209,7 +209,7 @@ def evictions(folder: Folder) -> None:
     for verdict in found:
         key, operator = verdict.conviction.key, verdict.conviction.operator
         rows.append((key.hex(), operator, *judges_of(verdict), "yes" if key in pardons else ""))
-    _table(("machine", "operator", "evidence kept by", "seconded by", "reinstated"), rows)
+    _table(("machine", "operator", "evidence kept by", "seconded by", "reinstated"), sorted(rows))
 
 
 @app.command()
