@@ -33,7 +33,7 @@ from blindpair_lab.internet.conditions import Line, Router
 from blindpair_lab.internet.world import MACHINE_ADDRESS, Home, Internet
 from tests.support.federation import Federation, operator_of
 from tests.support.homes import PORT, inside, needs_root, own_internet
-from tests.support.ledger import LocalLedger
+from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.registries import Registries
 from tests.support.waiting import eventually
 
@@ -93,8 +93,11 @@ class Street:
 
 
 @pytest.fixture
-async def street(tmp_path: Path, ledger: LocalLedger) -> AsyncIterator[Street]:
-    with own_internet(SEEMINGLY_PUBLIC) as world:
+async def street(tmp_path: Path) -> AsyncIterator[Street]:
+    with own_internet(SEEMINGLY_PUBLIC) as world, LocalLedger(tmp_path / "ledger") as ledger:
+        with world.backbone.entered():
+            ledger.start(*EVERYONE)
+        await ledger.serving(*EVERYONE)
         async with Registries(tmp_path, ledger.settings, epoch_s=5) as registries:
             yield Street(world, registries)
 
