@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -11,12 +12,14 @@ from blindpair.issuer import copier
 from blindpair.issuer.folder import IssuerFolder, read_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.issuer.service import Issuer
+from blindpair.ledger.books.table import Table
 from blindpair.ledger.codes import REVOKED, Codes
 from blindpair.net.calls import Rejected
 from blindpair.net.http import serve
 from blindpair.net.member import background
 from blindpair.protocol.privacy_pass import READY_PATH
 from tests.issuer.test_issuer import new_draw, send
+from tests.support.books import BareLedger
 from tests.support.issuers import GROUP
 from tests.support.waiting import PATIENCE_S, eventually
 
@@ -56,6 +59,17 @@ async def test_an_issuer_without_the_ledger_calls_no_code_unknown_nor_itself_wel
                 )
 
 
+async def test_an_issuer_asks_for_the_codes_only_when_they_change(issuers, monkeypatch):
+    monkeypatch.setattr(copier, "_LOOK_EVERY_S", 0.01)
+    monkeypatch.setattr(issuers.store, "watch", partial(issuers.store.watch, timeout_s=PATIENCE_S))
+    async with copying_issuer(issuers) as codes:
+        with mock.patch.object(codes, "version", wraps=codes.version) as version:
+            await asyncio.sleep(0.5)
+            await codes.put({(hashed := code_hash(new_code())): GROUP})
+            await eventually(lambda: hashed in read_members(issuers.folder), PATIENCE_S)
+        assert 1 <= version.call_count <= 3
+
+
 async def test_a_damaged_copy_of_the_codes_is_made_again(issuers):
     (issuers.folder / "members").write_bytes(b"")
     async with copying_issuer(issuers):
@@ -67,16 +81,16 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
 ):
     monkeypatch.setattr(copier, "_LOOK_EVERY_S", 3600)
     monkeypatch.setattr(copier, "_CATCH_UP_S", PATIENCE_S)
-    between, sizes = issuers.store.between, []
+    listed, sizes = issuers.store.list, []
 
     async def counted(*arguments, **options):
-        sizes.append(len(found := await between(*arguments, **options)))
+        sizes.append(len(found := await listed(*arguments, **options)))
         return found
 
     stolen, *others = (new_code() for _ in range(50))
     await Codes(issuers.store).put({code_hash(each): GROUP for each in (stolen, *others)})
     async with copying_issuer(issuers) as codes:
-        monkeypatch.setattr(issuers.store, "between", counted)
+        monkeypatch.setattr(issuers.store, "list", counted)
         await codes.put({code_hash(stolen): REVOKED})
         with pytest.raises(Rejected, match="not known"):
             await send(issuers, new_draw(1), -1, stolen)
@@ -84,21 +98,21 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
     assert sizes == [1]
 
 
-async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(issuers, monkeypatch):
+async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(tmp_path, monkeypatch):
     """It filters only what it has loaded. Such a call timed out, and was repeated for ever."""
-    monkeypatch.setattr("blindpair.ledger.codes._FILTERED_AT_ONCE", 10)
-    between, loaded = issuers.store.between, []
+    monkeypatch.setattr("blindpair.ledger.calls.MAX_PAGE_KEYS", 10)
+    ledger = BareLedger(tmp_path)
+    office, issuer, loaded = Codes(ledger.office.store), Codes(ledger.issuer.store), []
+    page = Table.page
 
-    async def counted(first, end, revision, *arguments, **options):
-        loaded.append(len(await between(first, end, revision)))
-        return await between(first, end, revision, *arguments, **options)
+    def counted(*arguments):
+        loaded.append(len(found := page(*arguments)))
+        return found
 
     hashes = [code_hash(new_code()) for _ in range(50)]
-    await Codes(issuers.store).put(dict.fromkeys(hashes, GROUP))
-    async with copying_issuer(issuers) as codes:
-        monkeypatch.setattr(issuers.store, "between", counted)
-        await codes.put(revoked := dict.fromkeys(["!first", *hashes, "~last"], REVOKED))
-        await eventually(
-            lambda: read_members(issuers.folder).items() >= revoked.items(), PATIENCE_S
-        )
-    assert max(loaded) <= 12
+    await office.put(dict.fromkeys(hashes, GROUP))
+    version = await issuer.version()
+    await office.put(revoked := dict.fromkeys(["!first", *hashes[::2], "~last"], REVOKED))
+    monkeypatch.setattr(Table, "page", counted)
+    assert await issuer.changed_since(version) == revoked
+    assert max(loaded) <= 10
