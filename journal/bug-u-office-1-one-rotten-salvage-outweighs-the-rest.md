@@ -24,3 +24,7 @@ The tests are `test_sound_copies_outvote_the_furthest` and `test_older_copies_do
 **Looked at again for 0.7.0.** One sound copy and one damaged one are alike in all that a restore can see, unless a row carries its own check, which etcd's do not. Nothing was built. But a draw that is debited twice for this reason now [comes back](returning-unspent-credit.md) with its key's unspent credit.
 
 **Narrowed by the seats.** Their rows do check themselves, so [their salvages](the-upgrade-and-restores-on-seats.md#salvages) hold no damaged value (`test_no_flipped_bit_reaches_a_salvage`). It remains for the replicas of 0.6.0 and earlier.
+
+**Narrowed by breaking the tie.** This release marks its salvage of an old replica, and such a copy loses a tie against any other. A backup has had a checksum since it was taken, while the disk is one of those that failed. So one backup now mends one salvage (`test_one_backup_outvotes_one_old_replicas_salvage`).
+
+**Why the rest cannot be mended.** A draw's name is a hash of an id that those releases did not store. So a name with a flipped bit is as good a name as any, and some sound history leaves exactly the damaged file. Of one copy, a restore must keep that row or drop a confirmed draw. Of two, the same pair of files arises whichever was damaged. etcd's log has checksums, but only for its last two segments. The upgrade itself is not exposed, since a majority of exports must agree byte for byte.

@@ -25,3 +25,9 @@ What only the late disk holds is still lost then, since the two cannot be merged
 **That merge is now built.** The office keeps the rows that it last restored. If the late disk has folded just what those had, then its records that they lack are in nobody's totals. They are added, and their key is folded again. The live ledger may already have returned their credit, so they also count towards `excess`. `test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_folded` stops the live ledger's fold after each write. A later ticket of a token that the live ledger has folded is still lost.
 
 **What remains** is a late disk that has itself folded since the backup, and the expected failure's case, where the live ledger began from mere totals.
+
+**Both are now merged,** by `ledger/parting.py`. The records need not be told apart, since both ledgers began with the rows that the office kept. What the other has beyond those is added as sums: draws by group, pay by machine, and charges. Keys that neither has begun to fold are still joined by name, so their tokens stay spent.
+A token that was spent in both ledgers counts twice, and so does a draw that was repeated in both. Two committees did work for the first, and the second comes back as unspent credit. A disk that was merged before has less than the new start, and is refused.
+`test_a_late_salvage_is_merged_though_both_ledgers_have_folded_since` stops either fold after each write.
+
+**What remains.** Without the start, the two histories above leave the same files, so no merge is exact. And a stub's charge is in the totals, where it cannot be told from a folded key's, so a late ledger with stubs under a live key is refused. That one could be built, and is the expected failure.

@@ -1,6 +1,7 @@
 """A flipped bit in one copy of a ledger gives way to what more of the other copies hold.
 
-The salvage of a replica of 0.6.0 or earlier checks only that the sums agree, which says nothing of names, codes, stubs or dates.
+The salvage of a replica of 0.6.0 or earlier checks only that the sums agree, which says nothing of
+names, codes, stubs or dates.
 """
 
 from collections import Counter

@@ -58,8 +58,9 @@ def beyond_start(
     return more
 
 
-def add(values: dict[str, bytes], more: Sums) -> None:
+def added(rows: dict[str, bytes], more: Sums) -> dict[str, bytes]:
     """As if it had been folded. Its unspent credit goes back with the next key's."""
+    values = dict(rows)
     totals, drawn = records.totals(values.get(records.TOTALS)), Counter[str]()
     for name, count in more.items():
         if isinstance(name, str) and count:
@@ -86,7 +87,7 @@ def add(values: dict[str, bytes], more: Sums) -> None:
     values[records.TOTALS] = encode(replace(totals, charged=totals.charged + more[_CHARGED]))
     # We may have returned the credit of tokens that only they know to be spent.
     excess = records.number(values[records.EXCESS]) + max(0, more[_CHARGED])
-    values[records.EXCESS] = encode(excess)
+    return values | {records.EXCESS: encode(excess)}
 
 
 def _is_from(key: str, epoch: int) -> bool:

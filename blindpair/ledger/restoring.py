@@ -184,18 +184,15 @@ class Restore:
         is_summary = not any(each.has_records or each.ledger for each in found)
         self._summary = furthest.summary if is_summary else b""
         parted = _parted(furthest, others)
-        rest = (it for it in others if not parted or it.ledger != parted.ledger or it is parted)
-        self._floor, more = _agreed_floor(furthest, others), None
-        if parted:
-            self._floor, more = _take_sums(furthest, parted, self._floor)
-        self._alike = _mergeable(furthest, list(rest), parted)
+        below, more = _take_sums(furthest, parted) if parted else (0, parting.Sums())
+        self._floor = max(below, _agreed_floor(furthest, others))
+        self._alike = _mergeable(furthest, others, parted)
         peers = [it for it in self._alike[1:] if it.has_accounts and it.ledger == furthest.ledger]
         loses_ties = furthest.is_unchecked and not all(it.is_unchecked for it in peers)
         values = outvoting.mended(furthest.values, [it.values for it in peers], loses_ties)
         for other in reversed(others):
             _add_transfers(values, other.values, records.GRANTS)
-        if more:
-            parting.add(values, more)
+        values |= parting.added(values, more) if parted else {}
         for other in reversed(others):
             if other in self._alike:
                 _add_transfers(values, other.values, records.DRAWS)
@@ -283,14 +280,14 @@ def _can_join_by_name(furthest: _Contents, other: _Contents) -> bool:
     return is_alike or furthest.meets(other) is not None or furthest.began_with_totals_of(other)
 
 
-def _take_sums(furthest: _Contents, other: _Contents, floor: int) -> tuple[int, parting.Sums]:
+def _take_sums(furthest: _Contents, other: _Contents) -> tuple[int, parting.Sums]:
     """In place of its records under the keys that either has begun to fold. Those stay retired."""
     floors = (_noted_floor(each.values.get(records.FLOOR)) for each in (furthest, other))
     below = furthest.folded_below + (furthest.folded_below < max(floors))
     copies = (furthest.start or other.start or other, furthest, other)
     more = parting.beyond_start(*(parting.sums(each.copy.items(), below) for each in copies))
     other.leave_out(partial(_is_below, epoch=below))
-    return max(floor, below), more
+    return below, more
 
 
 def _mergeable(
@@ -302,6 +299,8 @@ def _mergeable(
     """
     found = [furthest]
     for other in others:
+        if parted and other.ledger == parted.ledger and other is not parted:
+            continue  # Its records are in that one's sums.
         if other is parted or other.folded == furthest.folded or furthest.spells_out(other):
             found.append(other)
         elif other.has_records and other.ledger != furthest.ledger:

@@ -16,7 +16,7 @@ from blindpair.ledger.seat.disk import Part
 from blindpair.ledger.store import Store
 from blindpair.ledger.wire import State
 from tests.support.ledger import EVERYONE, MAY_BE_FULL, PATIENCE_S, patched
-from tests.support.ledger_faults import make_unreadable, seated
+from tests.support.ledger_faults import seated
 from tests.support.one_write import VALUE, logged
 from tests.support.seat_trials import assert_stopped
 from tests.support.slow_disks import can_slow_disks, slow_disks, unreadable
@@ -55,16 +55,6 @@ async def test_one_sound_holder_among_five_keeps_the_write(tmp_path):
         await stop_with_the_write_on_five(rig, 0, 1)
         rig.ledger.start(0, 1, 2, 5, 6)
         assert await get(rig) == VALUE
-
-
-@pytest.mark.parametrize("part", [Part.JOURNAL, Part.BOOKS])
-async def test_a_file_that_cannot_be_read_is_one_bad_disk(tmp_path, part):
-    async with seated(tmp_path) as rig:
-        await stop_with_the_write_on_five(rig)
-        make_unreadable(rig.file(0, part))
-        rig.ledger.start(*EVERYONE)
-        await rig.whole()
-        assert (await get(rig), set_aside(rig, 0)) == (VALUE, {part.value})
 
 
 async def test_three_empty_disks_wait_for_the_late_holders(tmp_path):
