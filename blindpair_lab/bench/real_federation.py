@@ -14,11 +14,19 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from blindpair.base.errors import BadInput, BlindpairError
 from blindpair_lab.bench.metered import Row
+from blindpair_lab.fleet import times
+from blindpair_lab.fleet.meter import Look, Meter, Metered, Window, count_serving, role_of
 from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.plan import cores
 from blindpair_lab.local.processes import Process
+from blindpair_lab.local.timing import Timings
 from blindpair_lab.trial.asker import DRAW_AHEAD_S
+from blindpair_lab.trial.history import Record
+from blindpair_lab.trial.run import TIMINGS_FILE
 from blindpair_lab.workloads.traffic import Traffic, generate
 from blindpair_lab.workloads.workload import render
 
@@ -47,8 +55,19 @@ async def measure(
     layout.root.parent.mkdir(parents=True, exist_ok=True)
     workload.write_bytes(b"".join(map(render, generate(traffic, seed).events)))
     command = [*program, "trial", str(workload), f"--out={layout.root}", *options]
-    core_s = await _run(command, layout, traffic.seconds - FILLING_S)
-    return summarise(layout.root, core_s, FILLING_S, traffic.seconds)
+    looks: list[Look] = []
+    core_s = await _run(command, layout, traffic.seconds - FILLING_S, looks)
+    figures = summarise(layout.root, core_s, FILLING_S, traffic.seconds)
+    if (layout.root / TIMINGS_FILE).exists():
+        (folder / times.TIMES_FILE).write_text(_times(layout.root, looks, traffic.seconds))
+    return figures
+
+
+def _times(trial: Path, looks: list[Look], until_s: float) -> str:
+    records = msgspec.json.Decoder(Record).decode_lines((trial / "history.jsonl").read_bytes())
+    timings = msgspec.json.decode((trial / TIMINGS_FILE).read_bytes(), type=Timings)
+    window = Window(FILLING_S, until_s)
+    return times.render(window, times.tables(window, records, timings, [Metered(cores(), looks)]))
 
 
 def summarise(trial: Path, core_s: dict[str, float], from_s: float, until_s: float) -> Row:
@@ -77,7 +96,9 @@ def _share_within(record: dict[str, Any], from_s: float, until_s: float) -> floa
     return within / sum(len(each["text"]) for each in record["pieces"])
 
 
-async def _run(command: list[str], layout: Layout, steady_s: float) -> dict[str, float]:
+async def _run(
+    command: list[str], layout: Layout, steady_s: float, looks: list[Look]
+) -> dict[str, float]:
     trial = await asyncio.create_subprocess_exec(
         *command, stdout=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.PIPE
     )
@@ -87,7 +108,7 @@ async def _run(command: list[str], layout: Layout, steady_s: float) -> dict[str,
         async for line in trial.stderr:
             sys.stderr.write(line.decode(errors="replace"))
             if line.startswith(b"Playing"):
-                metering = asyncio.create_task(_meter(launcher, layout, steady_s))
+                metering = asyncio.create_task(_meter(launcher, layout, steady_s, looks))
         return metering.result() if metering and metering.done() else {}
     finally:
         with contextlib.suppress(ProcessLookupError):
@@ -95,29 +116,45 @@ async def _run(command: list[str], layout: Layout, steady_s: float) -> dict[str,
         await trial.wait()
 
 
-async def _meter(launcher: Process, layout: Layout, steady_s: float) -> dict[str, float]:
+async def _meter(
+    launcher: Process, layout: Layout, steady_s: float, looks: list[Look]
+) -> dict[str, float]:
     await asyncio.sleep(DRAW_AHEAD_S + FILLING_S)
-    until_s = time.monotonic() + steady_s
-    first = last = dict(_core_s(launcher, layout))
+    until_s, meter = time.monotonic() + steady_s, Meter("127.0.0.1")
+
+    def look() -> dict[tuple[str, Process], float]:
+        nodes = {node.name: node.process for node in layout.census().nodes} | _labs_own(launcher)
+        living = (name for name, it in nodes.items() if role_of(name) == "volunteer" and it.alive)
+        serving = count_serving(layout.nodes / name for name in living)
+        meter.look(FILLING_S + steady_s + time.monotonic() - until_s, nodes, serving)
+        return dict(_core_s(nodes))
+
+    first = last = look()
     while (left_s := until_s - time.monotonic()) > 0:
         await asyncio.sleep(min(left_s, _SAMPLE_EVERY_S))
-        last = last | dict(_core_s(launcher, layout))
+        last = last | look()
+    looks += meter.looks[1:]  # The first has all that was used before the window.
     used: dict[str, float] = defaultdict(float)
     for (role, process), core_s in last.items():
         used[role] += core_s - first.get((role, process), 0)
     return used
 
 
-def _core_s(launcher: Process, layout: Layout) -> Iterator[tuple[tuple[str, Process], float]]:
-    """Of each living process so far, with its role."""
-    for node in layout.census().nodes:
-        children = node.process.descendants() if node.role in _WITH_CHILDREN else []
-        for process in (node.process, *children):
-            if (core_s := process.core_s()) and process.alive:
-                yield (node.role, process), core_s
+def _labs_own(launcher: Process) -> dict[str, Process]:
+    found = {}
     for process in launcher.descendants():
         with contextlib.suppress(OSError):
             command = Path(f"/proc/{process.pid}/cmdline").read_text()
             for role in _LABS_OWN:
                 if f".{role} import main" in command:
-                    yield (role, process), process.core_s()
+                    found[f"{role}-{process.pid}"] = process
+    return found
+
+
+def _core_s(nodes: dict[str, Process]) -> Iterator[tuple[tuple[str, Process], float]]:
+    """Of each living process so far, with its role."""
+    for name, node in nodes.items():
+        children = node.descendants() if role_of(name) in _WITH_CHILDREN else []
+        for process in (node, *children):
+            if (core_s := process.core_s()) and process.alive:
+                yield (role_of(name), process), core_s

@@ -144,6 +144,7 @@ def bench_federation(
 ) -> None:
     """Load a whole federation with 600 + 300 tokens a question. Prints the steady figures."""
     from blindpair_lab.bench import federation, real_federation
+    from blindpair_lab.fleet.times import TIMES_FILE
     from blindpair_lab.fleet.verdict import STEADY_FILE
     from blindpair_lab.local.plan import usual_volunteers
     from blindpair_lab.workloads.traffic import Traffic
@@ -159,12 +160,15 @@ def bench_federation(
         command = [str(program.absolute())] if program else [sys.executable, "-m", "blindpair"]
         options = [f"--volunteers={count}", f"--round-trip-ms={round_trip_ms}"]
         options += [f"--workers={workers}"] if workers else []
+        options += [] if program else ["--timed"]
         figures = asyncio.run(real_federation.measure(out, traffic, seed, command, options))
         (out / STEADY_FILE).write_text(json.dumps(figures) + "\n")
         violations, page = figures["violations"], out / "trial" / "report.html"
     else:
         report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
         violations, page = report.broken, out / "report.html"
+    if (out / TIMES_FILE).exists():
+        typer.echo((out / TIMES_FILE).read_text(), err=True)
     typer.echo((out / STEADY_FILE).read_text(), nl=False)
     if violations:
         raise BlindpairError(f"promises were broken; see {page}")

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from blindpair.base.errors import BadInput
 from blindpair_lab.commands.trial import conclude
 
 app = typer.Typer(no_args_is_help=True, help="A trial on many machines.")
@@ -54,11 +55,21 @@ def judge(
     # that a missing record is an error. Name a machine that is gone, which then counts as a crash.
     # No journal entry treats it.
     lost: Annotated[list[str] | None, typer.Option(help="A machine that cannot testify.")] = None,
+    window: Annotated[
+        tuple[float, float] | None,
+        typer.Option(help="The steady part, in seconds; usually all after the first minute."),
+    ] = None,
 ) -> None:
     """Check every promise against what the machines saw."""
-    from blindpair_lab.fleet import verdict
+    from blindpair_lab.fleet import times, verdict
+    from blindpair_lab.fleet.meter import Window
     from blindpair_lab.local.layout import Layout
+    from blindpair_lab.workloads.workload import LONGEST_S
 
-    report, _ = verdict.judge(Layout(folder.resolve()), gathered, out, frozenset(lost or ()))
+    if window and not 0 <= window[0] < window[1] <= LONGEST_S:
+        raise BadInput("a window is two times of the workload, the earlier first")
+    layout, steady = Layout(folder.resolve()), Window(*window) if window else None
+    report, _ = verdict.judge(layout, gathered, out, frozenset(lost or ()), steady)
+    typer.echo((out / times.TIMES_FILE).read_text(), err=True)
     typer.echo(f"The steady window's figures are in {out / verdict.STEADY_FILE}", err=True)
     conclude(report, out)

@@ -79,6 +79,11 @@ def trial(
     audit: Annotated[
         bool, typer.Option("--audit", help="Check privacy too, with a cover floor of 12.")
     ] = False,
+    # It is off because it costs hosts a little in each exchange. `bench federation --real` turns it
+    # on, for the tables of journal/where-the-time-goes.md.
+    timed: Annotated[
+        bool, typer.Option("--timed", help="Note when each attempt reached each stage.")
+    ] = False,
 ) -> None:
     """Start a network, play a workload on it, and check every promise."""
     import asyncio
@@ -96,7 +101,7 @@ def trial(
     plan = dataclasses.replace(
         plan, model=model, seats=seats, uplink_mbit_s=uplink_mbit_s, audited=audit, curious=audit
     )
-    plan = dataclasses.replace(plan, loss=loss, behind_nat=behind_nat)
+    plan = dataclasses.replace(plan, loss=loss, behind_nat=behind_nat, timed=timed)
     report = asyncio.run(run_trial(events, out, plan, lambda news: typer.echo(news, err=True)))
     conclude(report, out)
 

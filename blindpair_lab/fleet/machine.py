@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable
 
-from blindpair.net.member import State, read_status
+from blindpair_lab.fleet.meter import count_serving
 from blindpair_lab.fleet.script import Part, Script
 from blindpair_lab.fleet.stand_ins import SketchCover, StandIn, Troupe
 from blindpair_lab.local.helper import Helper
@@ -23,7 +23,8 @@ class Machine(Network):
     def __init__(
         self, layout: Layout, script: Script, address: str, start_unix_s: float, fork_server: Helper
     ) -> None:
-        super().__init__(layout, Plan(4), fork_server, Wiring([], Ports(), Plan(4)))
+        plan = Plan(4, timed=True)
+        super().__init__(layout, plan, fork_server, Wiring([], Ports(), plan))
         self.script, self.address, self.start_unix_s = script, address, start_unix_s
         parts = [part for part in script.parts if part.machine == address]
         self._volunteers = [part for part in parts if part.role == "volunteer"]
@@ -39,10 +40,9 @@ class Machine(Network):
         return [self.by_name[n] for n in names if n in self.by_name and n not in self._troupes]
 
     def serving(self) -> int:
-        """By each volunteer's own word, which is stale once it has died."""
         dead = {node.name for node in self.nodes if not node.alive}
         folders = (self.layout.nodes / p.name for p in self._volunteers if p.name not in dead)
-        return sum(each.state is State.SERVING for each in map(read_status, folders) if each)
+        return count_serving(folders)
 
     async def own_leader(self) -> list[Node]:
         if not self.of_role("ledger"):

@@ -1,15 +1,19 @@
 """What one machine and its nodes use, from moment to moment."""
 
 import contextlib
+import math
 import operator
+import os
 import socket
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 import psutil
 
+from blindpair.net.member import State, read_status
 from blindpair_lab.local.processes import Process
 
 
@@ -18,6 +22,8 @@ class Use(msgspec.Struct, array_like=True):
 
     processes_core_s: list[float]  # its own first
     mb: float  # resident now, with the pages that it shares
+    kernel_s: list[float] = []  # of each of those times: mostly sending and receiving
+    queued_s: list[float] = []  # for which its threads were ready, and waited for a core
 
     @property
     def core_s(self) -> float:
@@ -36,6 +42,8 @@ class Look(msgspec.Struct, array_like=True):
     serving: int  # volunteers here whom the roster lists, and has not removed
     use: dict[str, Use]  # by node
     stolen_core_s: float  # for which a virtual machine was ready to run, and was not let
+    network_core_s: float = 0.0  # of the busy time: the kernel's handling of packets
+    disk_s: float = 0.0  # for which any process waited for a disk
 
 
 @dataclass(frozen=True)
@@ -68,34 +76,60 @@ def role_of(node: str) -> str:
     return node.rpartition("-")[0]
 
 
+def count_serving(folders: Iterable[Path]) -> int:
+    """By each volunteer's own word, which is stale once it has died."""
+    return sum(each.state is State.SERVING for each in map(read_status, folders) if each)
+
+
 class Meter:
+    """Of the cores that this process may use."""
+
     def __init__(self, machine: str) -> None:
         self._interfaces = _interfaces(machine)
-        self._core_s: dict[psutil.Process, float] = {}
+        self._spent: dict[psutil.Process, tuple[float, float, float]] = {}
         self._totals = self._read_totals()
         self.looks: list[Look] = []
 
     def look(self, at: float, nodes: Mapping[str, Process], serving: int) -> None:
         before, self._totals = self._totals, self._read_totals()
-        span_s, busy_s, stolen_s, sent = map(operator.sub, self._totals, before)
+        span_s, busy_s, sent, *rest = map(operator.sub, self._totals, before)
         use = {name: self._use(family) for name, family in _families(nodes).items()}
-        self.looks.append(Look(at, span_s, busy_s, int(sent), serving, use, stolen_s))
+        self.looks.append(Look(at, span_s, busy_s, int(sent), serving, use, *rest))
 
     def _use(self, family: Iterable[psutil.Process]) -> Use:
-        spent_s, resident_bytes = [], 0
+        use = Use([], 0, [], [])
         for process in family:
-            with contextlib.suppress(psutil.Error):
-                core_s = sum(process.cpu_times()[:2])
-                spent_s.append(round(core_s - self._core_s.get(process, 0), 2))
-                self._core_s[process] = core_s
-                resident_bytes += process.memory_info().rss
-        return Use(spent_s, round(resident_bytes / 1e6))
+            with contextlib.suppress(psutil.Error, OSError):
+                times, mb = process.cpu_times(), process.memory_info().rss / 1e6
+                spent = times.user + times.system, times.system, _queued_s(process.pid)
+                before, self._spent[process] = self._spent.get(process, (0, 0, 0)), spent
+                columns = use.processes_core_s, use.kernel_s, use.queued_s
+                for column, now_s, before_s in zip(columns, spent, before, strict=True):
+                    column.append(round(max(0.0, now_s - before_s), 2))  # A thread may have ended.
+                use.mb += round(mb)
+        return use
 
-    def _read_totals(self) -> tuple[float, float, float, float]:
-        times, counters = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
-        busy_s = times.user + times.nice + times.system + times.irq + times.softirq
+    def _read_totals(self) -> tuple[float, ...]:
+        every, counters = psutil.cpu_times(percpu=True), psutil.net_io_counters(pernic=True)
+        own = [every[core] for core in os.sched_getaffinity(0)]
+        network_s = sum(times.irq + times.softirq for times in own)
+        busy_s = network_s + sum(times.user + times.nice + times.system for times in own)
         sent_bytes = sum(counters[name].bytes_sent for name in self._interfaces)
-        return time.monotonic(), busy_s, times.steal, sent_bytes
+        stolen_s = sum(times.steal for times in own)
+        return time.monotonic(), busy_s, sent_bytes, stolen_s, network_s, _disk_s()
+
+
+def _queued_s(pid: int) -> float:
+    threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
+    return sum(int(each.read_text().split()[1]) for each in threads) / 1e9
+
+
+def _disk_s() -> float:
+    """Not a number, where the kernel does not count it."""
+    try:
+        return int(Path("/proc/pressure/io").read_text().split()[4].removeprefix("total=")) / 1e6
+    except OSError:
+        return math.nan
 
 
 def _families(nodes: Mapping[str, Process]) -> dict[str, list[psutil.Process]]:

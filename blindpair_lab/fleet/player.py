@@ -30,6 +30,7 @@ from blindpair_lab.trial.run import SETTLE_WITHIN_S, node_violations
 from blindpair_lab.trial.witness import Witness
 
 _LOOK_EVERY_S = 5.0
+_LOOKS_PER_TESTIMONY = 4  # Each holds all so far, and can take a gateway's machine a second.
 _GATHER_AHEAD_S = 8.0
 
 
@@ -118,7 +119,8 @@ class _Player:
             await asyncio.sleep(_LOOK_EVERY_S - self._now() % _LOOK_EVERY_S + _LOOK_EVERY_S / 100)
             processes = {node.name: node.process for node in self._machine.nodes} | self._crowds
             self._meter.look(self._now(), processes, self._machine.serving())
-            self._testify()
+            if len(self._meter.looks) % _LOOKS_PER_TESTIMONY == 1:
+                self._testify()
 
     def _testify(self) -> None:
         witness, faults = self._witness, self._faults
@@ -129,6 +131,7 @@ class _Player:
             self._meter.looks,
             witness.conduct(faults.stopped_at, faults.blows),
             witness.evictions(),
+            witness.registries_lines(),
             witness.removals(),
             faults.blows,
             node_violations(self._machine, faults, witness),
@@ -139,6 +142,7 @@ class _Player:
             witness.cover_attempts(),
             self._digests,
             witness.passages(),
+            witness.timings(),
         )
         testimony.write(self._out, seen)
 

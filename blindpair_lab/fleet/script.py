@@ -12,8 +12,9 @@ import msgspec
 from blindpair.base.errors import BadInput
 from blindpair.model import catalogue
 from blindpair.net.folder import read_file
-from blindpair.ops.sites import PORTS, Port, Site
+from blindpair.ops.sites import PORTS, Port, Site, url_of
 from blindpair.protocol.config import Rules, with_model
+from blindpair.protocol.enrolment import is_confidential
 from blindpair_lab.local import disks
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import MODEL
@@ -123,6 +124,9 @@ def write_script(layout: Layout, fleet: Map, events: Workload) -> Script:
     )
 
     sites = [part.site(layout) for part in script.parts]
+    for url in (url_of(site) for site in sites if "http" in site.ports):
+        if not is_confidential(rules, url):
+            raise BadInput(f"nobody would call {url}: give that machine's IP address in the map")
     found(layout.office, "fleet", GROUP_NAMES, sites, rules)
     lose_disks = {n for blow in blows if blow.fault.do in ("wipe", "rewind") for n in blow.victims}
     for part in script.parts:
@@ -192,7 +196,8 @@ class _Casting:
             return [self._join(fault.role, self._random.choice(well).machine) for _ in range(count)]
         spared = self._cheating if fault.do == "cheat" else set()
         names = [part.name for part in well if part.name not in spared]
-        self._random.shuffle(names)
+        if fault.role != "gateway":  # Clients use the first ones; the others may stand idle.
+            self._random.shuffle(names)
         victims = sorted(names, key=self._struck_at[at].__contains__)[:count]
         self._struck_at[at].update(victims)
         (self._gone if fault.do in ("kill", "leave") else spared).update(victims)

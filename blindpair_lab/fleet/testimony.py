@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from blindpair.net.folder import write_atomically
 from blindpair_lab.fleet.meter import Look
 from blindpair_lab.linking.passages import Passage
+from blindpair_lab.local.timing import Timings
 from blindpair_lab.trial.history import (
     Attempt,
     Blow,
@@ -23,6 +24,7 @@ from blindpair_lab.trial.history import (
     Removal,
     Wait,
 )
+from blindpair_lab.trial.rests import Line
 from blindpair_lab.trial.violations import Violation
 
 T = TypeVar("T")
@@ -35,6 +37,7 @@ class OfNodes(msgspec.Struct):
     looks: list[Look]
     volunteers: list[Conduct]
     evictions: list[tuple[float, str]]
+    registries_lines: list[Line]
     removals: list[Removal]
     blows: list[Blow]
     node_violations: list[Violation]
@@ -45,6 +48,7 @@ class OfNodes(msgspec.Struct):
     cover_attempts: list[Attempt]
     reference_digests: dict[int, bytes]
     passages: dict[str, list[Passage]]  # by gateway
+    timings: Timings
 
 
 class Packed(msgspec.Struct, array_like=True):

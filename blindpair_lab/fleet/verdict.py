@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.errors import BadInput
-from blindpair_lab.fleet import stand_ins, steady, testimony
+from blindpair_lab.fleet import stand_ins, steady, testimony, times
 from blindpair_lab.fleet.meter import Metered, Window, role_of
 from blindpair_lab.fleet.references import Reference, references
 from blindpair_lab.fleet.script import Script, read_asks, read_script
@@ -16,9 +16,11 @@ from blindpair_lab.fleet.testimony import OfAskers, OfNodes
 from blindpair_lab.linking.large import link
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.plan import Plan
+from blindpair_lab.local.timing import Timings
 from blindpair_lab.trial import checker, report
 from blindpair_lab.trial import references as real
-from blindpair_lab.trial.history import Blow, History
+from blindpair_lab.trial.history import Blow, Conduct, History
+from blindpair_lab.trial.rests import Rests
 from blindpair_lab.trial.run import write_results
 from blindpair_lab.trial.violations import Kind, Violation
 from blindpair_lab.trial.witness import first_eviction
@@ -32,7 +34,11 @@ def reference_for(script: Script) -> Reference:
 
 
 def judge(
-    layout: Layout, gathered: Path, out: Path, lost: frozenset[str] = frozenset()
+    layout: Layout,
+    gathered: Path,
+    out: Path,
+    lost: frozenset[str] = frozenset(),
+    window: Window | None = None,
 ) -> tuple[report.Report, Steady]:
     """A machine that is `lost` need not testify, and counts as a crash."""
     gc.disable()  # It would go through millions of records again and again, and free nothing.
@@ -44,6 +50,9 @@ def judge(
         raise BadInput(f"{gathered} has no testimony from {', '.join(sorted(missing - lost))}")
 
     history = _history(layout, script, list(nodes.values()), askers)
+    last_at = script.last_ask_at
+    window = window or Window(min(_FILLS_IN_S, last_at / 2), max(1.0, last_at))
+    figures = _measure(window, history, nodes, out)
     violations = [Violation(Kind.CRASH, machine, "was lost") for machine in sorted(missing)]
     violations += checker.check(history) + [
         each for of in nodes.values() for each in of.node_violations
@@ -54,14 +63,22 @@ def judge(
     passages = {name: each for of in nodes.values() for name, each in of.passages.items()}
     if linking := link(passages, history.records, script.batch_s):
         report.add_linking(summary, linking)
-    window = Window(min(_FILLS_IN_S, script.last_ask_at / 2), max(1.0, script.last_ask_at))
-    metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}
-    figures = steady.measure(window, history.records, metered, history.blows)
-
-    out.mkdir(parents=True, exist_ok=True)
-    (out / STEADY_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")
     write_results(out, summary, history.records)
     return summary, figures
+
+
+def _measure(window: Window, history: History, nodes: dict[str, OfNodes], out: Path) -> Steady:
+    metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}
+    timings = Timings()
+    for of in nodes.values():
+        timings.gateways |= of.timings.gateways
+        timings.hosts |= of.timings.hosts
+    figures = steady.measure(window, history.records, metered, history.blows)
+    out.mkdir(parents=True, exist_ok=True)
+    (out / STEADY_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")
+    found = times.tables(window, history.records, timings, list(metered.values()))
+    (out / times.TIMES_FILE).write_text(times.render(window, found))
+    return figures
 
 
 def _summarise(
@@ -94,7 +111,7 @@ def _history(
     asks = [ask for _, ask in read_asks(layout)]
     records = [packed.unpack() for of in askers.values() for packed in of.records]
     digests = {ask: digest for of in nodes for ask, digest in of.reference_digests.items()}
-    evictions = [eviction for of in nodes for eviction in of.evictions]
+    blows = _blows(script, [blow for of in nodes for blow in of.blows])
     reader = askers.get(script.crowds[0])
     return History(
         asks=asks,
@@ -102,13 +119,9 @@ def _history(
         records=sorted(records, key=lambda record: record.ask),
         books=list(testimony.readings(reader.books if reader else ())),
         is_settled=bool(reader and reader.is_settled),
-        volunteers=[
-            dataclasses.replace(volunteer, evicted_at=first_eviction(volunteer.keys, evictions))
-            for of in nodes
-            for volunteer in of.volunteers
-        ],
+        volunteers=conduct(nodes, blows),
         ended_at=max(of.at for of in nodes),
-        blows=_blows(script, [blow for of in nodes for blow in of.blows]),
+        blows=blows,
         removals=[removal for of in nodes for removal in of.removals],
         tamperings=sum(of.tamperings for of in nodes),
         misreported=frozenset(each for of in nodes for each in of.misreported),
@@ -116,6 +129,22 @@ def _history(
         cover_tokens=frozenset(token for of in nodes for token in of.cover_tokens),
         cover_attempts=[attempt for of in nodes for attempt in of.cover_attempts],
     )
+
+
+def conduct(nodes: list[OfNodes], blows: list[Blow]) -> list[Conduct]:
+    """A volunteer's machine knows what it did, and only the registries' know what became of it."""
+    evictions = [eviction for of in nodes for eviction in of.evictions]
+    rests = Rests((line for of in nodes for line in of.registries_lines), blows)
+    return [
+        dataclasses.replace(
+            volunteer,
+            evicted_at=first_eviction(volunteer.keys, evictions),
+            rests=rests.of(volunteer.keys),
+            suspended_at=rests.suspended_at(volunteer.keys),
+        )
+        for of in nodes
+        for volunteer in of.volunteers
+    ]
 
 
 def _blows(script: Script, played: list[Blow]) -> list[Blow]:

@@ -100,6 +100,9 @@ class Plan:
     curious: bool = False  # whether nodes pry, with all their credentials and clocks
     leaky: bool = False  # whether to plant leaks, for the audit to find
     signed_in: bool = False  # whether the client's wallet starts with tokens
+    # It notes when each attempt reached each stage. It is off because it costs hosts a little in
+    # each exchange. Fleets and benchmarks turn it on, for journal/where-the-time-goes.md.
+    timed: bool = False
     model: str = "tiny"  # a shipped one's name, or the absolute path of a file
     cover_floor: float = 0.0
     cover_lengths: tuple[tuple[int, int], ...] = ()  # for cover to imitate, if they are known

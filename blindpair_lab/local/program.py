@@ -42,6 +42,7 @@ from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import CoverManifests, Notes
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.taps import Taps, noting_deals, watch_receipts
+from blindpair_lab.local.timing import time_gateway, time_host
 from blindpair_lab.local.waits import watch_waits
 
 _LOOK_EVERY_S = 0.1
@@ -69,6 +70,9 @@ class Program:
         if self.role == "gateway":
             watch_gateway(self._notes)
             watch_waits(self._notes.note_wait)
+        if self.plan.timed:
+            time_gateway(self._notes)
+            time_host(self._notes)
         if self.plan.leaky:
             plant_leaks(self.role)
         runs: dict[str, Run] = {

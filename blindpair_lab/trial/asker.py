@@ -9,6 +9,8 @@ from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import events
 from blindpair.client.client import Client
 from blindpair.client.mirror import Mirror
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
 from blindpair.client.replays import ReplayBy
 from blindpair.client.wallet import Wallet
 from blindpair.model.tokenizer import Alphabet
@@ -39,14 +41,18 @@ class _OneToken(Wallet):
 
     credit: Credit | None = None
     taken = 0
+    drawn_at_s: float | None = None  # by the monotonic clock
+    first_taken_at_s: float | None = None
 
     async def draw(self, roster: Roster, waited_s: float = 0) -> Credit:
         self.credit = self.credit or await super().take(roster, waited_s)
+        self.drawn_at_s = self.drawn_at_s or time.monotonic()
         return self.credit
 
     async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
         credit = await self.draw(roster, waited_s)
         self.taken += 1
+        self.first_taken_at_s = self.first_taken_at_s or time.monotonic()
         return credit
 
     async def give_back(self, credit: Credit) -> None:
@@ -58,6 +64,7 @@ class Asker:
         self.record = Record(number, sent_at=at)
         self._ask, self._person, self._origin_s = ask, person, origin_s
         self.done = asyncio.Event()
+        self._began_at = at
 
     async def play(
         self,
@@ -72,10 +79,17 @@ class Asker:
         `downloads` is the caller of the mirror, which all askers of this process share.
         """
         await self._sleep_until(self.record.sent_at - DRAW_AHEAD_S)
+        self._began_at = self._now()
+
+        async def timed_replay(model_file: bytes, query: Query) -> Replay:
+            replay = await replay_by(model_file, query)
+            self.record.replayed_at = self.record.replayed_at or self._now()
+            return replay
+
         not_ours = downloads.total_bytes - downloads.first_bytes
         async with MeteredCaller(self._person.address) as caller:
             wallet = _OneToken(self._person.code, caller, batch=1)
-            async with Client(mirror, wallet, caller, replay_by=replay_by) as client:
+            async with Client(mirror, wallet, caller, replay_by=timed_replay) as client:
                 try:
                     if loads_page:
                         await self._load_page(caller, mirror.roster)
@@ -129,6 +143,9 @@ class Asker:
     def _take_stock(self, wallet: _OneToken) -> None:
         self.record.token = wallet.credit.token.id.hex() if wallet.credit else None
         self.record.tokens_taken = wallet.taken
+        if wallet.drawn_at_s and wallet.first_taken_at_s:
+            self.record.drawing_s = round(wallet.drawn_at_s - self._origin_s - self._began_at, 3)
+            self.record.token_at = round(wallet.first_taken_at_s - self._origin_s, 3)
         pieces = (piece for replay in self.record.replays for piece in replay.pieces)
         self.record.replay_tokens = sum(len(piece.text) for piece in pieces)
 

@@ -80,6 +80,9 @@ class Record(msgspec.Struct):
     replay_tokens: int = 0  # the output that those got, all told
     sequel: "Record | None" = None  # the next time that the same words were asked again
     charged_at: float | None = None  # when it heard that the ledger had saved a ticket
+    drawing_s: float | None = None  # for its credit token, which it begins to draw ahead
+    replayed_at: float | None = None  # when its device had run the model
+    token_at: float | None = None  # and then had that token in hand
 
     @property
     def tries(self) -> "list[Record]":

@@ -38,7 +38,8 @@ from blindpair_lab.trial.violations import Kind, Violation
 from blindpair_lab.trial.witness import Witness
 from blindpair_lab.workloads.workload import Workload
 
-_RESULTS = ("history.jsonl", "report.json", "report.html")
+TIMINGS_FILE = "timings.json"
+_RESULTS = ("history.jsonl", "report.json", "report.html", TIMINGS_FILE)
 _ASKS_PER_CROWD = 150
 _CORES_PER_CROWD = 4
 _LINE_S = 100
@@ -157,7 +158,10 @@ class _Trial:
             summary.link_coalitions = link(self._network.layout, records)
             if linking := summary.link_coalitions.get(STRONGEST):
                 report.add_linking(summary, linking)
-        write_results(self._network.layout.root, summary, records)
+        root = self._network.layout.root
+        write_results(root, summary, records)
+        if self._network.plan.timed:
+            (root / TIMINGS_FILE).write_bytes(msgspec.json.encode(self._witness.timings()))
         return summary
 
     async def _play_and_judge(self, say: Say) -> tuple[report.Report, list[Record]]:

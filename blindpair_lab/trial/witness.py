@@ -17,6 +17,7 @@ from blindpair_lab.cheating.colluders import Ring
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.timing import Timings
 from blindpair_lab.trial.history import (
     Attempt,
     Blow,
@@ -28,7 +29,7 @@ from blindpair_lab.trial.history import (
     Ticket,
     Wait,
 )
-from blindpair_lab.trial.rests import Rests
+from blindpair_lab.trial.rests import Line, Rests
 
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
@@ -87,13 +88,19 @@ class Witness:
             if "evicted" in (line.get("removal"), line.get("event", "").lower())
         ]
 
-    def conduct(self, stopped_at: Mapping[str, float], blows: Sequence[Blow] = ()) -> list[Conduct]:
-        lines = [
+    def registries_lines(self) -> list[Line]:
+        return [
             (line["at"] - self._origin_unix_s, registry.name, line)
             for registry in self._network.of_role("registry")
             for line in self._log(registry)
         ]
-        evictions, rests = self.evictions(), Rests(lines, blows)
+
+    def timings(self) -> Timings:
+        notes = {node.name: Notes(self._network.layout, node.name) for node in self._network.nodes}
+        return Timings.of(notes, self._origin_unix_s)
+
+    def conduct(self, stopped_at: Mapping[str, float], blows: Sequence[Blow] = ()) -> list[Conduct]:
+        evictions, rests = self.evictions(), Rests(self.registries_lines(), blows)
         return [
             self._conduct(node, evictions, rests, stopped_at.get(node.name))
             for node in self._network.of_role("volunteer")
