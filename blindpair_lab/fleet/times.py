@@ -221,8 +221,9 @@ def _timeline(records: list[Record], timings: Timings, metered: Iterable[Metered
         steps[int(record.sent_at // _STEP_S)].append(record)
     saves = defaultdict[int, list[tuple[str, float]]](list)
     for gateway, its in timings.gateways.items():
-        for it in (it for it in its if it.left_at is not None and it.saved_at is not None):
-            saves[int(it.left_at // _STEP_S)].append((gateway, it.saved_at - it.left_at))
+        for it in its:
+            if it.left_at is not None and it.saved_at is not None:
+                saves[int(it.left_at // _STEP_S)].append((gateway, it.saved_at - it.left_at))
     for step, sent in sorted(steps.items()):
         outcomes, finish_s = Counter(each.outcome for each in sent), service.finish_s(sent)
         window = Window(step * _STEP_S, (step + 1) * _STEP_S)

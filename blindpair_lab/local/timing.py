@@ -8,6 +8,7 @@ import functools
 import math
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -96,17 +97,19 @@ class _Pass:
         self.began_at, self.first_exchange, self.engine_s = now, exchanges, 0.0
 
 
-def time_host(notes: Notes) -> None:
-    hosting: dict[bytes, AtHost] = {}
-    passes = WeakKeyDictionary[Host, _Pass]()
+class _HostTimer:
+    def __init__(self, notes: Notes) -> None:
+        self._notes = notes
+        self._hosting: dict[bytes, AtHost] = {}
+        self._passes = WeakKeyDictionary[Host, _Pass]()
 
-    def began(hosted: Hosted, *_: object) -> None:
+    def began(self, hosted: Hosted, *_: object) -> None:
         manifest, rules = hosted.request.id, hosted._context.directory.config.rules
         needed = rules.exchanges_per_token * hosted.request.terms.job.answer_length
-        hosting[manifest] = AtHost(manifest.hex()[:NAME_DIGITS], needed, clock.unix_s())
+        self._hosting[manifest] = AtHost(manifest.hex()[:NAME_DIGITS], needed, clock.unix_s())
 
-    def began_pass(engine: Host, ready: list[bytes]) -> None:
-        now, its = clock.unix_s(), passes.setdefault(engine, _Pass())
+    def began_pass(self, engine: Host, ready: list[bytes]) -> None:
+        now, its, hosting = clock.unix_s(), self._passes.setdefault(engine, _Pass()), self._hosting
         its.end(now, engine.exchanges)
         its.running, its.left_out = [hosting[each] for each in ready if each in hosting], []
         for each in its.running:
@@ -116,32 +119,35 @@ def time_host(notes: Notes) -> None:
             if 0 < attempt.chunks_spent < len(attempt.chunks):
                 its.left_out.append(hosting[manifest])
 
-    def released(hosted: Hosted, *_: object) -> None:
-        it = hosting[hosted.request.id]
+    def released(self, hosted: Hosted, *_: object) -> None:
+        it = self._hosting[hosted.request.id]
         it.first_token_at = it.first_token_at or clock.unix_s()
 
-    def ended(hosted: Hosted, _: None) -> None:
-        it = hosting.pop(hosted.request.id)
+    def ended(self, hosted: Hosted, _: None) -> None:
+        it = self._hosting.pop(hosted.request.id)
         it.round_trip_ms = min(hosted._context.watch.round_trips_ms(hosted.partner), default=0)
-        _note(notes, it)
+        _note(self._notes, it)
 
-    def timed(work: Any) -> Any:
+    def timed(self, work: Callable[..., object]) -> Callable[..., object]:
         @functools.wraps(work)
         def timed_work(engine: Host, *arguments: object) -> object:
             began_at_s = time.monotonic()
             result = work(engine, *arguments)
-            if its := passes.get(engine):
+            if its := self._passes.get(engine):
                 its.engine_s += time.monotonic() - began_at_s
             return result
 
         return timed_work
 
-    after(Hosted, "__init__", began)
-    after(Hosted, "release", released)
-    after(Hosted, "dismiss_dealer", ended)
-    after(Host, "_begin_pass", began_pass)
+
+def time_host(notes: Notes) -> None:
+    timer = _HostTimer(notes)
+    after(Hosted, "__init__", timer.began)
+    after(Hosted, "release", timer.released)
+    after(Hosted, "dismiss_dealer", timer.ended)
+    after(Host, "_begin_pass", timer.began_pass)
     for method in ("send", "receive", "answer", "idle"):
-        setattr(Host, method, timed(getattr(Host, method)))
+        setattr(Host, method, timer.timed(getattr(Host, method)))
 
 
 class Timings(msgspec.Struct):

@@ -11,6 +11,7 @@ from pathlib import Path
 from blindpair.net.slots import SlotScheduler
 from blindpair_lab import clock
 from blindpair_lab.fleet import stand_ins
+from blindpair_lab.fleet.journeys import PHASES
 from tests.support.network import blindpair
 from tests.support.trials import but_for_long_waits
 
@@ -72,12 +73,15 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
             player.terminate()
             player.wait()
 
-    judge = ("fleet", "judge", gathered, "--dir", folder, "--out", tmp_path / "out")
+    window = ("--window", "0", "10")
+    judge = ("fleet", "judge", gathered, "--dir", folder, "--out", tmp_path / "out", *window)
     report = json.loads(blindpair(*judge).stdout)
     assert (report["asks"], but_for_long_waits(report["violations"])) == (6, [])
     assert report["link_askers"] >= report["finished"] > 0
     # So few, and no cover. Only if all drew one pair is a guess as good, and then both are 1.
     assert report["link_pair_rate"] > report["link_pair_chance"] or report["link_pair_rate"] == 1
+    times = (tmp_path / "out" / "times.md").read_text()
+    assert all(f"| {row}" in times for row in (*PHASES, "Frames on the line", "volunteer |"))
     next(gathered.glob("*.OfNodes.xz")).unlink()
     assert blindpair(*judge).returncode == 2
 
