@@ -24,6 +24,7 @@ from the players' notes of their nodes and faults, and from any cuts between mac
 
 import json
 import math
+import operator
 import os
 import sys
 from collections import Counter, defaultdict
@@ -85,32 +86,28 @@ class Book(NamedTuple):
 
     charged_at: int
     tickets: list[Ticket]
-    receipts: list[Any]  # of each ticket: its turn and the output taken before, if it has one
+    counts: list[list[int]]  # of each ticket: what its members have signed that it gave at most
 
     @classmethod
     def of(cls, stored: Any) -> "Book":
         _token, _holder, charged_at, entries = stored
-        signed = [ticket for ticket, _nonce in entries]
         return cls(
             charged_at,
-            [Ticket(number, length, (*of,)) for number, length, of, *_ in signed],
-            [each[5] if each[5:] else None for each in signed],
+            [Ticket(number, length, (*of,)) for (number, length, of, *_), *_ in entries],
+            [[tokens for _seat, tokens, _signature in counts] for _, _, counts in entries],
         )
 
     @property
+    def dues(self) -> list[int]:
+        """All that a ticket was for, unless two of its members say less."""
+        each = zip(self.tickets, self.counts, strict=True)
+        return [sorted([*counts, it.length, it.length])[1] for it, counts in each]
+
+    @property
     def pay(self) -> Counter[str]:
-        """All that a ticket was for, unless the next was signed later and says less."""
         shares: Counter[str] = Counter()
-        room = 2046
-        for at, (own, following) in enumerate(pairwise([*self.receipts, None])):
-            due = self.tickets[at].length
-            if not following:  # Under protocol 6, the lengths told.
-                later = zip(self.tickets[at + 1 :], self.receipts[at + 1 :], strict=True)
-                due -= max((each.length for each, receipt in later if not receipt), default=0)
-            elif not own or own[0] < following[0]:
-                due = min(due, following[1])
-            room -= (due := max(0, min(due, room)))
-            shares.update(dict.fromkeys(self.tickets[at].committee, due))
+        for ticket, due in zip(self.tickets, self.dues, strict=True):
+            shares.update(dict.fromkeys(ticket.committee, due))
         return shares
 
 
@@ -478,19 +475,15 @@ def payouts(record: Record) -> Iterator[str]:
 
 
 def wages(record: Record) -> Iterator[str]:
-    """Nor for less than an honest client read, padding included, whatever became of its gateway.
-
-    A thief signs whatever receipts it likes.
-    """
+    """Nor for less than any client read, padding included, whatever became of its gateway."""
     read: dict[str, Counter[str]] = defaultdict(Counter)
     for line in record.of["read"]:
         attempt = record.attempts[line["manifest"]]
         read[attempt["token"]].update(dict.fromkeys(attempt["committee"], line["count"]))
     for token, gave in read.items():
         asks, book = record.asks_by_token[token], record.books.get(token)
-        is_stolen = any(ask.is_thief for ask in asks)
         spans = {record.restores_before(line["at"]) for ask in asks for line in ask.lines}
-        if book and not is_stolen and len(spans) < 2 and (short := gave - book.pay):
+        if book and len(spans) < 2 and (short := gave - book.pay):
             yield f"wage: on token {token}, a member went unpaid for {max(short.values())}"
 
 
@@ -552,8 +545,10 @@ def _has_gone_back(old: Any, new: Any) -> bool:
 
 
 def _follows(old: Any, new: Any) -> bool:
-    """Entries are added at the end, and nothing else ever changes."""
-    return bool(old[:-1] == new[:-1] and old[-1] == new[-1][: len(old[-1])])
+    """Entries are added at the end, and nothing else ever changes but their counts, downwards."""
+    was, now = ([entry[:2] for entry in each[-1]] for each in (old, new))
+    is_lower = all(map(operator.ge, Book.of(old).dues, Book.of(new).dues))
+    return bool(old[:-1] == new[:-1] and was == now[: len(was)] and is_lower)
 
 
 def credit(record: Record) -> Iterator[str]:

@@ -60,7 +60,7 @@ from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.polls import Stream
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tickets import MOST_PAID, TICKETS, NotNow
+from blindpair.protocol.tickets import TICKETS, NotNow
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.host import Hosted
 from blindpair_lab import clock
@@ -174,7 +174,6 @@ class _ThiefsBook(Book):
 
     def note_not_now(self, not_now: NotNow) -> None:
         self._next, self.is_void = not_now.number, not_now.wait_s > 0
-        self._taken[self._next - 1] = MOST_PAID  # or its gateway might refuse the receipt
         self._mark = not_now.first.mark if not_now.first else self._mark
 
 

@@ -3,15 +3,13 @@
 Gateways may lie about both, so nothing here depends on their word for longer than one poll.
 """
 
-from collections import Counter
 from typing import Self
 
 from blindpair.client.kept import KeptBook
 from blindpair.protocol import tickets
-from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.polls import Acceptance
 from blindpair.protocol.privacy_pass import Credit
-from blindpair.protocol.tickets import Members, NotNow, Receipt, Ticket
+from blindpair.protocol.tickets import Members, NotNow, Ticket
 
 
 class Book:
@@ -26,20 +24,16 @@ class Book:
         self.is_called_expired = False  # by a gateway, which alone proves nothing
         self._next = 0  # by the last word of any gateway
         self._first_signed_at_s: float | None = None
-        self._turn = self._last = 0  # of the last ticket that it signed, and that one's number
-        self._taken = Counter[int]()  # output tokens, by the number of their ticket
-        self._reading: int | None = None  # the ticket on which more may be taken
 
     @classmethod
     def of(cls, kept: KeptBook) -> Self:
         book = cls(kept.credit, kept.mark)
         book.acceptance, book.is_charged, book._next = kept.acceptance, kept.is_charged, kept.next
-        book._first_signed_at_s, book._turn = kept.first_signed_at_s, kept.turn
-        book._last, book._taken = kept.last, Counter(kept.taken)
+        book._first_signed_at_s = kept.first_signed_at_s
         return book
 
     def kept(self) -> KeptBook:
-        signed = self._next, self._first_signed_at_s, self._turn, dict(self._taken), self._last
+        signed = self._next, self._first_signed_at_s
         return KeptBook(self.credit, self._mark, self.acceptance, self.is_charged, *signed)
 
     @property
@@ -50,11 +44,6 @@ class Book:
     @property
     def has_signed(self) -> bool:
         return self._first_signed_at_s is not None
-
-    @property
-    def may_take(self) -> bool:
-        """Output of the last attempt that was accepted. After its receipt, more would go unpaid."""
-        return self._reading is not None
 
     def number(self, now_s: float) -> int:
         """Never one that has yet to open, or a lying gateway could collect the whole book.
@@ -74,24 +63,10 @@ class Book:
     def sign(self, length: int, members: Members, now_s: float) -> Ticket:
         if self._first_signed_at_s is None:
             self._first_signed_at_s = now_s
-        number = self.number(now_s)
-        return Ticket.signed(
-            self.holder, number, length, members, self._mark, self._receipt(number)
-        )
-
-    def _receipt(self, number: int) -> Receipt:
-        if self._reading == number - 1:
-            self._reading = None
-        self._turn, self._last = min(self._turn + (number != self._last), tickets.LAST_TURN), number
-        return Receipt(self._turn, min(self._taken[number - 1], ANSWER_LENGTHS[-1]))
-
-    def note_taken(self, count: int) -> None:
-        assert self._reading is not None
-        self._taken[self._reading] += count
+        return Ticket.signed(self.holder, self.number(now_s), length, members, self._mark)
 
     def note_saved(self, ticket: Ticket) -> None:
         self.is_charged, self._next = True, ticket.number + 1
-        self._reading = ticket.number
 
     def note_not_now(self, not_now: NotNow) -> None:
         """A ticket that our key signed for another question shows that the token is spent.

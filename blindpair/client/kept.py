@@ -7,16 +7,15 @@ from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 
 
-class KeptBook(Message):
+class KeptBook(Message, forbid_unknown_fields=False):
+    """An agent of release 0.6.0 wrote three more fields, which are passed over."""
+
     credit: Credit
     mark: bytes
     acceptance: Acceptance | None
     is_charged: bool
     next: int
     first_signed_at_s: float | None
-    turn: int
-    taken: dict[int, int]
-    last: int = 0
 
 
 class Named(Message):

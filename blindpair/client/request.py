@@ -341,8 +341,6 @@ class Request:
         # A gateway holds a later part back, and the ledger a ticket that has yet to open.
         is_held_back = self._parts_done or self.book.wait_s(now_s)
         ticket = self.book.sign(self._query.length - have, committee.members, now_s)
-        if not self.book.may_take:  # The ticket says how much was taken from that attempt.
-            self._attempt = None
         self._change(_Change.OFFERED)
         self._submission = _Submission(attempt, ticket, offer.booking, draft)
         self._place, self.has_left = choice.place, True
@@ -372,7 +370,6 @@ class Request:
                 self._accept_part(attempt, now_s)
                 self._change(_Change.DECIDED)  # Any other submission may be for another length.
             self.output += text
-            self.book.note_taken(len(text))
         if attempt.is_spoilt:
             self._note_failure(attempt, now_s)
             self._change(_Change.DECIDED)  # so that the objection leaves before another attempt

@@ -14,6 +14,7 @@ from blindpair.gateway.output import Output
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol import tickets
+from blindpair.protocol.dispatch import Voucher
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream, Submit
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Use
@@ -102,19 +103,19 @@ class Attempt:
         self.number = submit.ticket.number
         self.token = token
         self.use = use
-        self.salt = salt  # of its entry's nonce
+        self.voucher = Voucher(token, salt, submit.ticket.length)
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
 
         self.state = State.QUEUED
         self.ending: Ending | None = None
         self.is_objected_to = False  # which can happen after it has ended
+        self.may_be_saved = False  # its ticket
         self.queued_at_s = now_s
         self.due_at_s = now_s  # It leaves on the first boundary from then on.
         self.left_at_s = self.sent_at_s = self.started_at_s = self.ended_at_s = math.inf
         self.deadline_s = now_s + submit.left_s
         self.fetched_at_s = -math.inf
-        self._taken = 0  # output tokens, by the client's own fetches
         self._charged_at_s = math.inf
 
         self.output = Output(self.length)
@@ -152,13 +153,17 @@ class Attempt:
         """Its envelopes go to its members."""
         self.sent_at_s = now_s
 
+    def note_unanswered(self) -> None:
+        """The ledger has not said what became of its ticket."""
+        self.may_be_saved = True
+
     def start(self, now_s: float, token_age_s: float) -> None:
         """The ledger has saved its ticket, so long after the token's charge.
 
         A client counts a later part's time from now, and we must not give up before it does.
         """
         self._move(_Event.SAVED)
-        self.started_at_s = now_s
+        self.started_at_s, self.may_be_saved = now_s, True
         self.deadline_s += now_s - self.queued_at_s
         self._charged_at_s = now_s - max(token_age_s, tickets.opens_after_s(self.number))
 
@@ -197,7 +202,6 @@ class Attempt:
     def fetch(self, index: int, now_s: float) -> Stream:
         """Nothing leaves but what both hosts have signed."""
         self.fetched_at_s = now_s
-        self._taken = max(self._taken, min(index, self.output.count))
         stop = min(index + TOKENS_PER_REPLY, self.output.count)
         return Stream(self.manifest, index, self.output.sealed(index, stop))
 
@@ -205,12 +209,6 @@ class Attempt:
         self.is_objected_to = True
 
     # What others may ask of it
-
-    def is_underpaid_by(self, following: tickets.Ticket) -> bool:
-        """Whether that ticket's receipt denies output which the client has fetched past."""
-        ours = self.use.entry.ticket
-        is_next = (following.number, following.mark) == (ours.number + 1, ours.mark)
-        return is_next and tickets.taken_on(ours, [following]) < self._taken
 
     @property
     def is_sent(self) -> bool:

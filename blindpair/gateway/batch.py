@@ -6,7 +6,8 @@ delaying that link. So tickets leave only together, and carry the boundary's tim
 
 import math
 from collections import Counter
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
 
@@ -14,7 +15,7 @@ from blindpair.gateway.attempt import Attempt, State
 from blindpair.ledger.records import TokenId
 from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
-from blindpair.protocol.tickets import Use
+from blindpair.protocol.tickets import FinalCount, Use
 
 _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
@@ -31,6 +32,7 @@ class Save:
 
     uses: dict[TokenId, Use]
     at_s: int  # the boundary, in Unix time
+    counts: dict[TokenId, Mapping[FinalCount, bytes]] = field(default_factory=dict)
 
 
 class Queue:

@@ -22,6 +22,7 @@ from blindpair.gateway import admission, blame, disputes, health, submissions
 from blindpair.gateway.attempt import Attempt, Ending, State
 from blindpair.gateway.batch import Queue, Save, Writer
 from blindpair.gateway.bookings import Bookings
+from blindpair.gateway.counts import Postbag
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.forecast import needs_of
 from blindpair.gateway.health import Health, Volunteer
@@ -38,8 +39,10 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
     AdvertisedCapacity,
     Cancel,
+    Counted,
     Dispute,
     Ended,
+    Forgone,
     Outcome,
     Paid,
     Run,
@@ -81,7 +84,7 @@ _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return 
 @dataclass(frozen=True, repr=False)
 class Send:
     volunteer: bytes
-    message: Run | Paid | Cancel | Dispute
+    message: Run | Forgone | Paid | Cancel | Dispute
 
 
 Effect = Send | Save | Prosecute | Publish | Tell
@@ -114,6 +117,7 @@ class Core:
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
+        self.postbag = Postbag()
         self.bookings = Bookings(random, self._rules)
         self._records = submissions.RefusingRecords()
         self.attempts: dict[bytes, Attempt] = {}  # by manifest: those whose tickets are saved
@@ -286,11 +290,9 @@ class Core:
         token = submissions.verify(self._directory, holder, submit)
         if isinstance(token, Reason):
             return self._refusal(token)
-        if (earlier := self._latest.get(holder)) and earlier.is_underpaid_by(submit.ticket):
-            return self._refusal(Reason.MALFORMED)
         salt = self._random.randbytes(tickets.NONCE_BYTES)
         nonce = nonce_for(self._signer.public, _manifest_of(submit), salt)
-        use = Use(submit.token, holder, Entry(submit.ticket, nonce))
+        use = Use(submit.token, holder, Entry(submit.ticket, nonce, ()))
         likely = self._records.refusal(token, use, self._next_boundary_s)
         likely = likely or self._refusal_by_full_ledger(submit.ticket.number, now_s)
         if not likely and submissions.is_retired(self._directory, submit.token):
@@ -463,6 +465,7 @@ class Core:
             attempt.leave(now_s)
             self.writer.add(attempt)
         if save := self.writer.next_batch(self._rules.batch_s, boundary_s):
+            save.counts.update(self.postbag.take(busy=save.uses))
             self._effects.append(save)
         if self.writer.lacks_ledger or self.queue.was_frozen:
             self._records.clear()  # Meanwhile the ledger may have been restored from a backup.
@@ -524,13 +527,16 @@ class Core:
     ) -> None:
         """The ledger's answer to a `Save`, or `None`."""
         self._rests.update(now_s)
+        self.postbag.take_back(save.counts, found)
         for attempt in self.writer.take_back(save, is_answered=found is not None):
             if found is None:
+                attempt.note_unanswered()
                 self.writer.add(attempt)
                 continue
             record = found[attempt.token]
-            is_entered = isinstance(record, Record) and record.entries[-1] == attempt.use.entry
-            if isinstance(record, Record) and is_entered and (receipt := receipts[attempt.token]):
+            last = record.entries[-1].uncounted if isinstance(record, Record) else None
+            receipt = receipts[attempt.token] if last == attempt.use.entry else None
+            if isinstance(record, Record) and receipt:
                 self._records.forget(attempt.token)
                 self._start(attempt, receipt, save.at_s - record.charged_at_s, now_s)
             elif refusal := submissions.ledger_refusal(record, attempt.use, save.at_s):
@@ -554,7 +560,6 @@ class Core:
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
             return
         self.queue.count_start()
-        receipt = replace(receipt, salt=attempt.salt)
         if attempt.is_sent:
             self._effects += (Send(key, Paid(attempt.manifest, receipt)) for key in attempt.seats)
         else:
@@ -569,7 +574,8 @@ class Core:
         totals, waited_s = self.totals, now_s - attempt.left_at_s
         totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
         for member, seat in attempt.seats.items():
-            self._effects.append(Send(member, Run(attempt.question.part(seat), receipt)))
+            run = Run(attempt.question.part(seat), attempt.voucher, receipt)
+            self._effects.append(Send(member, run))
 
     def hear(self, volunteer: bytes, report: Report, now_s: float) -> None:
         if isinstance(report, AdvertisedCapacity):
@@ -577,6 +583,9 @@ class Core:
             return
         if isinstance(report, Tell):
             self._effects.append(report)
+            return
+        if isinstance(report, Counted):
+            self.postbag.add(volunteer, report)
             return
         attempt = self.attempts.get(report.manifest)
         seat = attempt.seats.get(volunteer) if attempt else None
@@ -680,7 +689,10 @@ class Core:
             self._ended.append(attempt)
         self.in_flight.pop(attempt, None)
         self.totals.endings[ending] += 1
-        return [Send(member, Cancel(attempt.manifest)) for member in attempt.end(ending, now_s)]
+        at_work = attempt.end(ending, now_s)
+        if attempt.may_be_saved and not attempt.is_sent:  # or it would be paid in full
+            return _to_members(attempt, Forgone(attempt.question.manifest, attempt.voucher))
+        return [Send(member, Cancel(attempt.manifest)) for member in at_work]
 
     def _forget(self, now_s: float) -> None:
         self.health.forget(now_s)
@@ -702,5 +714,5 @@ def _manifest_of(submit: Submit) -> bytes:
     return submit.question.manifest.id()
 
 
-def _to_members(attempt: Attempt, dispute: Dispute | None) -> list[Effect]:
-    return [Send(member, dispute) for member in attempt.committee.members] if dispute else []
+def _to_members(attempt: Attempt, message: Dispute | Forgone | None) -> list[Effect]:
+    return [Send(member, message) for member in attempt.committee.members] if message else []

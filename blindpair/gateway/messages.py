@@ -8,7 +8,14 @@ from collections.abc import Sequence
 
 from blindpair.base.codec import Bytes32, Count, Message, encode
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Tell, Tokens
+from blindpair.protocol.dispatch import (
+    AdvertisedCapacity,
+    Counted,
+    Ended,
+    FromVolunteer,
+    Tell,
+    Tokens,
+)
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import GatewayStatus, Poll
 
@@ -29,7 +36,7 @@ class Delivery(Message, tag="delivery"):
     encoded: bytes
 
 
-Report = AdvertisedCapacity | Delivery | Ended | Tell
+Report = AdvertisedCapacity | Delivery | Ended | Tell | Counted
 
 
 def verified(volunteer: bytes, message: FromVolunteer) -> Report:

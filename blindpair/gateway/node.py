@@ -228,7 +228,7 @@ class Gateway:
 
         found = None
         with self._store.lane() as store, contextlib.suppress(BlindpairError):
-            found = await write_batch(store, save.uses, save.at_s, read)
+            found = await write_batch(store, save.uses, save.at_s, read, save.counts)
         receipts = {token: self._store.receipt(use.entry) for token, use in save.uses.items()}
         self.core.saved(save, found, receipts, time.monotonic())
         self._carry_out()

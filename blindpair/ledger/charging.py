@@ -2,7 +2,7 @@
 
 import asyncio
 import enum
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -10,7 +10,8 @@ from blindpair.ledger import records, stubs
 from blindpair.ledger.calls import Full
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import ABSENT, Change, Entry, Overtaken, Store
-from blindpair.protocol.tickets import Record, Stub, Use, decode_record, propose
+from blindpair.protocol.counts import filed
+from blindpair.protocol.tickets import FinalCount, Record, Stub, Use, decode_record, propose
 
 
 class Void(enum.Enum):
@@ -29,6 +30,7 @@ async def write_batch(
     uses: Mapping[TokenId, Use],
     now_s: int,
     on_reading: Callable[[dict[TokenId, Found]], None] = lambda _: None,
+    counts: Mapping[TokenId, Iterable[FinalCount]] | None = None,
 ) -> dict[TokenId, Found]:
     """What a majority holds of each token afterwards.
 
@@ -36,11 +38,13 @@ async def write_batch(
     the record's last. If it is not, and `propose` would allow it, try again at the next boundary.
     After `Unavailable`, any of the uses may have been saved, or may yet be: repeat them.
     `on_reading` is told what it held before. That takes one round trip, and no seat's disk.
+    `counts` are filed too. They must be for other tokens.
 
     Each token is a transaction of its own, so none can hold up another. The store sends them
     together, in the order of their hashes, which says nothing of who came first.
     """
-    tokens = sorted(uses)
+    wishes: dict[TokenId, Use | Iterable[FinalCount]] = {**(counts or {}), **uses}
+    tokens = sorted(wishes)
     keys = [[records.FLOOR], *map(_keys, tokens)]
     floor, *entries = await asyncio.gather(*map(store.get_together, keys))
     on_reading({it: _read(it, *floor, *its) for it, its in zip(tokens, entries, strict=True)})
@@ -49,7 +53,7 @@ async def write_batch(
     _, *found = await asyncio.gather(
         store.put(records.BATCHES + store.name, b""),
         *(
-            _write(store, token, uses[token], now_s, [*floor, *its])
+            _write(store, token, wishes[token], now_s, [*floor, *its])
             for token, its in zip(tokens, entries, strict=True)
         ),
     )
@@ -61,12 +65,19 @@ def _keys(token: TokenId) -> list[str]:
 
 
 async def _write(
-    store: Store, token: TokenId, use: Use, now_s: int, entries: Sequence[Entry | None]
+    store: Store,
+    token: TokenId,
+    wish: Use | Iterable[FinalCount],
+    now_s: int,
+    entries: Sequence[Entry | None],
 ) -> Found:
     old = _read(token, *entries)
     if isinstance(old, Void):
         return old
-    new = propose(old, use, now_s)
+    if isinstance(wish, Use):
+        new: object = propose(old, wish, now_s)
+    else:
+        new = filed(old, wish) if isinstance(old, Record) else None
     if not isinstance(new, Record) or new == old:
         return old
     # Neither the floor nor the sheet may have changed, since a record that is folded away looks

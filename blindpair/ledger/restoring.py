@@ -23,6 +23,7 @@ from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import Sink, excess_after
 from blindpair.ledger.records import Group
 from blindpair.ledger.returning import Opening, epoch_of
+from blindpair.protocol import counts
 from blindpair.protocol.rotation import BALLOTS
 from blindpair.protocol.tickets import decode_record
 
@@ -322,7 +323,8 @@ def _best_tokens(copies: Sequence[_Contents]) -> Iterator[dict[str, bytes]]:
     def best(key: str, held: list[bytes]) -> bytes:
         if len(set(held)) == 1:
             return held[0]
-        return max(held, key=lambda value: (_tickets(key, value), held.count(value)))
+        most = max(held, key=lambda value: (_tickets(key, value), held.count(value)))
+        return _with_all_counts(most, held) if key.startswith(records.TOKENS) else most
 
     by_key = groupby(heapq.merge(*(each.tokens() for each in copies), key=place), itemgetter(0))
     while True:
@@ -332,6 +334,16 @@ def _best_tokens(copies: Sequence[_Contents]) -> Iterator[dict[str, bytes]]:
         if not part:
             return
         yield {key: best(key, held) for key, held in part.items()}
+
+
+def _with_all_counts(stored: bytes, copies: Sequence[bytes]) -> bytes:
+    """Each is signed, so no copy can take pay away with one."""
+    for other in copies:
+        with contextlib.suppress(PeerFault):
+            record = decode_record(stored)
+            counted = counts.filed(record, counts.counts_in(decode_record(other)))
+            stored = stored if counted == record else encode(counted)
+    return stored
 
 
 def _granted(values: Mapping[str, bytes]) -> int:

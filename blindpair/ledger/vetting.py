@@ -13,6 +13,7 @@ from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.ledger import records, stubs
 from blindpair.ledger.calls import Part, payload
 from blindpair.ledger.records import TokenId
+from blindpair.protocol import counts
 from blindpair.protocol.privacy_pass import TokenKey, keyring
 from blindpair.protocol.roster import Publication
 from blindpair.protocol.tickets import Record, Stub, decode_record, follows
@@ -39,6 +40,8 @@ def vet(part: Part, keys: Keys, now_s: float) -> bool:
     token's fault.
     """
     for token, old, new in _steps(part):
+        if isinstance(old, Record) and counts.follows(old, new):
+            continue
         if old is None and not new.is_dated(now_s):
             raise PeerFault("a charge is not dated by the ledger's clock")
         if old and _is_early(old, now_s):

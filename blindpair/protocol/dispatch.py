@@ -19,6 +19,7 @@ from blindpair.protocol import envelopes
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat, TagOpening
 from blindpair.protocol.needs import MOST, Means
 from blindpair.protocol.receipts import LedgerReceipt
+from blindpair.protocol.tickets import NONCE_BYTES, FinalCount, Length
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -288,11 +289,34 @@ class Tell(Message, tag="tell"):
     notice: Annotated[bytes, msgspec.Meta(max_length=2**12)]
 
 
+class Counted(Message, tag="counted"):
+    """For the ledger, by way of any gateway."""
+
+    token: tuple[Count, Bytes32]  # as in the `Voucher`
+    count: FinalCount
+
+
+class Voucher(Message):
+    """Where an attempt's pay is kept. A gateway that lies about it can only leave that too high."""
+
+    token: tuple[Count, Bytes32]  # the record's name
+    salt: Annotated[bytes, msgspec.Meta(max_length=NONCE_BYTES)]  # of the entry's nonce
+    length: Length  # the ticket's
+
+
 class Run(Message, tag="run"):
     """Sent with the whole batch. Without a receipt, `Paid` or `Cancel` must follow."""
 
     part: Part
+    voucher: Voucher
     receipt: LedgerReceipt | None = None
+
+
+class Forgone(Message, tag="forgone"):
+    """In place of `Run`: the ticket may be saved, but its attempt will never start."""
+
+    manifest: Manifest
+    voucher: Voucher
 
 
 class Paid(Message, tag="paid"):
@@ -313,8 +337,8 @@ class Dispute(Message, tag="dispute"):
     proof: BadTag | TokenConflict
 
 
-FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell
-FromGateway = Run | Paid | Cancel | Dispute
+FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell | Counted
+FromGateway = Run | Forgone | Paid | Cancel | Dispute
 
 
 class Bundle(Message, tag="bundle"):

@@ -30,7 +30,7 @@ from blindpair.protocol.envelopes import MAX_SEALED_INPUT_BYTES, SEALED_TOKEN_BY
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
 from blindpair.protocol.roster import Certificate, Roster, RosterVersion
-from blindpair.protocol.tickets import Length, Mark, NotNow, Number, Receipt, Ticket
+from blindpair.protocol.tickets import Length, Mark, NotNow, Number, Ticket
 
 VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
@@ -120,7 +120,7 @@ class Rest(Message, tag="rest"):
 
     name: _Name
     offset: Count  # `question` has its sealed input only from here on
-    ticket: tuple[Number, Length, Mark, Bytes64, Receipt | None]
+    ticket: tuple[Number, Length, Mark, Bytes64]
     question: Question
     left_s: Count
     booking: _Booking
@@ -128,7 +128,7 @@ class Rest(Message, tag="rest"):
     @classmethod
     def of(cls, submit: Submit, name: bytes, offset: int) -> "Rest":
         ticket, question = submit.ticket, submit.question
-        brief = (ticket.number, ticket.length, ticket.mark, ticket.signature, ticket.receipt)
+        brief = (ticket.number, ticket.length, ticket.mark, ticket.signature)
         question = replace(question, sealed_input=question.sealed_input[offset:])
         return cls(name, offset, brief, question, submit.left_s, submit.booking)
 
@@ -139,9 +139,9 @@ class Rest(Message, tag="rest"):
         )
 
     def after(self, token: Token, start: bytes) -> Submit:
-        number, length, mark, signature, receipt = self.ticket
+        number, length, mark, signature = self.ticket
         members = self.question.manifest.terms.committee.members
-        ticket = Ticket(number, length, members, mark, signature, receipt)
+        ticket = Ticket(number, length, members, mark, signature)
         whole = start[: self.offset] + self.question.sealed_input
         question = replace(self.question, sealed_input=whole)
         return Submit(token, ticket, question, self.left_s, self.booking)

@@ -3,8 +3,8 @@
 With each reply to a gateway, a seat signs the root of a hash tree of the tickets that the call
 wrote or read. So one signature serves a whole batch, and a member needs only a short path.
 
-A member learns nothing of the token. The tree's depth is fixed and its filling secret, so neither
-does it learn how many others asked in that batch.
+The tree's depth is fixed and its filling secret, so a member does not learn how many others asked
+in that batch.
 """
 
 from collections.abc import Mapping, Sequence
@@ -16,7 +16,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.config import Config
-from blindpair.protocol.tickets import NONCE_BYTES, Entry, Members
+from blindpair.protocol.tickets import NONCE_BYTES, Entry, Members, Nonce
 
 DEPTH = 10
 MOST_STAMPS = 2**DEPTH
@@ -37,13 +37,12 @@ class Stamp(Message):
 
 class LedgerReceipt(Message):
     entry: Bytes32  # its hash
-    nonce: Annotated[bytes, Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]  # the entry's
+    nonce: Nonce  # the entry's
     length: Count  # the most output tokens that it pays for
     saved_at_s: Count
     path: Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
     said: Bytes32  # the hash of all else that the seats signed with the root
     signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
-    salt: Annotated[bytes, Meta(max_length=NONCE_BYTES)] = b""  # of the nonce. The gateway adds it.
 
 
 def quorum(seats: int) -> int:
@@ -115,7 +114,7 @@ def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: flo
 
 
 def _name(entry: Entry) -> bytes:
-    return digest("ledger entry", encode(entry))
+    return digest("ledger entry", encode(entry.uncounted))
 
 
 def _work(entry: bytes, nonce: bytes, members: Members, length: int) -> bytes:

@@ -1,7 +1,7 @@
 """What a credit token buys: a book of numbered tickets, each of which starts one attempt.
 
 A ticket opens a fixed time after the charge, and ticket 0 is the charge. The ledger keeps the
-tickets that have been used, and nothing else: output is never counted, so no fault or liar can use
+tickets that have been used, and no count of output bears on the next, so no fault or liar can use
 an answer up. This file is the whole rule, for clients, gateways and the ledger alike.
 """
 
@@ -27,29 +27,25 @@ BEFORE_NEWCOMERS = range(1, 8)
 
 CLOCK_SLACK_S = 30  # by which a gateway's clock may differ from a replica's
 _DEADLINE_S = 90
-NONCE_BYTES = 8
+NONCE_BYTES = 16
 MARK_BYTES = 8
-LAST_TURN = 255
-
-MOST_PAID = 2 * ANSWER_LENGTHS[-1]
-"""Output tokens on one record: the longest answer, begun again once. A holder can sign anything."""
+COUNTS_KEPT = 2
+_MOST_PAID_ON_RECEIPTS = 2 * ANSWER_LENGTHS[-1]  # by one record
 
 Number = Annotated[int, msgspec.Meta(ge=0, lt=TICKETS)]
 Length = Annotated[int, msgspec.Meta(ge=1, le=ANSWER_LENGTHS[-1])]
 Mark = Annotated[bytes, msgspec.Meta(min_length=MARK_BYTES, max_length=MARK_BYTES)]
+Nonce = Annotated[bytes, msgspec.Meta(min_length=8, max_length=NONCE_BYTES)]  # 8 until protocol 8
+Given = Annotated[int, msgspec.Meta(ge=0, le=ANSWER_LENGTHS[-1])]  # output tokens
+Place = Annotated[int, msgspec.Meta(ge=0, lt=4)]  # among the members
 Members = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # hosts A and B, then dealers A and B
 
 
 class Receipt(Message):
-    """What the holder took on the ticket before this one. Once it has signed, it takes no more.
+    """Only stored tickets of protocol 7 have one: what the holder took on the ticket before."""
 
-    `turn` rises whenever it signs another number than the last, since a gateway can get a ticket
-    out of it early. So it is the ticket's number unless a gateway has lied, and no relay can mark
-    a token by having a ticket signed twice.
-    """
-
-    turn: Annotated[int, msgspec.Meta(ge=0, le=LAST_TURN)]
-    taken: Annotated[int, msgspec.Meta(ge=0, le=ANSWER_LENGTHS[-1])]
+    turn: Annotated[int, msgspec.Meta(ge=0, le=255)]  # It rose with each new number that it signed.
+    taken: Given
 
 
 class Ticket(Message):
@@ -64,7 +60,7 @@ class Ticket(Message):
     members: Members
     mark: Mark
     signature: Bytes64
-    receipt: Receipt | None = None  # Records of protocol 6 have none.
+    receipt: Receipt | None = None
 
     @classmethod
     def signed(
@@ -74,18 +70,14 @@ class Ticket(Message):
         length: int,
         members: Members,
         mark: bytes = bytes(MARK_BYTES),
-        receipt: Receipt | None = None,
     ) -> Self:
         fields = (number, length, members, mark)
-        return cls(*fields, holder.sign("ticket", _signed_part(fields, receipt)), receipt)
+        return cls(*fields, holder.sign("ticket", encode(fields)))
 
     def is_signed_by(self, holder: bytes) -> bool:
         fields = (self.number, self.length, self.members, self.mark)
-        return is_signed(holder, self.signature, "ticket", _signed_part(fields, self.receipt))
-
-
-def _signed_part(fields: tuple[object, ...], receipt: Receipt | None) -> bytes:
-    return encode((*fields, receipt) if receipt else fields)
+        signed = encode((*fields, self.receipt) if self.receipt else fields)
+        return is_signed(holder, self.signature, "ticket", signed)
 
 
 def own_mark(credit: Credit, drawn: bytes) -> bytes:
@@ -97,11 +89,39 @@ def own_mark(credit: Credit, drawn: bytes) -> bytes:
     return (half + digest("ticket mark", credit.holder_secret, half))[:MARK_BYTES]
 
 
+class FinalCount(NamedTuple):
+    """A member's signed word that an attempt gave no more output. See `counts.py`."""
+
+    nonce: Nonce  # of its entry
+    seat: Place
+    tokens: Given
+    signature: Bytes64
+
+
+_Counts = Annotated[tuple[tuple[Place, Given, Bytes64], ...], msgspec.Meta(max_length=COUNTS_KEPT)]
+
+
 class Entry(Message):
-    """A used ticket. `nonce` names the gateway and the attempt, so that two cannot both run one."""
+    """A used ticket. `nonce` names the gateway and the attempt, so that two cannot both run one.
+
+    `counts` are its members' lowest, in order, and are empty at first. An entry from before
+    protocol 8 has None, and keeps the pay that it had.
+    """
 
     ticket: Ticket
-    nonce: Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
+    nonce: Nonce
+    counts: _Counts | None = None
+
+    @property
+    def uncounted(self) -> "Entry":
+        """As it was first written."""
+        return Entry(self.ticket, self.nonce, ()) if self.counts else self
+
+    @property
+    def paid(self) -> int:
+        """Output tokens. One member's word takes nothing off."""
+        counts = self.counts or ()
+        return counts[-1][1] if len(counts) == COUNTS_KEPT else self.ticket.length
 
 
 class Stub(NamedTuple):
@@ -194,7 +214,7 @@ def enter(old: Record | Stub | None, use: Use, now_s: int) -> Record | NotNow:
     """What becomes of that write, if the ledger's clock reads `now_s` too."""
     ticket = use.entry.ticket
     if isinstance(old, Record):
-        if old.entries[-1] == use.entry:
+        if old.entries[-1].uncounted == use.entry:
             return old
         stub, earlier, first = old.stub, old.entries, old.entries[0].ticket
     else:
@@ -221,6 +241,7 @@ def follows(old: Record | Stub | None, new: Record, now_s: float) -> bool:
         is_next = not earlier and written == old
     else:
         is_next = not earlier and new.has_charge and new.is_dated(now_s)
+    is_next = is_next and latest.counts == ()
     return is_next and not written.wait_s(now_s) and latest.ticket.is_signed_by(new.holder)
 
 
@@ -233,15 +254,16 @@ def pay(record: Record) -> Counter[bytes]:
 
 
 def paid_output(record: Record) -> Iterator[int]:
-    """For each ticket: all that it was for, unless the next says that the holder took less."""
-    room, signed = MOST_PAID, [entry.ticket for entry in record.entries]
-    for at, ticket in enumerate(signed):
-        count = min(room, ticket.length, taken_on(ticket, signed[at + 1 :]))
+    """For each entry. Those from before protocol 8 come first, and go by their holder's word."""
+    room, old = _MOST_PAID_ON_RECEIPTS, [it.ticket for it in record.entries if it.counts is None]
+    for at, ticket in enumerate(old):
+        count = min(room, ticket.length, _taken_on(ticket, old[at + 1 :]))
         room -= count
         yield count
+    yield from (each.paid for each in record.entries[len(old) :])
 
 
-def taken_on(ticket: Ticket, later: list[Ticket]) -> int:
+def _taken_on(ticket: Ticket, later: list[Ticket]) -> int:
     if later and (receipt := later[0].receipt):
         is_early = ticket.receipt and receipt.turn <= ticket.receipt.turn
         return ticket.length if is_early else receipt.taken

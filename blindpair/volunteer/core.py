@@ -44,6 +44,7 @@ from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.host import Hosting
 from blindpair.volunteer.memory import Lent, Memory
 from blindpair.volunteer.openings import Openings
+from blindpair.volunteer.tabs import Tabs
 from blindpair.volunteer.trust import Trust
 
 FEW_REQUESTS = 8
@@ -93,6 +94,7 @@ class Volunteer:
         signer, engine, watch = equipment.signer, equipment.engine, self._watch
         context = Context(signer, directory, engine, self._clock, outbox, watch, self._end, trust)
         self._requests: dict[bytes, Request] = {}
+        self._tabs = Tabs(context, self._nonces, self._requests)
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
         self._complaints = complaints = Complaints(context, equipment.unix_time)
         self._disputes = Disputes(context, seats, complaints)
@@ -229,6 +231,7 @@ class Volunteer:
         for channel in {*self._watch.tick(), *unwanted}:
             self._cut(channel, Outcome.SILENT)
         self._trust.tick()
+        self._tabs.tick(is_leaving=self._advertiser.is_closed and not self._trust.awaited)
         self._hosting.tick()
         self._dealing.tick()
         self._disputes.tick()
@@ -258,13 +261,23 @@ class Volunteer:
                         self._hosting.receive_from_dealer(channel, message)
             case Contradiction():
                 self._disputes.take_contradiction(channel, message)
+            case _ if channel.peer is Peer.GATEWAY:
+                self._obey(channel, message)
+
+    def _obey(self, gateway: Channel, message: object) -> None:
+        match message:
             case dispatch.Dispute():
                 with contextlib.suppress(PeerFault):  # a client's bad proof must not cost the link
                     self._disputes.take_dispute(message)
-            case dispatch.Run() | dispatch.Paid():
-                self._trust.take(channel, message)
+            case dispatch.Forgone():
+                self._tabs.open(gateway, message.manifest, message.voucher)
+            case dispatch.Run():
+                if self._tabs.open(gateway, message.part.manifest, message.voucher):
+                    self._trust.take(gateway, message)
+            case dispatch.Paid():
+                self._trust.take(gateway, message)
             case dispatch.Cancel(manifest):
-                self._trust.cancel(channel, manifest)
+                self._trust.cancel(gateway, manifest)
 
     def _cancel(self, gateway: Channel, manifest: bytes) -> None:
         if (request := self._requests.get(manifest)) and request.gateway == gateway:
@@ -327,7 +340,8 @@ class Volunteer:
         del self._requests[request.id]
         self._needed_until_s = self._clock.now_s() + _OBJECTION_S
         self._disputes.note_end(request)
-        (self._hosting if request.seat.is_host else self._dealing).stop(request)
+        half = self._hosting if request.seat.is_host else self._dealing
+        self._tabs.note_end(request, half.stop(request))
 
     def _end_unwanted(self) -> None:
         oldest_s = self._clock.now_s() - self._directory.longest_deadline_s

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from blindpair.mpc.dealer import Chunk
+from blindpair.mpc.dealer import Chunk, Dealer
 from blindpair.protocol.committee_messages import Preprocessing, Ready, Stop, Want
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.heartbeat import SUMMONS_S
@@ -17,6 +17,7 @@ from blindpair.volunteer.complaints import Complaints
 class Deal:
     request: Request
     host: Channel
+    dealer: Dealer
     chunks: Iterator[Chunk]
     sent: int = 0
     limit: int = 0
@@ -68,12 +69,15 @@ class Dealing:
         context, host = self._context, request.feed
         model, job = request.model, request.terms.job
         dealer = context.engine.make_dealer(model, job, master, request.id, context.signer)
-        self._deals[request.id] = Deal(request, host, dealer.chunks(request.seat.side))
+        self._deals[request.id] = Deal(request, host, dealer, dealer.chunks(request.seat.side))
         context.outbox.send(host, Ready(request.id))
 
-    def stop(self, request: Request) -> None:
-        if deal := self._deals.pop(request.id, None):
-            self._context.outbox.send(deal.host, Stop(request.id, is_finished=False))
+    def stop(self, request: Request) -> int:
+        """Returns for how many output tokens we have dealt."""
+        if not (deal := self._deals.pop(request.id, None)):
+            return 0
+        self._context.outbox.send(deal.host, Stop(request.id, is_finished=False))
+        return deal.dealer.tokens_in(deal.sent)
 
     def receive(self, host: Channel, message: Want | Stop) -> None:
         deal = self._deals.get(message.manifest)

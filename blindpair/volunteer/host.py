@@ -67,6 +67,10 @@ class Hosted:
     def has_met_dealer(self) -> bool:
         return self._chunks_fed > 0
 
+    @property
+    def tokens_sent(self) -> int:
+        return self._tokens_sent
+
     def note_turn(self) -> None:
         """Tokens are too rare to go by: a long prompt gives none, and a lot only at its end."""
         self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
@@ -167,9 +171,10 @@ class Hosting:
         hosted.want(engine.wanted(request.id))
         self._disputes.keep_hosted(request, secrets, record)
 
-    def stop(self, request: Request) -> None:
+    def stop(self, request: Request) -> int:
+        """Returns how many output tokens we have signed for it."""
         if not (hosted := self._hosted.pop(request.id, None)):
-            return
+            return 0
         hosted.flush()
         hosted.dismiss_dealer()
         if hosted.partner in self.engines:
@@ -178,6 +183,7 @@ class Hosting:
             if not (is_used or hosted.partner in self._context.watch):
                 del self.engines[hosted.partner]  # there is nobody to tell of the drops
                 del self.paces[hosted.partner]
+        return hosted.tokens_sent
 
     def send_frame(self, partner: Channel) -> None:
         """Send this exchange's frame, if there is one and it has not gone yet."""

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Ended, Outcome, Paid, Run, Tokens
-from blindpair.protocol.envelopes import Manifest, Part
+from blindpair.protocol.envelopes import Part
 from blindpair.protocol.receipts import GOOD_FOR_S, LedgerReceipt, is_paid, nonce_for
 from blindpair.volunteer.channels import Channel, Clock, Outbox
 
@@ -30,7 +30,7 @@ _MOST_AWAITED = 1024  # of one gateway
 
 @dataclass(repr=False)
 class _Awaited:
-    part: Part
+    run: Run
     since_s: float
     is_begun: bool
     held: list[Tokens | Ended] = field(default_factory=list)
@@ -59,8 +59,8 @@ class Trust:
         if isinstance(message, Paid):
             self._settle(gateway, message)
         elif not message.receipt:
-            self._await(gateway, message.part)
-        elif self._use(message.receipt, gateway, message.part.manifest):
+            self._await(gateway, message)
+        elif self._use(message.receipt, gateway, message):
             self._start(gateway, message.part)
         else:
             self.tell(gateway, Ended(message.part.manifest.id(), Outcome.UNPAID))
@@ -96,17 +96,17 @@ class Trust:
     def _debt_s(self, gateway: Channel) -> float:
         return max(0.0, self._clear_at_s.get(gateway, 0.0) - self._clock.now_s()) * FORGIVEN_SHARE
 
-    def _await(self, gateway: Channel, part: Part) -> None:
-        awaited, manifest = self._awaited.setdefault(gateway, {}), part.manifest.id()
+    def _await(self, gateway: Channel, run: Run) -> None:
+        awaited, manifest = self._awaited.setdefault(gateway, {}), run.part.manifest.id()
         if manifest not in awaited and len(awaited) < _MOST_AWAITED:
             is_trusted = self._debt_s(gateway) < TRUST_S
-            awaited[manifest] = _Awaited(part, self._clock.now_s(), is_trusted)
+            awaited[manifest] = _Awaited(run, self._clock.now_s(), is_trusted)
             if is_trusted:
-                self._start(gateway, part)
+                self._start(gateway, run.part)
 
     def _settle(self, gateway: Channel, paid: Paid) -> None:
         awaited = self._awaited.get(gateway, {}).get(paid.manifest)
-        if not (awaited and self._use(paid.receipt, gateway, awaited.part.manifest)):
+        if not (awaited and self._use(paid.receipt, gateway, awaited.run)):
             self.cancel(gateway, paid.manifest)
             self._outbox.send(gateway, Ended(paid.manifest, Outcome.UNPAID))
             return
@@ -114,12 +114,13 @@ class Trust:
         for message in awaited.held:
             self._outbox.send(gateway, message)
         if not awaited.is_begun:
-            self._start(gateway, awaited.part)
+            self._start(gateway, awaited.run.part)
 
-    def _use(self, receipt: LedgerReceipt, gateway: Channel, manifest: Manifest) -> bool:
+    def _use(self, receipt: LedgerReceipt, gateway: Channel, run: Run) -> bool:
         """True at most once for an entry. Around an amendment, the former seats count too."""
+        manifest = run.part.manifest
         terms, rosters = manifest.terms, self._directory.rosters.values()
-        is_ours = receipt.nonce == nonce_for(gateway.key, manifest.id(), receipt.salt)
+        is_ours = receipt.nonce == nonce_for(gateway.key, manifest.id(), run.voucher.salt)
         is_enough = receipt.length >= terms.job.answer_length
         if receipt.entry in self._used or not (is_ours and is_enough and rosters):
             return False

@@ -28,7 +28,7 @@ class Book:
     def use(self, number: int = 0, length: int = LENGTH, members: Members = MEMBERS) -> Use:
         """With a new nonce each time, as from another gateway."""
         ticket = Ticket.signed(self.holder, number, length, members)
-        return Use(self.token, self.holder.public, Entry(ticket, os.urandom(NONCE_BYTES)))
+        return Use(self.token, self.holder.public, Entry(ticket, os.urandom(NONCE_BYTES), ()))
 
     def record(self, *uses: Use, charged_at_s: int = 0) -> Record:
         """By default, with nothing but a charge."""

@@ -19,7 +19,7 @@ from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host, Released
 from blindpair.mpc.job import Job
 from blindpair.net import http
-from blindpair.protocol.envelopes import Manifest
+from blindpair.protocol.dispatch import Run
 from blindpair.protocol.polls import Poll, Submit
 from blindpair.relay.service import Relay
 from blindpair.volunteer.channels import Engine
@@ -102,9 +102,9 @@ def noting_deals(engine: Engine, note: Callable[[bytes], None]) -> Engine:
 def watch_receipts(note: Callable[[bytes], None]) -> None:
     """`note` gets the manifest of each attempt that a volunteer takes to be paid for."""
 
-    def checked(_: Trust, __: object, gateway: object, manifest: Manifest, is_good: bool) -> None:
+    def checked(_: Trust, __: object, gateway: object, run: Run, is_good: bool) -> None:
         if is_good:
-            note(manifest.id())
+            note(run.part.manifest.id())
 
     after(Trust, "_use", checked)
 

@@ -28,6 +28,16 @@ def memories(world: World) -> Iterator[tuple[str, str]]:
             yield machine.name, "attempts that it should have forgotten"
 
 
+def unfiled_counts(world: World) -> Iterator[tuple[str, str]]:
+    """Two minutes after the last start, if no machine has been stopped since."""
+    for machine in world.living("volunteer"):
+        if machine.node and machine.node.core._tabs.owed:
+            yield machine.name, "final counts to hand in"
+    for machine in world.living("gateway"):
+        if machine.gateway and machine.gateway.postbag:
+            yield machine.name, "final counts to file"
+
+
 def _at_gateway(core: Core) -> dict[str, int]:
     volunteers = core.health.volunteers.values()
     return {

@@ -26,7 +26,7 @@ from blindpair.ledger.rights import Caller
 from blindpair.ledger.store import span_of
 from blindpair.protocol import receipts
 from blindpair.protocol.config import Config, Replica
-from blindpair.protocol.tickets import Entry
+from blindpair.protocol.tickets import Entry, decode_record
 from blindpair_lab.simulation.loops import Process
 from blindpair_lab.simulation.wires import Wires
 
@@ -44,7 +44,7 @@ class Ledger:
         self.down_until_s = 0.0  # without a quorum; what it is sent may still commit afterwards
         self.mute_until_s = 0.0  # it commits, and loses half of its replies
         self.around_tickets: Callable[[], object] = lambda: None  # before and after each write
-        self.token_writes = 0
+        self.token_writes = 0  # that added a ticket
         self.changes: list[set[str]] = []  # the keys of each block
 
     def found(self, config: Config, folder: Path) -> None:
@@ -68,8 +68,11 @@ class Ledger:
         height, certificate = self._books.head.height, process.encode()
         call = Call.signed(self._name, request, height, certificate, lambda _: b"")
         parts = request.parts if isinstance(request, Batch) else ()
-        has_tickets = any(key.startswith(records.TOKENS) for it in parts for key in it.writes)
-        return partial(self._apply, process, call, has_tickets)
+        written = {
+            key: part for part in parts for key in part.writes if key.startswith(records.TOKENS)
+        }
+        tickets = {key for key, part in written.items() if _adds_ticket(part, key)}
+        return partial(self._apply, process, call, bool(written), tickets)
 
     @property
     def is_down(self) -> bool:
@@ -103,7 +106,7 @@ class Ledger:
             self._complain(process, str(reply.error()))
         return reply
 
-    def _apply(self, process: str, call: Call, has_tickets: bool) -> Reply:
+    def _apply(self, process: str, call: Call, has_tickets: bool, tickets: set[str]) -> Reply:
         head, observe = self._books.head, self.around_tickets if has_tickets else lambda: None
         assert head
         block = Block(head.height + 1, head.name, int(time.time()), head.seats, [encode(call)])
@@ -111,7 +114,7 @@ class Ledger:
         applied = self._books.apply(encode(block))
         observe()
         self.changes.append(applied.changed)
-        self.token_writes += sum(key.startswith(records.TOKENS) for key in applied.changed)
+        self.token_writes += len(applied.changed & tickets)
         for _, complaint in applied.complaints:
             self._complain(process, complaint)
         return applied.replies[call.name(self._name)]
@@ -179,6 +182,15 @@ class Line:
                     seen = len(ledger.changes)
                 return calls.Watched(True)
         return calls.Watched(False)
+
+
+def _adds_ticket(part: calls.Part, key: str) -> bool:
+    """Any other write of a record only changes its final counts."""
+    old, new = (
+        stored and [it.uncounted for it in decode_record(calls.payload(stored)).entries]
+        for stored in (part.values.get(key), part.writes[key])
+    )
+    return old != new
 
 
 def _certificate_name(process: str) -> str:

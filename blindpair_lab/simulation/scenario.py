@@ -22,7 +22,7 @@ from blindpair.protocol.roster import Removal, Roster
 from blindpair_lab.simulation import sketch
 from blindpair_lab.simulation.chances import Chances
 from blindpair_lab.simulation.faults import FaultPlayer
-from blindpair_lab.simulation.leaks import leaks, memories
+from blindpair_lab.simulation.leaks import leaks, memories, unfiled_counts
 from blindpair_lab.simulation.result import Result
 from blindpair_lab.simulation.schedule import Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import ORIGIN_UNIX_S
@@ -117,6 +117,9 @@ class Scenario:
                     machine.process.pause()
         await _until(lambda: not any(memories(world)), _FORGOTTEN_S)
         self._leaks += memories(world)
+        if not self._schedule.seed % _ALL_RUN_ON_ONE_IN and world.living("gateway"):
+            await _until(lambda: not any(unfiled_counts(world)), _FORGOTTEN_S)
+            self._leaks += unfiled_counts(world)
         await asyncio.sleep(_LAST_WRITES_S)
         self._ended_at_s = world.now_s
         self._read_books()

@@ -110,7 +110,10 @@ def _chunk_count(job: Job) -> int:
 
 class _Dealer(Dealer):
     def __init__(self, _: object, job: Job, master: bytes, *__: object) -> None:
-        self._master, self.chunk_count = master, _chunk_count(job)
+        self._master, self._job, self.chunk_count = master, job, _chunk_count(job)
+
+    def tokens_in(self, chunks: int) -> int:
+        return min(chunks * _TOKENS_PER_CHUNK, self._job.answer_length)
 
     def chunks(self, side: Side) -> Iterator[Chunk]:
         return (Chunk(i, self._master, bytes(SIGNATURE_BYTES)) for i in range(self.chunk_count))

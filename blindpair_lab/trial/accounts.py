@@ -5,7 +5,9 @@ The rules are those of docs/PROMISES.md, stated here again without the ledger's 
 
 import math
 from collections import Counter
-from itertools import pairwise
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
 
 from blindpair_lab.trial.history import Books, Charge, History, Piece, Record, Ticket
 from blindpair_lab.trial.violations import Findings, Kind
@@ -17,7 +19,6 @@ OPENS_AFTER_S = (
 )
 COMMITTEE_SIZE = 4
 _CONTEXT_TOKENS = 1024
-_MOST_PAID = 2046
 _ROUNDING_S = 1.0  # A record's time is in whole seconds.
 
 
@@ -59,9 +60,7 @@ def _check_bound(history: History, record: Record) -> Findings:
         if any(each.number > len(tickets) for at, each in started if at < books.from_at):
             yield kind, "started an attempt whose ticket was not the next"
             return
-        # A question that is asked again is first shown what it had before.
-        had = max(_output_by(books.from_at, each.pieces) for each in record.tries)
-        had += sum(_output_by(books.from_at, each.pieces) for each in record.replays)
+        had = _shown_by(books.from_at, record)
         if had > sum(ticket.length for ticket in tickets):
             yield kind, f"got {had} output tokens, which is more than its tickets are for"
             return
@@ -84,8 +83,16 @@ def _check_changes(record: Record, readings: list[Books]) -> Findings:
             continue
         if after is None:
             yield Kind.LOST_CHARGE, "had a charge, which then vanished"
-        elif before != Charge(after.at, after.tickets[: len(before.tickets)]):
+        elif _as_signed(before) != _as_signed(after)[: len(before.tickets)]:
             yield Kind.DOUBLE_CHARGE, "was charged, and later charged again"
+        elif any(
+            _due(new) > _due(old) for old, new in zip(before.tickets, after.tickets, strict=False)
+        ):
+            yield Kind.WRONG_PAYOUT, "had final counts, which then vanished"
+
+
+def _as_signed(charge: Charge) -> list[tuple[float, Ticket]]:
+    return [(charge.at, replace(each, counts=())) for each in charge.tickets]
 
 
 def _check_tickets(history: History, record: Record) -> Findings:
@@ -101,13 +108,29 @@ def _check_tickets(history: History, record: Record) -> Findings:
             yield Kind.WRONG_PAYOUT, "names a committee to be paid that never had its question"
         elif all(ticket.length != length - attempt.start for attempt in sealed):
             yield Kind.WRONG_PAYOUT, f"has a ticket for {ticket.length}, which is not what was left"
-    # What was taken, and what the last ticket is for, make up the whole answer.
-    for charge in filter(None, () if record.replays else charges):
-        if shares_for(charge.tickets).total() < COMMITTEE_SIZE * sum(
-            it.length for it in charge.tickets[:1]
-        ):
-            yield Kind.WRONG_PAYOUT, "has receipts for less than its asker took"
+    for charge in filter(None, charges):
+        dues = accumulate(map(_due, charge.tickets))
+        most = accumulate(each.length for each in charge.tickets)  # More is for `_check_bound`.
+        spans = enumerate(zip(dues, most, strict=True))
+        if any(due < _read_up_to(record, number) <= length for number, (due, length) in spans):
+            yield Kind.WRONG_PAYOUT, "pays for less output than was read"
             return
+
+
+def _read_up_to(record: Record, number: int) -> int:
+    """The output that had been shown, to thieves too, before any later ticket was signed.
+
+    More than an honest asker had by its own next ticket is another fault.
+    """
+    later = [each for each in record.every_attempt if each.number > number]
+    had = _shown_by(min((each.at for each in later), default=math.inf), record)
+    return had if record.replays else min([had, *(each.start for each in later)])
+
+
+def _shown_by(at: float, record: Record) -> int:
+    """A question that is asked again is first shown what it had before."""
+    had = max(_output_by(at, each.pieces) for each in record.tries)
+    return had + sum(_output_by(at, each.pieces) for each in record.replays)
 
 
 def padded(max_tokens: int) -> int:
@@ -192,15 +215,12 @@ def _check_totals(books: Books, cover: frozenset[str], tokens: set[str], askers:
 
 
 def shares_for(tickets: tuple[Ticket, ...]) -> Counter[str]:
-    """A committee is paid for all that it was asked for, unless a later receipt says less."""
-    shares, room = Counter[str](), _MOST_PAID
-    for place, ticket in enumerate(tickets):
-        later = tickets[place + 1 :]
-        if later and later[0].receipt:
-            turn, taken = later[0].receipt
-            due = ticket.length if ticket.receipt and turn <= ticket.receipt[0] else taken
-        else:  # Without receipts, the lengths tell.
-            due = ticket.length - max((it.length for it in later if not it.receipt), default=0)
-        room -= (due := max(0, min(due, ticket.length, room)))
-        shares.update(dict.fromkeys(ticket.committee, due))
+    shares = Counter[str]()
+    for ticket in tickets:
+        shares.update(dict.fromkeys(ticket.committee, _due(ticket)))
     return +shares
+
+
+def _due(ticket: Ticket) -> int:
+    """A committee is paid for all that it was asked for, unless two of its members say less."""
+    return sorted([*ticket.counts, ticket.length, ticket.length])[1]

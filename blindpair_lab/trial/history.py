@@ -118,7 +118,7 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, gc=False):
     length: int  # of the output that was still to come
     committee: tuple[str, ...]
     nonce: str = ""  # of the gateway that wrote it
-    receipt: tuple[int, int] | None = None  # its turn, and the output taken on the one before
+    counts: tuple[int, ...] = ()  # of its output, which its members have signed since
 
 
 class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -16,7 +16,6 @@ from blindpair.client.shortlist import Shortlist
 from blindpair.net import clock
 from blindpair.net.calls import Caller
 from blindpair.protocol.config import Role, model_card
-from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.tickets import MARK_BYTES, TICKETS, NotNow
 from blindpair_lab.cheating.trusting import Trusting
@@ -38,7 +37,6 @@ class _GreedyBook(Book):
 
     def note_not_now(self, not_now: NotNow) -> None:
         self._next = not_now.number
-        self._taken[self._next - 1] = ANSWER_LENGTHS[-1]  # or its gateway might refuse the receipt
         self._mark = not_now.first.mark if not_now.first else self._mark
 
 

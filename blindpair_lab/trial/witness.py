@@ -202,10 +202,9 @@ def add_reading(readings: list[Books], books: Books) -> Books:
 
 def _charge(record: tickets.Record, origin_unix_s: float) -> Charge:
     def ticket(entry: tickets.Entry) -> Ticket:
-        signed, said = entry.ticket, entry.ticket.receipt
+        signed, counts = entry.ticket, tuple(tokens for _, tokens, _ in entry.counts or ())
         committee = tuple(key.hex() for key in signed.members)
-        receipt = (said.turn, said.taken) if said else None
-        return Ticket(signed.number, signed.length, committee, entry.nonce.hex(), receipt)
+        return Ticket(signed.number, signed.length, committee, entry.nonce.hex(), counts)
 
     return Charge(record.charged_at_s - origin_unix_s, tuple(map(ticket, record.entries)))
 

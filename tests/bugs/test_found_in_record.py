@@ -68,8 +68,10 @@ def test_a_committee_is_paid_for_all_that_was_read_while_the_next_ticket_waited(
     world.ledger.is_up = True
     world.finish()
     assert person.is_answered, person.request.error
+    world.count_up()
     first, *others = paid_output(record_of(world))
-    assert (first, sum(others)) == (read, 300 - read)
+    assert (first, sum(others)) == (world.given(person.attempts[0].manifest), 300 - read)
+    assert first >= read
 
 
 @pytest.mark.parametrize("fast_s", [0, 7200])
@@ -79,7 +81,7 @@ def test_tickets_open_though_one_servers_clock_was_fast_at_the_charge(fast_s: in
     members = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
     record = None
     for number in range(5):
-        entry = Entry(Ticket.signed(credit.holder, number, 300, members), bytes(NONCE_BYTES))
+        entry = Entry(Ticket.signed(credit.holder, number, 300, members), bytes(NONCE_BYTES), ())
         at_s = now_s + (10 * number if number else fast_s)
         entered = enter(record, Use(credit.token, credit.holder.public, entry), at_s)
         assert isinstance(entered, Record), f"ticket {number} has not opened"

@@ -6,13 +6,11 @@ from unittest import mock
 import pytest
 
 from blindpair.client.agent import Agent
-from blindpair.client.book import Book
 from blindpair.client.events import InParts, Paused
 from blindpair.client.messages import Order, Wish, as_line
 from tests.client.test_leaving import Line
 from tests.support.known_bugs import known_bug
 from tests.support.person import ANSWER
-from tests.support.rehearsal import Rehearsal, midway
 
 
 @known_bug("N-credit-8", "it was charged 2 times")
@@ -49,36 +47,3 @@ def test_a_second_try_comes_in_no_parts_that_its_asker_did_not_choose():
     line.gateway.answer = ANSWER[:1000]
     assert line.play(scene).gateway.charges == 1
     assert not any(isinstance(event, InParts) for event in told), "it came in parts"
-
-
-def require_an_answer(world, person):
-    world.run_until(lambda: person.request.is_over)
-    assert person.is_answered, f"the second try failed: {person.request.error}"
-
-
-@pytest.mark.parametrize(
-    "is_read_by_thief", [False, pytest.param(True, marks=known_bug("U-receipts-1", "try failed"))]
-)
-def test_a_second_try_finishes_though_a_thief_has_used_a_ticket(is_read_by_thief):
-    owner = midway(world := Rehearsal(volunteers=40))
-    owner.request.stop("the client hung up")
-    thief = world.ask(credit=owner.credit)
-    thief.request.book = Book.of(owner.request.book.kept())
-    world.run_until(lambda: thief.request.book.may_take)
-    world.run_until(lambda: not is_read_by_thief or len(thief.text) > 50)
-    thief.is_present = False
-    world.ask_again(owner)
-    require_an_answer(world, owner)
-
-
-@pytest.mark.parametrize(
-    "is_behind", [False, pytest.param(True, marks=known_bug("U-receipts-2", "try failed"))]
-)
-def test_so_does_one_whose_book_is_the_last_that_the_keyring_took(is_behind):
-    person = midway(world := Rehearsal(volunteers=40))
-    earlier = person.request.book.kept()
-    world.run_until(lambda: len(person.text) > 150)
-    person.request.stop("the agent was killed")
-    heir = world.ask(prompt="question 0")
-    heir.request.book = Book.of(earlier if is_behind else person.request.book.kept())
-    require_an_answer(world, heir)

@@ -1,5 +1,7 @@
 """A gateway that its client has left must not cost it the answer, nor a committee its pay."""
 
+from collections import Counter
+
 import pytest
 
 from blindpair.gateway.attempt import Ending
@@ -13,8 +15,12 @@ def pay_of(world: Rehearsal, person: Person) -> set[int]:
 
 
 def is_paid_once(world: Rehearsal, tokens: int = 300) -> bool:
-    """One charge, and one payout of each output token to each seat."""
-    return world.ledger.charges == 1 and world.ledger.pay.total() == 4 * tokens
+    """One charge, and one payout to each seat for each output token that its committee gave."""
+    world.count_up()
+    due = Counter[bytes]()
+    for attempt in {each.manifest: each for it in world.people for each in it.attempts}.values():
+        due.update(dict.fromkeys(attempt.committee.members, world.given(attempt.manifest)))
+    return world.ledger.charges == 1 and world.ledger.pay == +due and due.total() >= 4 * tokens
 
 
 @pytest.mark.parametrize("busy_s", [6, 10, 25])
@@ -95,13 +101,8 @@ def test_so_does_a_second_try_that_follows_the_deadline() -> None:
 
 @pytest.mark.parametrize("is_same_gateway", [False, True])
 @pytest.mark.parametrize("tokens", [16, 100, 300])
-def test_a_holder_can_move_pay_to_accomplices_and_never_add_to_it(
-    is_same_gateway: bool, tokens: int
-) -> None:
-    """It asks another question, on the token of one that has just been answered.
-
-    The gateway that saw its fetches lets it deny only the last reply.
-    """
+def test_a_holder_cannot_move_pay_to_accomplices(is_same_gateway: bool, tokens: int) -> None:
+    """It asks another question, on the token of one that has just been answered."""
     world = Rehearsal(volunteers=24, gateways=2)
     person = world.ask()
     world.run_until(lambda: person.is_answered)
@@ -110,8 +111,9 @@ def test_a_holder_can_move_pay_to_accomplices_and_never_add_to_it(
     [core] = (it for it in world.cores.values() if (it is world.core_of(person)) == is_same_gateway)
     send(world, submission(world, person.credit, 1, accomplices, tokens=tokens), core)
     world.close()
-    assert is_paid_once(world)
-    assert pay_of(world, person) == {300 if is_same_gateway and tokens > 75 else 300 - tokens}
+    world.count_up()
+    assert world.ledger.charges == 1
+    assert world.ledger.pay == dict.fromkeys(paid, 300) | dict.fromkeys(accomplices.members, tokens)
 
 
 def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:

@@ -45,7 +45,7 @@ def test_the_receipt_follows_the_envelopes_and_is_for_this_gateway_and_attempt()
     world.finish()
     assert person.is_answered
     [entry] = record_of(world).entries
-    salt = world.sent[-1][1].message.receipt.salt
+    salt = world.sent[0][1].message.voucher.salt
     assert entry.nonce == nonce_for(world.gateways[0].key, person.attempts[0].manifest, salt)
 
 

@@ -44,7 +44,7 @@ def test_what_another_gateway_writes_of_a_token_ends_no_answer() -> None:
     world = Rehearsal()
     person = midway(world)
     [token], submit = world.ledger.records, submission(world, person.credit, 1)
-    use = Use(submit.token, person.holder, Entry(submit.ticket, bytes(8)))
+    use = Use(submit.token, person.holder, Entry(submit.ticket, bytes(8), ()))
     world.ledger.save(Save({token: use}, int(world.now_s)), world.now_s)
     world.finish()
     assert (world.ledger.writes, person.is_answered, len(person.attempts)) == (2, True, 1)

@@ -38,7 +38,7 @@ from blindpair_lab.workloads.workload import Action, Ask, Fault, Target
 COMMITTEE = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)
 HONEST = Conduct("honest", frozenset({"a"}), [], evicted_at=None)
-FIRST = Ticket(0, 16, (*"xbcd",))
+FIRST = Ticket(0, 16, (*"xbcd",), counts=(2, 2))
 SECOND = Ticket(1, 14, (*COMMITTEE,))
 PAID = Charge(1.0, (FIRST, SECOND))
 HUNG_UP = Charge(4.0, (Ticket(0, 16, (*COMMITTEE,)),))
@@ -323,6 +323,14 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         Kind.WRONG_PAYOUT,
     ),
     "a replaced committee not paid": (
+        books(first_token(Ticket(0, 16, FIRST.committee, counts=(0, 1)), SECOND)),
+        Kind.WRONG_PAYOUT,
+    ),
+    "final counts that vanish": (
+        books(BOOKS, first_token(Ticket(0, 16, FIRST.committee), SECOND, at=32)),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a retry for more than was left": (
         books(first_token(FIRST, Ticket(1, 16, SECOND.committee))),
         Kind.WRONG_PAYOUT,
     ),

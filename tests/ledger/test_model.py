@@ -111,7 +111,7 @@ def hostile_writes(record: Record | None, signed: frozenset[Ticket], now: int) -
     for charged_at, kept in itertools.product(times, {entries, entries[:-1]}):
         for number, length in itertools.product(NUMBERS[len(kept) :][:2], range(1, LENGTH + 1)):
             signer = HOLDER if ticket(number, length) in signed else FORGER
-            entry = Entry(ticket(number, length, signer), b"hostile")
+            entry = Entry(ticket(number, length, signer), b"hostile", ())
             tries.append(record_of(charged_at, (*kept, entry)))
     return [new for new in tries if tickets.follows(record, new, now)]
 
@@ -161,7 +161,7 @@ def started_by(state: Calm) -> int:
     times = [started_by(state._replace(record=new)) for new in raids]
     following = state._replace(now=now + 1, turns=0)
     if may_sign(number := number_to_use(state.number, now), now):
-        entry, clock, memory = Entry(ticket(number), b"honest"), now + state.skew, state.memory
+        entry, clock, memory = Entry(ticket(number), b"honest", ()), now + state.skew, state.memory
         result = enter(memory[0], entry, clock) if memory else None
         if not isinstance(result, NotNow):
             result, memory = enter(state.record, entry, clock), (state.record,)
@@ -184,7 +184,7 @@ def outline(record: Record | None) -> Record | None:
 
 @functools.cache
 def hostile_record(charged_at: int, count: int) -> Record:
-    return record_of(charged_at, tuple(Entry(ticket(at), b"hostile") for at in range(count)))
+    return record_of(charged_at, tuple(Entry(ticket(at), b"hostile", ()) for at in range(count)))
 
 
 def memories_of(record: Record | None) -> Iterator[tuple[Record | None, ...]]:
@@ -198,8 +198,8 @@ def memories_of(record: Record | None) -> Iterator[tuple[Record | None, ...]]:
 def check_pay(record: Record, signed: frozenset[Ticket]) -> None:
     used = [entry.ticket for entry in record.entries]
     require(signed.issuperset(used), "a ticket is saved that its holder never signed")
-    one_answer = 4 * max(each.length for each in used)
-    require(tickets.pay(record).total() == one_answer, "the pay is not one answer's")
+    asked_for = 4 * sum(each.length for each in used)
+    require(tickets.pay(record).total() == asked_for, "a ticket has taken another's pay")
 
 
 def check_honest(ticks: int) -> dict[int, int]:
@@ -255,7 +255,7 @@ def without_nonce(record: Record | None, nonce: bytes) -> Record | None:
     """A nonce is never drawn twice. So this world may use its name again, once it has wiped it."""
     if record is None:
         return None
-    entries = (Entry(it.ticket, b"old") if it.nonce == nonce else it for it in record.entries)
+    entries = (Entry(it.ticket, b"old", ()) if it.nonce == nonce else it for it in record.entries)
     return replace(record, entries=tuple(entries))
 
 
@@ -280,7 +280,7 @@ def theft(ends_by: int, state: Theft) -> Iterator[Theft]:
     for gateway, desk in enumerate(state.desks):
         if desk is None:
             for number in NUMBERS:
-                yield with_desk(state, gateway, Desk(Entry(ticket(number), nonce_for(gateway))))
+                yield with_desk(state, gateway, Desk(Entry(ticket(number), nonce_for(gateway), ())))
             continue
         yield cleared(state, gateway)  # It dies, gives up, or tells the client of a refusal.
         result = enter(state.record, desk.entry, state.now + gateway * SKEW)

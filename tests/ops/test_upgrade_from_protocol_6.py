@@ -19,7 +19,7 @@ from blindpair.ops.amendments import stored_chain
 from blindpair.ops.group import GroupFolder
 from blindpair.protocol.amendments import roots_of
 from blindpair.protocol.launching import Proof
-from blindpair.protocol.tickets import Entry, Receipt, Ticket, Use, pay
+from blindpair.protocol.tickets import Entry, Ticket, Use, pay
 from blindpair_lab.bench.books import MEMBERS
 from tests.ops.test_upgrade import (
     ACCEPT,
@@ -246,9 +246,8 @@ class Life:
         token, record = min(charged, key=lambda each: each[1].charged_at_s)
         holder, first = self.credits[token.digest].holder, record.entries[0].ticket
         last = record.entries[-1].ticket
-        receipt = Receipt(0, last.length)
-        ticket = Ticket.signed(holder, last.number + 1, 16, MEMBERS, first.mark, receipt)
-        use = Use(record.token, record.holder, Entry(ticket, bytes(8)))
+        ticket = Ticket.signed(holder, last.number + 1, 16, MEMBERS, first.mark)
+        use = Use(record.token, record.holder, Entry(ticket, bytes(8), ()))
         async with Store(StoreSettings(str(self.apart.root / "alder/gateway"))) as store:
             found = await write_batch(store, {token: use}, int(time.time()))
         assert pay(found[token]) == dict(pay(record)) | dict.fromkeys(MEMBERS, 16)

@@ -30,7 +30,7 @@ from blindpair.protocol.polls import (
     Submit,
 )
 from blindpair.protocol.roster import Removal, Roster
-from blindpair.protocol.tickets import LAST_TURN, NotNow, Receipt, Ticket
+from blindpair.protocol.tickets import NotNow, Ticket
 from tests.support.federation import Federation
 from tests.support.tokens import mint
 from tests.web.world import World
@@ -48,9 +48,7 @@ def test_every_poll_has_one_size_even_with_the_longest_question() -> None:
     assert choice
     query, fetch = Query(world.model, "x", 1, 1023), Fetch(bytes(32), LARGEST)
     attempt = Attempt(query, "", 1023, choice, OFFER, credit.holder, os.urandom(32))
-    ticket = Ticket.signed(
-        credit.holder, 15, 1023, choice.committee.members, bytes(8), Receipt(LAST_TURN, 1023)
-    )
+    ticket = Ticket.signed(credit.holder, 15, 1023, choice.committee.members, bytes(8))
     terms = replace(attempt.question.manifest.terms, epoch=LARGEST, job=Job(MAX_POSITIONS, 1023))
     question = replace(attempt.question, manifest=replace(attempt.question.manifest, terms=terms))
     submit = Submit(credit.token, ticket, question, LARGEST, OFFER.booking)

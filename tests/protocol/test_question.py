@@ -20,6 +20,7 @@ from blindpair.protocol.dispatch import (
     Draft,
     Run,
     Tokens,
+    Voucher,
     decode_from_gateway,
     decode_from_volunteer,
 )
@@ -126,7 +127,7 @@ def test_hosts_catch_a_false_commitment(commitment: str, monkeypatch: pytest.Mon
         open_as_host(question.part(Seat.HOST_B), SECRETS[Seat.HOST_B])
 
 
-RUN = encode(Run(seal().question.part(Seat.HOST_A)))
+RUN = encode(Run(seal().question.part(Seat.HOST_A), Voucher((0, bytes(32)), b"", 16)))
 
 
 @example(len(RUN) - 1, 1)
@@ -138,7 +139,7 @@ def test_no_altered_part_opens(position: int, change: int) -> None:
         message = decode_from_gateway(altered)
         assert isinstance(message, Run)
         open_as_host(message.part, SECRETS[Seat.HOST_A])
-        assert encode(Run(message.part)) == RUN
+        assert encode(Run(message.part, message.voucher)) == RUN
 
 
 @given(st.binary(max_size=200))

@@ -1,8 +1,9 @@
-"""A committee is paid for what its asker took, in whatever order gateways save the tickets."""
+"""Records from before protocol 8 keep their pay, which went by their holders' receipts."""
 
 import pytest
 from msgspec.structs import replace
 
+from blindpair.base.codec import encode
 from blindpair.client.book import Book
 from blindpair.protocol import tickets
 from blindpair.protocol.tickets import Entry, NotNow, Receipt, Record, Stub, Ticket, Use
@@ -37,7 +38,8 @@ def test_each_ticket_pays_what_was_taken_on_it(signed, due):
 
 
 def test_nobody_else_can_change_a_receipt():
-    ticket = Ticket.signed(CREDIT.holder, 1, 230, MEMBERS, receipt=Receipt(1, 70))
+    fields, receipt = (1, 230, MEMBERS, bytes(8)), Receipt(1, 70)
+    ticket = Ticket(*fields, CREDIT.holder.sign("ticket", encode((*fields, receipt))), receipt)
     assert ticket.is_signed_by(CREDIT.holder.public)
     for other in (None, Receipt(1, 0), Receipt(2, 70)):
         assert not replace(ticket, receipt=other).is_signed_by(CREDIT.holder.public)
@@ -67,13 +69,3 @@ def test_a_ticket_does_not_show_how_often_it_was_signed():
         assert ticket == plain.sign(16, MEMBERS, 0)
         for book in (plain, held_up):
             book.note_saved(ticket)
-
-
-def test_a_ticket_that_a_liar_got_early_takes_no_pay_away():
-    book = Book(CREDIT, bytes(8))
-    book.sign(16, MEMBERS, 0)
-    book.note_not_now(NotNow(1))
-    early = book.sign(16, MEMBERS, 0)
-    book.note_not_now(NotNow(0))
-    entries = tuple(Entry(it, bytes(8)) for it in (book.sign(16, MEMBERS, 0), early))
-    assert next(tickets.paid_output(Record(CREDIT.token, bytes(32), 0, entries))) == 16

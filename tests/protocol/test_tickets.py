@@ -22,7 +22,7 @@ def credit() -> Credit:
 
 def use_of(credit: Credit, number: int, length: int = 300, members: Members = FIRST) -> Use:
     ticket = Ticket.signed(credit.holder, number, length, members)
-    return Use(credit.token, credit.holder.public, Entry(ticket, os.urandom(8)))
+    return Use(credit.token, credit.holder.public, Entry(ticket, os.urandom(8), ()))
 
 
 def record_of(*uses: Use) -> Record:
@@ -90,19 +90,17 @@ def test_the_gate_lets_through_only_the_next_ticket_as_its_holder_signed_it(cred
 def test_a_record_takes_no_ticket_of_another_question(credit: Credit) -> None:
     first = use_of(credit, 0)
     other = Ticket.signed(credit.holder, 1, 300, FIRST, b"another!")
-    second = replace(first, entry=Entry(other, bytes(8)))
+    second = replace(first, entry=Entry(other, bytes(8), ()))
     assert tickets.enter(record_of(first), second, NOW_S) == NotNow(1, 0, first.entry.ticket)
     assert not tickets.follows(record_of(first), record_of(first, second), NOW_S)
     assert not replace(other, mark=first.entry.ticket.mark).is_signed_by(credit.holder.public)
 
 
-@pytest.mark.parametrize(("rest", "earned"), [(230, 70), (300, 0), (500, 0)])
-def test_each_output_token_is_paid_once_to_the_last_committee_asked_for_it(
-    credit: Credit, rest: int, earned: int
-) -> None:
+@pytest.mark.parametrize("rest", [230, 300, 500])
+def test_no_later_ticket_changes_what_an_earlier_pays(credit: Credit, rest: int) -> None:
     shares = tickets.pay(record_of(use_of(credit, 0), use_of(credit, 1, rest, SECOND)))
-    assert [shares[key] for key in (FIRST[0], SECOND[0], FIRST[3])] == [earned, rest, earned + rest]
-    assert shares.total() == 4 * max(300, rest)
+    assert [shares[key] for key in (FIRST[0], SECOND[0], FIRST[3])] == [300, rest, 300 + rest]
+    assert shares.total() == 4 * (300 + rest)
 
 
 @pytest.mark.parametrize("number", range(4, tickets.TICKETS))

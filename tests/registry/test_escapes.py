@@ -29,6 +29,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import (
     AdvertisedCapacity,
     BadTag,
+    Counted,
     Dispute,
     TagMismatch,
     Tell,
@@ -106,7 +107,7 @@ class World:
             for message in decode_from_volunteer(await link.receive()):
                 if isinstance(message, AdvertisedCapacity):
                     self.adverts[link.peer] = message
-                elif not isinstance(message, Tell):  # It must hear from the registries.
+                elif not isinstance(message, Tell | Counted):  # It must hear from the registries.
                     self._askings[message.manifest].hear(link.peer, message)
 
     def ask(self, length: int, is_lied_in: bool = False, prompt: str = "") -> Asking:

@@ -13,12 +13,13 @@ from blindpair.mpc.asker import Asker
 from blindpair.protocol import receipts
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Replica, Role
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Run, Tokens
+from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Run, Tokens, Voucher
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_tokens, seal_question
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import Entry, Ticket
 
 MODEL = catalogue.load("tiny")
+TOKEN = (0, bytes(32))
 KEEPERS = [Signer(bytes([200 + at]) * 32) for at in range(7)]
 
 
@@ -29,7 +30,7 @@ def with_seats(config):
 
 
 def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
-    entry = Entry(Ticket(0, length, members, mark or os.urandom(8), bytes(64)), nonce)
+    entry = Entry(Ticket(0, length, members, mark or os.urandom(8), bytes(64)), nonce, ())
     tree = receipts.Tree([receipts.stamp(entry, int(time.time()) - age_s)], b"")
     signatures = {it.public: receipts.sign_reply(it, bytes(32), tree.root) for it in signers}
     return tree.receipt(entry, bytes(32), signatures)
@@ -38,7 +39,11 @@ def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
 def paid_run(part: Part, gateway: bytes, **receipt: Any) -> Run:
     terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), b"")
     length = receipt.pop("length", terms.job.answer_length)
-    return Run(part, receipt_for(terms.committee.members, length, nonce, **receipt))
+    return Run(
+        part,
+        Voucher(TOKEN, b"", length),
+        receipt_for(terms.committee.members, length, nonce, **receipt),
+    )
 
 
 class Asking:

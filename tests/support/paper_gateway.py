@@ -97,7 +97,7 @@ class Gateway:
             return None
         assert submit.ticket.members == manifest.terms.committee.members
         assert submit.ticket.length >= manifest.terms.job.answer_length
-        use = Use(token, manifest.holder, Entry(submit.ticket, os.urandom(tickets.NONCE_BYTES)))
+        use = Use(token, manifest.holder, Entry(submit.ticket, os.urandom(tickets.NONCE_BYTES), ()))
         old, now_s = self.records.get(token.id), int(self._clock())
         new = tickets.enter(old, use, now_s)
         if isinstance(new, NotNow):

@@ -19,6 +19,7 @@ from blindpair.protocol import lengths, tickets
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Reason, Refusal
 from blindpair.protocol.tickets import NotNow, Record, Use
+from blindpair.volunteer import tabs
 from blindpair.volunteer.dealer import Dealing
 from blindpair.volunteer.trust import Trust
 from blindpair_lab.cheating.swindler import Swindle
@@ -129,8 +130,10 @@ def a_token_in_doubt_goes_back_to_the_wallet(schedule: Schedule) -> Schedule:
 
 
 def a_committee_that_was_replaced_is_not_paid(_: object) -> None:
-    """The retry's receipt says that nothing was taken."""
-    substitute(Book, note_taken=lambda *_: None)
+    """Its members count none of their output, and say so at once."""
+    note_end = tabs.Tabs.note_end
+    substitute(tabs, COUNT_AFTER_S=0)
+    substitute(tabs.Tabs, note_end=lambda own, request, _: note_end(own, request, 0))
 
 
 def the_ledger_pays_the_first_committee_for_all(_: object) -> None:

@@ -725,7 +725,7 @@ class Fuzzer:
         epoch = privacy_pass.keyring(self._roster.listing.publication).verify(token, holder)
         name = records.TokenId(epoch, token.id)
         for number in range(rng.randint(1, 5)):
-            entry = tickets.Entry(self._ticket(number), rng.randbytes(tickets.NONCE_BYTES))
+            entry = tickets.Entry(self._ticket(number), rng.randbytes(tickets.NONCE_BYTES), ())
             at_s = rng.choice((0, int(time.time()), int(time.time()) + 20))
             with self._counting("ledger, a ticket entered"):
                 found = await write_batch(store, {name: tickets.Use(token, holder, entry)}, at_s)

@@ -36,12 +36,23 @@ from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
 from blindpair.protocol.config import Role, Rules
+from blindpair.protocol.counts import sign_count
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Cancel, FromGateway, FromVolunteer, Paid, Run
-from blindpair.protocol.envelopes import Part
+from blindpair.protocol.dispatch import (
+    Cancel,
+    Counted,
+    Forgone,
+    FromGateway,
+    FromVolunteer,
+    Paid,
+    Run,
+    Voucher,
+)
+from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
+from blindpair.protocol.receipts import nonce_for
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.volunteer.pace import Promise
 from blindpair_lab.simulation.sketch import continuation
@@ -162,7 +173,9 @@ class Rehearsal:
         self.prosecutions: list[Prosecute] = []
         self.work: dict[Core, dict[bytes, Work]] = defaultdict(dict)
         self.deliver: Callable[[Core, FromGateway], None] = self._deliver  # to the volunteers
-        self._unpaid: dict[bytes, list[Part]] = defaultdict(list)
+        self._unpaid: dict[bytes, list[Run]] = defaultdict(list)
+        self._tabs: dict[tuple[bytes, Manifest], Voucher] = {}  # by gateway, not yet counted
+        self._begun: dict[bytes, Work] = {}
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
         self._order = count()
         self.run(1.0)
@@ -272,6 +285,32 @@ class Rehearsal:
         """Wait until the gateways have forgotten everything."""
         self.finish()
         self.run_until(lambda: not any(each.attempts for each in self._live()))
+
+    def count_up(self) -> None:
+        """Until the ledger has the final counts of all attempts."""
+        self.finish()
+        bearer = self.hand_in_counts()
+        self.run_until(lambda: not bearer.postbag)
+
+    def hand_in_counts(self) -> Core:
+        """As members do two minutes after each start. `tests/volunteer/test_tabs.py` has theirs."""
+        bearer = next(it for it in self._live() if it not in self.without_ledger)
+        tabs, self._tabs = self._tabs, {}
+        for (gateway, manifest), voucher in tabs.items():
+            name, tokens = (
+                nonce_for(gateway, manifest.id(), voucher.salt),
+                self.given(manifest.id()),
+            )
+            members = [self.volunteers[key] for key in manifest.terms.committee.members]
+            for seat, member in enumerate(members if tokens < voucher.length else ()):
+                count = sign_count(member.signer, seat, name, tokens)
+                self.tell(bearer, member, Counted(voucher.token, count))
+        return bearer
+
+    def given(self, manifest: bytes) -> int:
+        """The output tokens that its hosts signed."""
+        work = self._begun.get(manifest)
+        return min(work.sent, len(work.sealed[0]) // 6) if work and work.sealed else 0
 
     def at(self, at_s: float, act: Callable[[], object]) -> None:
         heapq.heappush(self._agenda, (at_s, next(self._order), act))
@@ -401,18 +440,21 @@ class Rehearsal:
         core.saved(save, found, RECEIPTS, self.now_s)
 
     def _deliver(self, core: Core, message: FromGateway) -> None:
+        if isinstance(message, Run | Forgone):
+            manifest = message.part.manifest if isinstance(message, Run) else message.manifest
+            self._tabs[core._signer.public, manifest] = message.voucher
         if isinstance(message, Cancel):
             self.work[core].pop(message.manifest, None)
         elif isinstance(message, Paid):
-            for part in self._unpaid.pop(message.manifest, ()):
-                self._deliver(core, Run(part, message.receipt))
+            for run in self._unpaid.pop(message.manifest, ()):
+                self._deliver(core, Run(run.part, run.voucher, message.receipt))
         elif isinstance(message, Run) and not message.receipt:  # Stand-ins trust no gateway.
-            self._unpaid[message.part.manifest.id()].append(message.part)
+            self._unpaid[message.part.manifest.id()].append(message)
         elif isinstance(message, Run):
             manifest = message.part.manifest
             committee = [self.volunteers[key] for key in manifest.terms.committee.members]
             work = self.work[core].setdefault(manifest.id(), Work(manifest.id(), committee))
-            work.parts[message.part.seat] = message.part
+            work.parts[message.part.seat], self._begun[work.manifest] = message.part, work
             for member, said in work.start() if len(work.parts) == len(committee) else ():
                 self.tell(core, member, said)
 

@@ -16,7 +16,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.committee_messages import Preprocessing
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, Counted, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice, Logged
 from blindpair.volunteer.capacity import Capacity
@@ -142,6 +142,7 @@ class Rig:
         self.roster = self.directory.newest
         self.machines = {key: Machine(self, key, Engine()) for key in self.sealing_secrets}
         self.adverts: dict[tuple[bytes, bytes], AdvertisedCapacity] = {}  # by gateway and volunteer
+        self.counts: list[tuple[bytes, Counted]] = []  # with the gateway that got each
         self._gateway_ends: dict[tuple[bytes, bytes], End] = {}
         self._askings: dict[bytes, Asking] = {}
         self.wait(TICK_S)
@@ -252,6 +253,8 @@ class Rig:
                 for message in decode_from_volunteer(data):
                     if isinstance(message, AdvertisedCapacity):
                         self.adverts[gateway, volunteer] = message
+                    elif isinstance(message, Counted):
+                        self.counts.append((gateway, message))
                     elif isinstance(message, Tell):
                         continue
                     elif asking := self._askings.get(message.manifest):

@@ -15,7 +15,7 @@ from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
-from blindpair.protocol import tickets
+from blindpair.protocol import counts, tickets
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
 from blindpair.protocol.envelopes import (
     HostSecrets,
@@ -192,6 +192,11 @@ class Ledger:
         if not self.is_up:
             return None
         found = {token: self._enter(token, use, save.at_s) for token, use in save.uses.items()}
+        for token, said in save.counts.items():
+            if old := self.records.get(token):
+                self.records[token] = counts.filed(old, said)
+                assert self.records[token] == old or counts.follows(old, self.records[token])
+            found[token] = self.records.get(token)
         return None if self.loses_replies else found
 
     def _enter(self, token: TokenId, use: Use, at_s: int) -> Record | Void | None:

@@ -14,9 +14,13 @@ FIRST = (0, 16, COMMITTEE)
 RETRIED = (1, 16, COMMITTEE)
 
 
-def book(*tickets: tuple[int, int, list[str]], charged_at: int = 103) -> list[Any]:
-    """A token's record, of tickets that are each a number, a length and a committee."""
-    return ["token", "holder", charged_at, [[[*each, "signed"], "nonce"] for each in tickets]]
+def book(*tickets: tuple[Any, ...], charged_at: int = 103) -> list[Any]:
+    """A token's record, of tickets that are each a number, a length, a committee and its counts."""
+    entries = [
+        [[*each[:3], "signed"], "nonce", [[at, it, "signed"] for at, it in enumerate(each[3:])]]
+        for each in tickets
+    ]
+    return ["token", "holder", charged_at, entries]
 
 
 PAID = book(FIRST)
@@ -346,7 +350,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("unpaid for 1", {"fetched": {"count": 17}}),
     (
         "unpaid for 16",
-        {"r": MOVED | {"committee": OTHERS[0]}} | reread(book(FIRST, (1, 16, OTHERS[0]))),
+        {"r": MOVED | {"committee": OTHERS[0]}} | reread(book((*FIRST, 0, 0), (1, 16, OTHERS[0]))),
     ),
     ("90.1 s after it was accepted", in_parts(ended_at=290.1)),
     ("90.1 s after it was accepted", in_parts() | {"part": in_parts()["part"] | {"at": 191.1}}),
@@ -476,7 +480,7 @@ def test_an_answer_in_parts_passes_if_each_is_only_just_in_time() -> None:
 
 def test_a_retry_for_the_rest_leaves_the_first_committee_its_pay() -> None:
     retry = MOVED | {"committee": OTHERS[0], "start": 4}
-    saved = ACCOUNTS | {"token/0/t1": book(FIRST, (1, 12, OTHERS[0]))}
+    saved = ACCOUNTS | {"token/0/t1": book((*FIRST, 3, 4), (1, 12, OTHERS[0]))}
     pay = {f"payout/{key}": 4 for key in COMMITTEE} | {f"payout/{key}": 12 for key in OTHERS[0]}
     ledger = {"read": {"changed": saved}, "reread": {"changed": FOLDED | pay}}
     assert judged(ledger | {"retry": retry, "fetched": {"count": 4}}) == []

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
-from blindpair.protocol.dispatch import Cancel, Outcome, Paid, Run
+from blindpair.protocol.dispatch import Cancel, Outcome, Paid
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.receipts import GOOD_FOR_S
 from blindpair.volunteer import trust
@@ -23,7 +23,7 @@ def rig():
 def on_trust(rig, seats=Seat, length=8, gateway=0):
     asking = rig.seal(length=length)
     for seat in seats:
-        rig.tell(rig.member(seat).key, Run(asking.run(seat).part), gateway)
+        rig.tell(rig.member(seat).key, replace(asking.run(seat), receipt=None), gateway)
     return asking
 
 
@@ -122,7 +122,7 @@ def test_an_entry_runs_once_though_a_gateway_finds_two_attempts_with_one_nonce(r
     receipt = first.run(Seat.HOST_A).receipt
     for asking in (first, second):
         for seat in Seat:
-            rig.tell(rig.member(seat).key, Run(asking.run(seat).part, receipt))
+            rig.tell(rig.member(seat).key, replace(asking.run(seat), receipt=receipt))
         rig.until(asking.has_ended)
     assert first.is_answered()
     assert set(map(second.report, Seat)) == UNPAID

@@ -10,6 +10,7 @@ from blindpair.base.codec import encode
 from blindpair.ledger import folding, layout, records
 from blindpair.ledger.books import members
 from blindpair.ledger.books.table import OWN, Draft
+from blindpair.ledger.calls import payload
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Transaction
 
@@ -53,8 +54,11 @@ def make_room(most: int, draft: Draft) -> None:
     draft.put({_SWEPT: keys[-1].encode() if keys else None})
 
     def is_settled(key: str) -> bool:
-        age_s = draft.now_s - folding.charged_at_s(key, draft.value(key) or b"")
-        return layout.kind_of(key) is not None and age_s >= folding.SETTLED_AFTER_S
+        row = draft.row(key)
+        is_known = layout.kind_of(key) is not None
+        return bool(
+            row and is_known and folding.is_settled(payload(row.stored), row.at_s, draft.now_s)
+        )
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
         _run(draft, partial(folding.leave_stubs, epoch, list(some)))

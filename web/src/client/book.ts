@@ -6,17 +6,14 @@
 
 import { type Bytes, equalBytes } from "../base/bytes.ts";
 import { Signer } from "../base/signing.ts";
-import { LONGEST_ANSWER } from "../model/tokenizer.ts";
 import type { Acceptance } from "../protocol/polls.ts";
 import {
   isSignedBy,
-  LAST_TURN,
   type Members,
   type NotNow,
   openBy,
   opensAfterS,
   ownMark,
-  type Receipt,
   signTicket,
   TICKETS,
   type Ticket,
@@ -34,10 +31,6 @@ export class Book {
   #next = 0; // by the last word of any gateway
   #firstSignedAtS: number | null = null;
   readonly #mark: Bytes;
-  #turn = 0; // of the last ticket that it signed
-  #last = 0; // that one's number
-  readonly #taken = new Map<number | null, number>(); // output tokens, by their ticket's number
-  #reading: number | null = null; // the ticket on which more may be taken
 
   constructor(credit: Credit, mark: Bytes) {
     this.#mark = mark;
@@ -48,11 +41,6 @@ export class Book {
   /** Whether it can pay for another question. Whoever has one of its tickets can charge it. */
   get isFree(): boolean {
     return !(this.hasSigned || this.isVoid);
-  }
-
-  /** Output of the last attempt that was accepted. After its receipt, more would go unpaid. */
-  get mayTake(): boolean {
-    return this.#reading !== null;
   }
 
   get hasSigned(): boolean {
@@ -79,26 +67,12 @@ export class Book {
   sign(length: number, members: Members, nowS: number): Ticket {
     this.#firstSignedAtS ??= nowS;
     const number = this.number(nowS);
-    const receipt = this.#receipt(number);
-    return signTicket(this.holder, { number, length, members, mark: this.#mark, receipt });
-  }
-
-  #receipt(number: number): Receipt {
-    if (this.#reading === number - 1) this.#reading = null;
-    const taken = Math.min(this.#taken.get(number - 1) ?? 0, LONGEST_ANSWER);
-    if (number !== this.#last) this.#turn = Math.min(this.#turn + 1, LAST_TURN);
-    this.#last = number;
-    return { turn: this.#turn, taken };
-  }
-
-  noteTaken(count: number): void {
-    this.#taken.set(this.#reading, (this.#taken.get(this.#reading) ?? 0) + count);
+    return signTicket(this.holder, { number, length, members, mark: this.#mark, receipt: null });
   }
 
   noteSaved(ticket: Ticket): void {
     this.isCharged = true;
     this.#next = ticket.number + 1;
-    this.#reading = ticket.number;
   }
 
   /**

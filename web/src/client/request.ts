@@ -234,7 +234,7 @@ export class Request {
       tag: "rest",
       name: draft.name,
       offset: draft.held,
-      ticket: [ticket.number, ticket.length, ticket.mark, ticket.signature, ticket.receipt],
+      ticket: [ticket.number, ticket.length, ticket.mark, ticket.signature],
       question: { ...question, sealedInput: question.sealedInput.slice(draft.held) },
       leftS: this.#leftS(nowS),
       booking,
@@ -349,7 +349,6 @@ export class Request {
     );
     const { hosts, dealers } = choice.committee;
     const ticket = book.sign(this.#length - output.length, [...hosts, ...dealers], nowS);
-    if (!book.mayTake) this.#attempt = null;
     this.#change("offered");
     this.#submission = { attempt, ticket, booking: offer.booking, draft };
     this.#place = choice.place;
@@ -377,7 +376,6 @@ export class Request {
       this.#change("decided"); // Any other submission may be for another length.
     }
     this.output += text;
-    this.book.noteTaken(text.length);
     if (attempt.isSpoilt) {
       this.#noteFailure(attempt, nowS);
       this.#change("decided"); // so that the objection leaves before another attempt

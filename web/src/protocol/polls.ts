@@ -13,7 +13,7 @@ import { PROTOCOLS, type Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
 import { Nonces, Question, TagOpening } from "./question.ts";
 import { type Certificate, type Roster, Signatures } from "./roster.ts";
-import { NotNow, Receipt } from "./tickets.ts";
+import { NotNow } from "./tickets.ts";
 import { Token } from "./tokens.ts";
 
 export const VERSION = Math.max(...PROTOCOLS);
@@ -63,7 +63,7 @@ export const Rest = message({
   tag: oneOf("rest"),
   name: Name,
   offset: count, // `question` has its sealed input only from here on
-  ticket: tuple(count, count, bytes(), wire.bytes64, optional(Receipt)), // less its members
+  ticket: tuple(count, count, bytes(), wire.bytes64), // less its members
   question: Question,
   leftS: count,
   booking: Booking, // the offer's

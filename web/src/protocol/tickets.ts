@@ -41,13 +41,8 @@ export function ownMark({ holderSecret }: Credit, drawn: Bytes): Bytes {
   return concat(half, digest("ticket mark", holderSecret, half)).slice(0, MARK_BYTES);
 }
 
-export const LAST_TURN = 255;
-
-/**
- * What the holder took on the ticket before this one. Once it has signed, it takes no more.
- * `turn` counts all the tickets that it had signed.
- */
-export const Receipt = message({ turn: within(0, LAST_TURN), taken: within(0, LONGEST_ANSWER) });
+/** Only stored tickets of protocol 7 have one: what the holder took on the ticket before. */
+export const Receipt = message({ turn: within(0, 255), taken: within(0, LONGEST_ANSWER) });
 export type Receipt = Of<typeof Receipt>;
 
 /**
@@ -60,7 +55,7 @@ export const Ticket = message({
   members: Members,
   mark: Mark,
   signature: bytes64,
-  receipt: optional(Receipt), // Records of protocol 6 have none.
+  receipt: optional(Receipt),
 });
 export type Ticket = Of<typeof Ticket>;
 

@@ -1,0 +1,123 @@
+"""Nothing that a client says or does takes pay from a committee (K-4)."""
+
+from collections import Counter
+
+import pytest
+
+from blindpair.client.book import Book
+from blindpair.gateway.attempt import Ending
+from blindpair.protocol import tickets
+from blindpair.protocol.dispatch import Counted, Forgone, Run
+from blindpair.protocol.tickets import TICKETS, FinalCount, paid_output
+from tests.support.mishaps import record_of, restart, send, submission
+from tests.support.rehearsal import Rehearsal, midway
+
+
+def count_writes(world):
+    return [(at_s, save) for at_s, save in world.ledger.batches if save.counts]
+
+
+def test_an_answer_that_finishes_takes_one_write():
+    person = (world := Rehearsal()).ask()
+    world.count_up()
+    assert world.ledger.pay == dict.fromkeys(person.attempts[0].committee.members, 300)
+    assert not count_writes(world)
+
+
+@pytest.mark.parametrize("loses_gateway", [False, True])
+def test_a_client_that_denies_what_it_took_takes_no_pay_away(loses_gateway):
+    """A gateway that never saw its fetches is asked for the whole answer again."""
+    person = midway(world := Rehearsal(volunteers=40))
+    taken, (_, partner, *_) = len(person.text), world.committee_of(person)
+    world.kill(partner)
+    if loses_gateway:
+        restart(world)
+    person.request.output = ""
+    world.count_up()
+    assert person.is_answered
+    first, second = paid_output(record_of(world))
+    assert taken <= first == world.given(person.attempts[0].manifest) < 300
+    assert second == 300 - person.attempts[1].start
+
+
+def test_sixteen_tickets_at_two_gateways_each_pay_for_all_that_was_given():
+    world = Rehearsal(volunteers=40, gateways=2)
+    world.set_pace(0.005)
+    person = world.ask(1000)
+    world.finish()
+    due, cores = Counter(dict.fromkeys(person.attempts[0].committee.members, 1000)), world.cores
+    (token,) = world.ledger.records
+    for number in range(1, TICKETS):
+        record = world.ledger.records[token]
+        aged = int(world.now_s) - tickets.OPENS_AFTER_S[number]
+        world.ledger.records[token] = tickets.Record(
+            record.token, record.holder, aged, record.entries
+        )
+        committee, core = world.draw_committee(), list(cores.values())[number % 2]
+        send(world, submission(world, person.credit, number, committee, tokens=1000), core)
+        world.finish()
+        due.update(dict.fromkeys(committee.members, 1000))
+    world.count_up()
+    assert (world.ledger.writes, world.ledger.pay) == (TICKETS, due)
+
+
+def test_a_committee_that_lost_a_member_before_its_start_is_paid_nothing_and_sees_nothing():
+    person = (world := Rehearsal(volunteers=40)).ask()
+    world.run_until(lambda: world.core.in_flight)
+    world.kill(world.committee_of(person)[0])
+    world.count_up()
+    assert list(paid_output(record_of(world))) == [0, 300]
+    assert world.core.totals.endings[Ending.MEMBER_LOST] == 1
+    told = [it.message for _, it in world.sent if isinstance(it.message, Run | Forgone)]
+    assert list(map(type, told)) == [Forgone] * 4 + [Run] * 4
+
+
+def test_counts_outlast_an_outage_and_a_flood_of_false_ones():
+    person = midway(world := Rehearsal(volunteers=40))
+    world.kill(world.committee_of(person)[1])
+    world.finish()
+    (token,), liar = world.ledger.records, world.committee_of(person)[0]
+    world.ledger.is_up = False
+    for at in range(5000):
+        count = FinalCount(record_of(world).entries[1].nonce, at % 4, 0, at.to_bytes(64))
+        world.tell(world.core, liar, Counted(token if at % 2 else (0, at.to_bytes(32)), count))
+    world.hand_in_counts()
+    world.run(20)
+    world.ledger.is_up = True
+    world.run(6)
+    assert world.core.postbag
+    assert list(paid_output(record_of(world))) == [
+        world.given(each.manifest) for each in person.attempts
+    ]
+    assert max(sum(map(len, save.counts.values())) for _, save in count_writes(world)) < 20
+
+
+def require_an_answer(world, person):
+    world.run_until(lambda: person.request.is_over)
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("is_read_by_thief", [False, True])
+def test_a_second_try_finishes_though_a_thief_has_used_a_ticket(is_read_by_thief):
+    """U-receipts-1."""
+    owner = midway(world := Rehearsal(volunteers=40))
+    owner.request.stop("the client hung up")
+    thief = world.ask(credit=owner.credit)
+    thief.request.book = Book.of(owner.request.book.kept())
+    world.run_until(lambda: thief.request.book.kept().next == 2)
+    world.run_until(lambda: not is_read_by_thief or len(thief.text) > 50)
+    thief.is_present = False
+    world.ask_again(owner)
+    require_an_answer(world, owner)
+
+
+@pytest.mark.parametrize("is_behind", [False, True])
+def test_so_does_one_whose_book_is_the_last_that_the_keyring_took(is_behind):
+    """U-receipts-2."""
+    person = midway(world := Rehearsal(volunteers=40))
+    earlier = person.request.book.kept()
+    world.run_until(lambda: len(person.text) > 150)
+    person.request.stop("the agent was killed")
+    heir = world.ask(prompt="question 0")
+    heir.request.book = Book.of(earlier if is_behind else person.request.book.kept())
+    require_an_answer(world, heir)

@@ -1,0 +1,143 @@
+"""The final counts of real members. The test is the gateway, and may lie."""
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.signing import Signer
+from blindpair.mpc.dealer import Dealer
+from blindpair.mpc.host import CHUNKS_AHEAD
+from blindpair.mpc.job import MAX_LOT_TOKENS, Job
+from blindpair.protocol import counts
+from blindpair.protocol.dispatch import NONCE_LIFE_S, Cancel, Forgone, Outcome
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
+from blindpair.protocol.receipts import nonce_for
+from blindpair.protocol.tickets import Entry, Record, Ticket
+from blindpair.volunteer import tabs
+from blindpair.volunteer.channels import TICK_S
+from tests.support.asking import MODEL, paid_run
+from tests.support.rig import Rig
+
+LENGTH, SOON_S = 300, 10
+
+
+@pytest.fixture
+def rig(monkeypatch):
+    monkeypatch.setattr(tabs, "COUNT_AFTER_S", SOON_S)
+    return Rig()
+
+
+def paid(rig, asking, length=LENGTH, gateway=0):
+    """By the ledger's rule, on all that any gateway has been handed."""
+    ticket = Ticket(0, length, asking.committee.members, bytes(8), bytes(64))
+    entry = Entry(ticket, nonce_for(rig.gateways[gateway], asking.id, b""), ())
+    record = Record(None, b"", 0, (entry,))
+    return counts.filed(record, [it.count for _, it in rig.counts]).entries[0].paid
+
+
+def given(asking):
+    signed = (sum(len(it.sealed) for it in each) for each in asking.tokens)
+    return min(signed) // SEALED_TOKEN_BYTES
+
+
+def midway(rig):
+    asking = rig.ask(length=LENGTH)
+    rig.until(lambda: given(asking) > 20)
+    return asking
+
+
+def tell_all(rig, message, gateway=0):
+    for seat in Seat:
+        rig.tell(rig.member(seat).key, message, gateway)
+
+
+def test_an_answer_that_finishes_has_no_count(rig):
+    rig.until(rig.ask().is_answered)
+    rig.wait(SOON_S + 1)
+    assert not rig.counts
+
+
+def test_a_cancelled_one_is_paid_for_what_its_hosts_signed_at_a_time_that_tells_nothing(rig):
+    began_at_s, asking = rig.now_s, midway(rig)
+    tell_all(rig, Cancel(asking.id))
+    rig.until(lambda: rig.counts)
+    assert rig.now_s - began_at_s == pytest.approx(SOON_S, abs=TICK_S)
+    assert len(rig.counts) == 4
+    assert given(asking) <= paid(rig, asking) <= given(asking) + MAX_LOT_TOKENS
+
+
+@pytest.mark.parametrize("dead", [[Seat.HOST_A], [Seat.DEALER_B], [Seat.HOST_A, Seat.HOST_B]])
+def test_so_is_one_whose_gateway_dies_with_some_members(rig, dead):
+    asking = midway(rig)
+    for machine in rig.machines.values():
+        machine.unreachable |= {it for it in machine.ends if it.key == rig.gateways[0]}
+    tell_all(rig, None)
+    for key in [rig.member(seat).key for seat in dead]:
+        rig.kill(key)
+    rig.wait(SOON_S + 1)
+    assert {gateway for gateway, _ in rig.counts} == {rig.gateways[1]}
+    assert given(asking) <= paid(rig, asking) <= given(asking) + (CHUNKS_AHEAD + 2) * MAX_LOT_TOKENS
+
+
+def test_a_part_of_an_answer_is_paid_as_a_part(rig):
+    asking = rig.seal(length=8)
+    for seat in Seat:
+        run = paid_run(asking.run(seat).part, rig.gateways[0], length=LENGTH)
+        rig.tell(rig.member(seat).key, run)
+    rig.wait(SOON_S + 1)
+    assert asking.is_answered()
+    assert [it.count.tokens for _, it in rig.counts] == [8] * 4
+
+
+def test_no_repeat_gets_a_count_of_zero_for_work_that_was_done(rig):
+    rig.until((asking := rig.ask()).is_answered)
+    forgone = Forgone(asking.sealed.question.manifest, asking.run(Seat.HOST_A).voucher)
+    for wait_s in (0, SOON_S + 1, NONCE_LIFE_S, NONCE_LIFE_S):
+        rig.wait(wait_s)
+        rig.release(asking, *Seat)
+        tell_all(rig, forgone)
+    rig.wait(SOON_S + 1)
+    assert not rig.counts
+    assert not any(any(it.core._tabs._tabs.values()) for it in rig.machines.values())
+
+
+def test_nor_is_work_done_after_a_count(rig):
+    asking = rig.seal()
+    tell_all(rig, Forgone(asking.sealed.question.manifest, asking.run(Seat.HOST_A).voucher))
+    rig.wait(SOON_S + 1)
+    assert paid(rig, asking, 8) == 0
+    rig.release(asking, *Seat)
+    rig.until(asking.has_ended)
+    assert set(map(asking.report, Seat)) == {(Outcome.STALE, None)}
+
+
+def test_nor_does_another_salt_hide_the_work_from_the_count(rig):
+    asking = rig.seal()
+    voucher = asking.run(Seat.HOST_A).voucher
+    tell_all(rig, Forgone(asking.sealed.question.manifest, replace(voucher, length=LENGTH)))
+    rig.release(asking, *Seat)
+    rig.wait(SOON_S + 1)
+    assert asking.is_answered()
+    assert paid(rig, asking) == 8
+
+
+def test_a_client_that_repeats_its_envelopes_at_another_gateway_earns_them_nothing(rig):
+    rig.until((asking := rig.ask()).is_answered)
+    rig.release(asking, *Seat, gateway=1)
+    rig.wait(SOON_S + 1)
+    assert [paid(rig, asking, 8, gateway) for gateway in (0, 1)] == [8, 0]
+
+
+def test_a_member_that_leaves_hands_its_counts_in_first(rig, monkeypatch):
+    monkeypatch.setattr(tabs, "COUNT_AFTER_S", 1000)
+    tell_all(rig, Cancel(midway(rig).id))
+    (core := rig.member(Seat.HOST_A).core).drain()
+    rig.until(lambda: core.is_drained)
+    assert [it.count.seat for _, it in rig.counts] == [Seat.HOST_A]
+
+
+@pytest.mark.parametrize("job", [Job(64, 1), Job(64, 16), Job(640, 300), Job(64, 1000)])
+def test_a_dealer_that_has_dealt_all_counts_the_whole_answer(job):
+    dealer = Dealer(MODEL, job, bytes(32), bytes(32), Signer.generate())
+    each = [dealer.tokens_in(chunks) for chunks in range(dealer.chunk_count + 2)]
+    assert each == sorted(each)
+    assert (each[0], each[-2], each[-1]) == (0, job.answer_length, job.answer_length)
