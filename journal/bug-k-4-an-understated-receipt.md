@@ -11,3 +11,5 @@ A later ticket used to take back an earlier committee's pay. Since [T-record-7](
 
 **No rule can pay for just what was read.** Take a client that reads a reply, whose gateway then dies, and another whose gateway dies with that reply unsent. If the first says what the second does, every living machine has seen the same in both.
 So a rule must underpay the first committee, or pay the second for output that nobody got. To pay by the hosts' own counts does the second: a committee could sign counts, hand over nothing, and use up the record's 2,046 before the next had earned any.
+
+**Fixed in 0.7.0,** by taking the second course and dropping the cap: [pay goes by the members' counts](pay-by-the-hosts-counts.md), and no client's word has a part in it. The tests are now in `tests/gateway/test_pay.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** The owner's receipt says that nothing was taken on the thief's ticket. Since [K-4](bug-k-4-an-understated-receipt.md), a gateway refuses a receipt that denies what was fetched, until it forgets that attempt, two minutes after its end.
 
-**Open.** No fix has been run. The owner could sign for the whole of a ticket that it never read. But a gateway would then get its accomplices full pay for no output, by withholding the stream.
+**Fix.** Tickets [no longer have receipts](pay-by-the-hosts-counts.md), so a gateway has nothing to refuse.
 
-**Test.** `test_a_second_try_finishes_though_a_thief_has_used_a_ticket`, in `tests/bugs/test_open_second_tries.py`, is staged and uses no seed. It is expected to fail, and passes if the thief fetches nothing.
+**Test.** `test_a_second_try_finishes_though_a_thief_has_used_a_ticket`, in `tests/gateway/test_pay.py`.

@@ -11,4 +11,4 @@ With the earlier count, the next agent's receipt is too low, and its gateway ref
 
 **Test.** `test_a_write_that_the_keyring_refused_is_made_once_it_has_room`, in `tests/client/test_keepsakes.py`, fails without it.
 
-**What remains.** The agent can be killed while the keyring is still full. To erase the earlier entry would turn a wait of two minutes into a lost credit. `test_so_does_one_whose_book_is_the_last_that_the_keyring_took`, in `tests/bugs/test_open_second_tries.py`, is expected to fail.
+**The rest.** An agent that was killed while the keyring was still full left too low a count. Tickets [no longer have one](pay-by-the-hosts-counts.md). See `test_so_does_one_whose_book_is_the_last_that_the_keyring_took`, in `tests/gateway/test_pay.py`.

@@ -1,49 +1,75 @@
-# Pay by the hosts' counts: a design for K-4, not yet built
+# Pay by final counts: an attempt pays in full unless two members count less
 
-**The problem.** A committee's pay rests on its client's word: the next ticket says how much was taken ([receipts in tickets](receipts-in-tickets.md)). A changed client can say less at a gateway that never saw its fetches ([K-4](bug-k-4-an-understated-receipt.md)). And since a holder can say anything, a record pays for 2,046 tokens at most, which can short an honest asker's last committee.
-
-**The state.** The product still pays in that way. The branch `pay-claims` has step 3 and the rule of pay, with five tests on the real books. In one, sixteen tickets that all say that nothing was taken pay 1,023 tokens each, and fit a record. No host or gateway makes a claim there, so it is not merged. All else below was judged on paper.
+**The problem.** A committee's pay rested on its client's word: the next ticket said how much was taken ([receipts in tickets](receipts-in-tickets.md)). A changed client could say less at a gateway that never saw its fetches ([K-4](bug-k-4-an-understated-receipt.md)). And since a holder could say anything, a record paid for 2,046 tokens at most, which could short an honest asker's last committee.
 
 ## The rule
 
-Each entry pays for the lesser of the two counts that its hosts have signed, up to its ticket's length. No other entry, and nothing that a client says, has a part in it. So there is no cap.
+1. **An entry pays its ticket's whole length,** from the moment that it is saved.
+2. **A member whose part ends sooner signs a final count:** the most output that can have been given. A host counts what it has signed, a dealer what it has dealt for, and one that never began counts 0.
+3. **It hands that to any gateway 120 s after it first heard of the attempt,** and the gateway writes it with its next batch of tickets.
+4. **The entry keeps the two lowest counts of different members, and pays the higher.**
 
-1. **A host signs** `("worked", the entry's hash, count)` with each lot of output, for the gateway and for its partner. [The ledger's receipt](working-on-trust.md) gives it that hash before any output leaves.
-2. **Output leaves only as far as both have signed.** The gateway delivers no more, and a host gives up when its partner's count falls two lots behind. Without that, one host could take the pay of the other three by signing nothing.
-3. **A *claim* is the two signed counts.** The books check them against the entry's hosts, and keep it in the entry if it raises the pay, `paid`, which starts at 0. So a claim can be repeated, and an early one does no harm. It adds about 140 bytes to an entry, and lets a restore check it.
-4. **The gateway files every claim at a fixed time:** on the first boundary 120 s after the ticket was saved, when the attempt must be over. It then shows the hosts the ledger's receipt, whose stamp must now cover `paid`.
-5. **A host that has no such receipt by 150 s hands the claim to the other gateways,** one at a time, until it has one. For that the first receipt must name the record, and the stamp must cover the name. A volunteer that leaves hands its claims in early.
+An honest count is never too low, so one liar takes nothing away. With both hosts alive, the pay is what they signed, give or take the lot that was on its way. `protocol/counts.py` has the rule, `volunteer/tabs.py` the member's half, and `gateway/counts.py` the gateway's.
 
-**Stored entries** take no claim, and keep the old rule and its cap among themselves. An old entry that a new one follows is then the last of its kind, and keeps its whole length, as it had at the upgrade.
+## The design that was planned, and why it was dropped
 
-## Options
+The plan was the other way up: an entry starts at 0, and a *claim* of both hosts' signed counts raises it. Its ledger's half was built, with five tests, in commit 2da66833. The rest was judged on paper.
+
+| | Claims | Final counts |
+|---|---|---|
+| Writes for an answer that finishes | 2, and the second has two signatures for each seat to check | 1, as before |
+| Other work for such an answer | A count for the partner with each lot, a second receipt for each host | One small entry at each member, and about 55 bytes in each envelope |
+| Rules | A host gives up when its partner's count lags. It keeps a claim until a receipt shows it filed, and tries one gateway after another | None of those. A count that is lost leaves the pay too high |
+| The gateway and both hosts stop, as in a power cut | The last two minutes' pay is lost, against promise D3 | Nothing is lost |
+| Pay shows | two minutes late | at once, and falls two minutes later if the attempt failed |
+| An attempt outlives its gateway | The hosts must find another to be paid | They need do nothing |
+| Two colluding hosts overclaim | a ticket's length, with a signature | a ticket's length, if they first take all its preprocessing |
+| A gateway with a client overclaims | 16,368 tokens a credit, with two keys that it makes up as hosts | as much, by telling nobody |
+| Two members take the others' pay | Yes, the hosts, with the gateway | Yes, any two |
+
+So claims err towards too little, and final counts towards too much. A share too many thins everyone's a little. A share too few falls on one volunteer, and is what was promised not to happen.
+
+## Other options
 
 | Option | Why not |
 |---|---|
 | Pay each ticket's whole length | A machine would earn most by quitting at once |
-| Keep the client's receipts, and let a claim only raise the pay | It needs a write only when someone lies. But hosts cannot know of a lie that comes 97 days later, so they must always claim, and both mechanisms stay |
-| Pay the whole length unless the gateway files a lower count | A count proves "at least". Any gateway that knows the token could file an early one, or none |
-| Only the gateway keeps the counts | They die with it, which is when clients move. K-4's own test kills a host and the gateway together |
-| Each host files only its own count | A host that dies with its gateway takes the committee's pay along |
-| File when the attempt ends | Every seat would see when each answer ends. An objection ends one at a time that follows a client's poll |
-| A row for each claim, under the entry's hash | Other gateways would not learn the token. But it doubles the rows, and the books would have to check their own old receipts to know that the entry exists |
-
-## What it will cost, and must be published
-
-- **Two colluding hosts can overclaim** up to a ticket's length on any attempt that names them, though they give nothing. With a client of their own that is 16 × 1,023 = 16,368 output tokens for one credit, and 7,161 within 90 s, for each of four machines. Today it is 2,046. Without a client they gain at most the 1,023 of each honest ticket that draws their pair, and the dealers are paid with them.
-- **One host can hold back two lots** of its committee's pay, and its own with it.
-- **Output that nobody read is paid,** so an answer with a failover pays for a little more than its length.
-- **Twice the writes,** and pay shows two minutes late.
-- **The count of an attempt that its client ended** shows on which boundary that happened. Today's `taken` shows more, but this needs a look against the rule that nothing in the ledger follows a client's polls.
+| Keep the client's receipts, and let a claim only raise the pay | Hosts cannot know of a lie that comes 97 days later, so they must always claim |
+| Let the gateway lower it | It could take any committee's pay. A signed count of output proves "at least", and this needs "at most" |
+| Let the gateway and one host lower it | One group can run both |
+| Need both hosts' counts | A host that quits never signs, and would be paid in full. That is why dealers count too |
+| File when the attempt ends | Every seat would see when. The write would also race the retry's ticket for the record, and cost it a boundary |
 
 ## Traps
 
-- `leave_stubs` folds a record 1,800 s after its charge, but ticket 10 opens at 2,048 s. It must go by the record's last write, or a late ticket's claim finds no entry.
-- A restore takes the copy of a record with most tickets. It must also take each entry's highest `paid`.
-- A claim and a ticket for one token in one batch must be one write, or the claim could cost the ticket a boundary.
-- `tickets.enter` knows a repeated write by an equal entry, and a stamp by the entry's hash. Both must leave `paid` out.
-- The checkers of the lab and of `tools/outside_check.py` have their own copies of the old rule, and must wait for claims before they read the payouts.
+- **A repeat must not earn a count of 0.** A gateway could send a finished attempt's envelope again, once the member had forgotten it. So a member opens a tab only while the manifest's nonce is live, keeps it until that has died, and uses the nonce up when it signs.
+- **A count names its entry by the nonce, and that had 8 bytes.** A gateway could find two attempts with one nonce in 2³² hashes, cancel one, and file its zeros against the other. It now has 16.
+- **A ticket can be saved for a committee that is never sent its envelopes,** if a member is lost meanwhile. The gateway then sends the manifest alone, in `Forgone`, and the others count 0.
+- **A client can send one set of envelopes to two gateways.** The second entry is refused as stale, so tabs are kept by gateway, and it gets 0.
+- **Counts go in the tickets' batch.** A write of their own would show anyone who counts blocks that an attempt had failed.
+- A stub waits ten minutes after a retry's last write. A restore joins the counts of all copies. A repeated ticket and a receipt leave the counts out.
 
-## What then goes
+**Stored entries** take no count, and keep the old rule and its cap among themselves. The ledger takes no new entry of that kind.
 
-`Receipt` in new tickets, with `turn` and `taken` in both clients' books and in what a killed agent keeps; `may_take`; the gateway's `is_underpaid_by`; and with it U-receipts-1 and U-receipts-2.
+## What it costs
+
+- [SECURITY](../docs/SECURITY.md) has the table of what can be overclaimed. A host that quits at once is paid for the 28 tokens that four chunks of `tiny` cover. It is also shut out for quitting.
+- **Output that nobody read is paid.** A committee that its client has left goes on to the end, and earns all of it.
+- **A member learns its token's id and the number of its key.** It knew the holder's key already, which the record has too.
+- **A count can follow a client's poll in one case:** an objection ends an attempt, on the next boundary, and the count shows roughly which. That needs a forged token, and the retry's ticket shows the same moment better. The old `taken` followed every poll.
+- A part of a longer answer is always short of its ticket, so it takes a second write.
+
+## What went
+
+`turn` and `taken` in both clients and in what a killed agent keeps, the rule that a client reads nothing after it has signed, and the gateway's check of receipts. With them went U-receipts-1 and U-receipts-2.
+
+## Tests that changed, for another to check
+
+| Test | Change |
+|---|---|
+| `gateway/test_left.py`, and others on the same stand-ins | They required one answer's pay in all. They now require that each committee has exactly what its hosts signed, once the counts are in |
+| `bugs/test_open_credit.py` | Its two cases are in `gateway/test_pay.py`. A client has no receipt to falsify, so it asks for the whole answer again |
+| `protocol/test_tickets.py`, `ledger/test_model.py` | They required that a later ticket takes an earlier one's pay, and now that it takes none |
+| `protocol/test_receipts.py` | It keeps the old rule's cases, for stored records. The one on a ticket that a liar got early went with `turn` |
+| The lab's checker, and the outside check | Each has its own copy of the new rule. Both now also require the pay for what thieves read |
+| The planted bug `a_committee_that_was_replaced_is_not_paid` | It falsified the receipt, and now the counts |

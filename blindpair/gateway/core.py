@@ -290,7 +290,7 @@ class Core:
         token = submissions.verify(self._directory, holder, submit)
         if isinstance(token, Reason):
             return self._refusal(token)
-        salt = self._random.randbytes(tickets.NONCE_BYTES)
+        salt = self._random.randbytes(tickets.SALT_BYTES)
         nonce = nonce_for(self._signer.public, _manifest_of(submit), salt)
         use = Use(submit.token, holder, Entry(submit.ticket, nonce, ()))
         likely = self._records.refusal(token, use, self._next_boundary_s)

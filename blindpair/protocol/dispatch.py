@@ -19,7 +19,7 @@ from blindpair.protocol import envelopes
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat, TagOpening
 from blindpair.protocol.needs import MOST, Means
 from blindpair.protocol.receipts import LedgerReceipt
-from blindpair.protocol.tickets import NONCE_BYTES, FinalCount, Length
+from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Length
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -300,7 +300,7 @@ class Voucher(Message):
     """Where an attempt's pay is kept. A gateway that lies about it can only leave that too high."""
 
     token: tuple[Count, Bytes32]  # the record's name
-    salt: Annotated[bytes, msgspec.Meta(max_length=NONCE_BYTES)]  # of the entry's nonce
+    salt: Annotated[bytes, msgspec.Meta(max_length=SALT_BYTES)]  # of the entry's nonce
     length: Length  # the ticket's
 
 

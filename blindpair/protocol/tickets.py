@@ -28,6 +28,7 @@ BEFORE_NEWCOMERS = range(1, 8)
 CLOCK_SLACK_S = 30  # by which a gateway's clock may differ from a replica's
 _DEADLINE_S = 90
 NONCE_BYTES = 16
+SALT_BYTES = 8
 MARK_BYTES = 8
 COUNTS_KEPT = 2
 _MOST_PAID_ON_RECEIPTS = 2 * ANSWER_LENGTHS[-1]  # by one record
