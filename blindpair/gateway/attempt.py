@@ -153,8 +153,8 @@ class Attempt:
         """Its envelopes go to its members."""
         self.sent_at_s = now_s
 
-    def note_unanswered(self) -> None:
-        """The ledger has not said what became of its ticket."""
+    def note_write(self) -> None:
+        """The reading has shown its ticket to be the next, so that is being written."""
         self.may_be_saved = True
 
     def start(self, now_s: float, token_age_s: float) -> None:

@@ -515,6 +515,8 @@ class Core:
             if attempt is None or attempt.use != use or attempt not in self.in_flight:
                 continue
             is_good = not submissions.ledger_refusal(found[token], use, save.at_s)
+            if is_good:
+                attempt.note_write()
             if is_good and not attempt.is_sent and self._is_whole(attempt):
                 self._send(attempt, None, now_s)
 
@@ -530,7 +532,6 @@ class Core:
         self.postbag.take_back(save.counts, found)
         for attempt in self.writer.take_back(save, is_answered=found is not None):
             if found is None:
-                attempt.note_unanswered()
                 self.writer.add(attempt)
                 continue
             record = found[attempt.token]

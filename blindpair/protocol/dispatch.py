@@ -19,7 +19,7 @@ from blindpair.protocol import envelopes
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat, TagOpening
 from blindpair.protocol.needs import MOST, Means
 from blindpair.protocol.receipts import LedgerReceipt
-from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Length
+from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Given
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -301,7 +301,7 @@ class Voucher(Message):
 
     token: tuple[Count, Bytes32]  # the record's name
     salt: Annotated[bytes, msgspec.Meta(max_length=SALT_BYTES)]  # of the entry's nonce
-    length: Length  # the ticket's
+    length: Given  # the ticket's
 
 
 class Run(Message, tag="run"):

@@ -9,7 +9,7 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.client.agent import Agent
 from blindpair.client.events import Paused
-from blindpair.client.keepsakes import Keepsakes
+from blindpair.client.keepsakes import Keepsakes, _brief
 from blindpair.client.pocket import Pocket
 from blindpair.client.purse import Contents
 from blindpair.client.unanswered import PAID_KEPT_S, Unanswered
@@ -92,7 +92,7 @@ def test_a_write_that_the_keyring_refused_is_made_once_it_has_room(full_from_s):
         request = client.unanswered.paid(("why", 300, 1), 1).request
         left = Keepsakes(keyring).paid(("why", 300, 1), 1)
         assert left
-        assert left.book.taken == {0: len(request.output)}
+        assert left.book == _brief(request.book)
 
     keyring = Keyring()
     Line(OUTAGE_S).play(scene)

@@ -45,7 +45,7 @@ def test_each_part_is_accepted_by_itself_and_the_asker_is_told_before_the_charge
     assert len(record.entries) == len(stops)
 
 
-def test_each_committee_is_paid_for_the_tokens_that_it_gave(world: World) -> None:
+def test_each_ticket_names_its_committee_and_what_was_left(world: World) -> None:
     person = person_on(world, 1000, 330)
 
     def lose_one(poll: Poll) -> Reply:
@@ -56,9 +56,10 @@ def test_each_committee_is_paid_for_the_tokens_that_it_gave(world: World) -> Non
     assert person.ask(lose_one) is None
     first, *_, last = person.committees
     [record] = person.honest.records.values()
-    assert tickets.pay(record) == dict.fromkeys(first.members, 300) | dict.fromkeys(
-        last.members, 700
-    )
+    assert [(it.ticket.members, it.ticket.length) for it in record.entries] == [
+        *((first.members, left) for left in (1000, 750)),
+        *((last.members, left) for left in (700, 500, 250)),
+    ]
     assert [event.stop for event in person.told(Accepted)] == [250, 500, 750, 1000]
 
 

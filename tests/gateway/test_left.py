@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from blindpair.gateway.attempt import Ending
+from blindpair.protocol.tickets import paid_output
 from tests.support.mishaps import close_to, record_of, reopen, send, submission
 from tests.support.rehearsal import Person, Rehearsal, midway
 
@@ -150,4 +151,6 @@ def test_a_ticket_that_was_saved_unanswered_and_then_followed_by_another_starts_
     world.without_ledger.clear()
     world.finish()
     assert first.totals.endings == {Ending.REFUSED: 1}
-    assert is_paid_once(world)
+    assert world.ledger.charges == 1
+    assert world.given(person.attempts[0].manifest) == 0
+    assert list(paid_output(record_of(world)))[1:] == [300]

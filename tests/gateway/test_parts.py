@@ -53,7 +53,7 @@ def test_at_half_of_the_capacity_under_1_percent_of_any_lengths_are_refused(
 def test_each_part_takes_one_ticket_and_the_whole_is_paid_once() -> None:
     world = between_homes()
     person = world.ask(1000)
-    world.finish()
+    world.count_up()
     assert person.is_answered
     assert person.events[0] == InParts(4, 250)
     assert [entry.ticket.length for entry in record_of(world).entries] == [1000, 750, 500, 250]

@@ -82,7 +82,7 @@ def test_a_liar_gets_7_attempts_from_a_token_in_90_s_and_16_in_all(
     world.now_s += 100 * 86400
     assert try_for(90) == 16
     assert started(world) == 16 or trouble == "restarts"
-    assert world.ledger.pay.total() == 4 * 16
+    assert world.ledger.pay.total() == 4 * 16 * 16
 
 
 @pytest.mark.parametrize("gateways", [2, 8])
@@ -237,9 +237,11 @@ def test_each_lost_host_costs_one_write_and_no_more_pay() -> None:
         world.run_until(lambda have=have: len(person.text) > have)  # type: ignore[misc]
         world.core.lose(world.committee_of(person)[0].key, world.now_s)
         world.run(4)
-    world.finish()
+    world.count_up()
     assert person.is_answered
-    assert (world.ledger.writes, world.ledger.pay.total()) == (6, 4 * 300)
+    given = sum(world.given(each.manifest) for each in person.attempts)
+    assert (world.ledger.writes, world.ledger.pay.total()) == (6, 4 * given)
+    assert given == 300
 
 
 def test_a_client_that_was_only_cut_off_still_gets_what_it_paid_for() -> None:

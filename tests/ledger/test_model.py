@@ -331,9 +331,9 @@ BUGS: dict[str, tuple[Callable[[int], object], object, str, Any]] = {
     "a gateway remembers a record from before a restore": (
         check_honest, _here, "memories_of", lambda _: [(hostile_record(-1, 3),)],
     ),
-    "every ticket is paid in full": (
+    "only the last ticket is paid": (
         check_honest, tickets, "pay",
-        lambda it: Counter({key: e.ticket.length for e in it.entries for key in e.ticket.members}),
+        lambda it: Counter(dict.fromkeys((last := it.entries[-1].ticket).members, last.length)),
     ),
     "gateways draw no nonce": (check_liar, _here, "nonce_for", lambda _: b""),
     "a committee starts before the write": (check_liar, _here, "may_start", lambda it: it.wish),

@@ -55,7 +55,7 @@ def test_a_receipt_holds_and_has_one_size_whatever_its_batch(ledger, count):
     for entry in (entries[0], entries[count // 2], entries[-1]):
         receipt = receipt_for(entry, stamps, seats(ledger))
         assert is_paid(ledger.config, receipt, MEMBERS, START_S)
-        assert len(encode(receipt)) == 931
+        assert len(encode(receipt)) == 937
     assert receipt_for(Book.made_up().use().entry, stamps, seats(ledger)) is None
 
 
