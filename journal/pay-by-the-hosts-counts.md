@@ -68,6 +68,9 @@ So claims err towards too little, and final counts towards too much. A share too
 | Test | Change |
 |---|---|
 | `gateway/test_left.py`, and others on the same stand-ins | They required one answer's pay in all. They now require that each committee has exactly what its hosts signed, once the counts are in |
+| `gateway/test_killed_gateways.py` | It required 300 tokens' pay in all. It now requires that each attempt pays for all that was read of it, and that real members' counts lower the pay of the five that were cut short |
+| `ledger/test_accounts.py`, `test_backup.py`, `test_old_accounts.py`, `client/test_parts.py`, and the ledger's load | Nobody files a count there, so each ticket pays its length |
+| `bugs/test_found_in_record.py` | U-record-3's case now passes, since the client reads on. A later move was added, which still fails |
 | `bugs/test_open_credit.py` | Its two cases are in `gateway/test_pay.py`. A client has no receipt to falsify, so it asks for the whole answer again |
 | `protocol/test_tickets.py`, `ledger/test_model.py` | They required that a later ticket takes an earlier one's pay, and now that it takes none |
 | `protocol/test_receipts.py` | It keeps the old rule's cases, for stored records. The one on a ticket that a liar got early went with `turn` |

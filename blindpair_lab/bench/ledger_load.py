@@ -149,7 +149,7 @@ class Load:
             members = await self._race(book, number, length)
             is_stopped = number + 1 < _MOST_ATTEMPTS and random.random() < _STOPPED_SHARE
             given = length // 2 if is_stopped else length
-            self.history.earned.update(dict.fromkeys(members, given))
+            self.history.earned.update(dict.fromkeys(members, length))  # Nobody files a count.
             if not (length := length - given):
                 break
         self.history.closed[book.id] = members

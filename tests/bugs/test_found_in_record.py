@@ -16,7 +16,7 @@ from blindpair.protocol.tickets import (
 )
 from tests.support.known_bugs import known_bug
 from tests.support.mishaps import record_of, restart
-from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
+from tests.support.rehearsal import Person, Rehearsal, issuer_key
 from tests.support.tokens import mint
 
 
@@ -38,20 +38,24 @@ def test_a_charge_outlives_its_key_whether_or_not_its_client_has_heard_of_it(
     assert person.is_answered, person.request.error
 
 
-def lose_the_ledger_during_a_move(world: Rehearsal) -> Person:
+def lose_the_ledger_during_a_move(world: Rehearsal, after: int = 50) -> Person:
     """The first committee is slow only until the next ticket is signed."""
-    person = midway(world)
-    world.slow_down(person, 0.5)
+    person = world.ask()
+    world.run_until(lambda: len(person.text) > after)
+    world.slow_down(person, 0.5 if after <= 50 else 1.5)
     world.run_until(lambda: len(person.attempts) > 1)
     world.ledger.is_up = False
     world.work[world.core][person.attempts[0].manifest].committee[0].pace_s = 0.05
     return person
 
 
-@known_bug("U-record-3", "did not finish within")
-def test_an_answer_that_is_whole_at_its_gateway_needs_no_ledger() -> None:
+@pytest.mark.parametrize(
+    "is_late", [False, pytest.param(True, marks=known_bug("U-record-3", "did not finish within"))]
+)
+def test_an_answer_that_is_whole_at_its_gateway_needs_no_ledger(is_late: bool) -> None:
     world = Rehearsal()
-    person = lose_the_ledger_during_a_move(world)
+    world.set_pace(0.2 if is_late else 0.02)
+    person = lose_the_ledger_during_a_move(world, 200 if is_late else 50)
     world.run_until(lambda: person.request.is_over)
     assert not world.core.attempts[person.attempts[0].manifest].tokens_left
     assert person.is_answered, person.request.error

@@ -3,7 +3,7 @@
 import pytest
 
 from blindpair.client.events import Accepted, InParts, PartEnded, Paused, TooLong
-from blindpair.protocol import lengths, tickets
+from blindpair.protocol import lengths
 from blindpair.protocol.polls import Poll, Reply, Submit
 from tests.support.person import Person
 from tests.web.world import World

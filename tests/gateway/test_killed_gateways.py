@@ -1,6 +1,7 @@
 """Every gateway is killed five times in one answer. All nodes are real processes."""
 
 import asyncio
+import signal
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -11,13 +12,14 @@ from blindpair.client.client import Client
 from blindpair.client.events import Attempting, Event, Paused
 from blindpair.client.mirror import follow
 from blindpair.client.wallet import Wallet
-from blindpair.ledger.audit import take_audit
+from blindpair.ledger.audit import Audit, take_audit
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.ops.office import Office
 from blindpair.protocol import ohttp
 from blindpair.protocol.config import decode_config
+from blindpair.protocol.tickets import Entry
 from blindpair_lab.local import disks
 from blindpair_lab.local.network import Network, launch
 from blindpair_lab.local.plan import Plan
@@ -69,6 +71,12 @@ async def kill_all_gateways(network: Network, on_disk: disks.Change | None) -> N
         await network.start(node)
 
 
+def _counted(audit: Audit) -> list[Entry]:
+    """The attempts that are paid for less than they were asked for."""
+    entries = (each for record in audit.tokens.values() for each in record.entries)
+    return [each for each in entries if each.paid < each.ticket.length]
+
+
 async def test_an_answer_is_exact_on_one_charge_though_all_gateways_die_five_times(
     tmp_path: Path,
 ) -> None:
@@ -93,10 +101,17 @@ async def test_an_answer_is_exact_on_one_charge_though_all_gateways_die_five_tim
                 assert had < TOKENS
             await asking
             client.hang_up()
-        async with Office(network.layout.office).store() as store:
-            audit = await take_audit(store)
+        for node in (volunteers := network.of_role("volunteer")):
+            node.process.send_to_group(signal.SIGTERM)  # so that they hand their counts in now
+        await eventually(lambda: not any(each.alive for each in volunteers))
+        async with Office(network.layout.office).store() as store, asyncio.timeout(PATIENCE_S):
+            while len(_counted(audit := await take_audit(store))) < len(DISKS):  # noqa: ASYNC110
+                await asyncio.sleep(0.5)
 
     assert asker.text == reference.answer(catalogue.load("tiny"), PROMPT, 1, TOKENS)
-    assert (audit.charged, audit.paid, audit.violations()) == (1, TOKENS, [])
+    assert (audit.charged, audit.violations()) == (1, [])
+    (record,) = audit.tokens.values()
+    left = [*(each.ticket.length for each in record.entries), 0]
+    assert all(it.paid >= left[at] - left[at + 1] for at, it in enumerate(record.entries))
     attempts = sum(isinstance(event, Attempting) for event in asker.events)
     assert len(DISKS) < audit.writes <= attempts

@@ -176,8 +176,8 @@ async def test_the_rest_of_an_answer_continues_at_another_gateway(
         }
     assert await write_batch(store, {BOOK.id: charge}, 9) == {BOOK.id: BOOK.record(charge, retry)}
     audit = await audit_when(store, lambda _: True)
-    assert (audit.charged, audit.paid, audit.writes) == (1, 300, 2)
-    assert audit.payouts == Counter(MEMBERS * 70 + OTHERS * 230)
+    assert (audit.charged, audit.paid, audit.writes) == (1, 530, 2)
+    assert audit.payouts == Counter(MEMBERS * 300 + OTHERS * 230)
 
 
 async def test_a_charge_that_was_on_its_way_as_its_key_was_folded_is_not_saved(

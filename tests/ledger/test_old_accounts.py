@@ -88,7 +88,7 @@ async def test_an_old_record_is_spent_and_an_old_bar_is_ignored(
         for number in (0, 1):
             *old, found = await enter(gateway, *spent, barred, number=number)
             assert (old, type(found)) == ([Void.SPENT] * len(spent), Record)
-    assert (await take_audit(store)).payouts == before + Counter(MEMBERS * LENGTH)
+    assert (await take_audit(store)).payouts == before + Counter(MEMBERS * 2 * LENGTH)
 
 
 @contextlib.asynccontextmanager
