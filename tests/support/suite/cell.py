@@ -25,6 +25,7 @@ from typing import NoReturn
 import msgspec
 import psutil
 
+from blindpair_lab import clock
 from blindpair_lab.local.processes import adopt_orphans
 
 END, ABORT = signal.SIGTERM, signal.SIGALRM  # to a keeper. An aborted job shows its stack.
@@ -127,6 +128,7 @@ class Cell:
             signal.signal(number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, [])
         os.environ["TMPDIR"] = tempfile.tempdir = str(self.folder)
+        clock.set_by_the_wall_clock()  # so that a step of it spoils only the cells that it strikes
         job()
 
     def _watch(self, worker: int, heard: set[signal.Signals]) -> Outcome:
