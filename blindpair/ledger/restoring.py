@@ -208,9 +208,9 @@ class Restore:
             _add_signed_sets(values, other.values)
             values = codes.restored(values, codes.among(other.values))
         # A grant that the furthest lacks may have been drawn, with no copy to show it.
-        if (more := _granted(values) - _granted(furthest.values)) > 0:
+        if (granted := _granted(values) - _granted(furthest.values)) > 0:
             excess = read_audit(0, {records.EXCESS: values[records.EXCESS]}).excess
-            values[records.EXCESS] = encode(excess + more)
+            values[records.EXCESS] = encode(excess + granted)
         self.values = values if members is None else codes.restored(values, members)
         self.values |= self._opened_pools()
 
