@@ -80,6 +80,9 @@ class Record(msgspec.Struct):
     replay_tokens: int = 0  # the output that those got, all told
     sequel: "Record | None" = None  # the next time that the same words were asked again
     charged_at: float | None = None  # when it heard that the ledger had saved a ticket
+    drawing_s: float | None = None  # for its credit token, which it begins to draw ahead
+    replayed_at: float | None = None  # when its device had run the model
+    token_at: float | None = None  # and then had that token in hand
 
     @property
     def tries(self) -> "list[Record]":
@@ -118,7 +121,7 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True, gc=False):
     length: int  # of the output that was still to come
     committee: tuple[str, ...]
     nonce: str = ""  # of the gateway that wrote it
-    receipt: tuple[int, int] | None = None  # its turn, and the output taken on the one before
+    counts: tuple[int, ...] = ()  # of its output, which its members have signed since
 
 
 class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -23,9 +23,10 @@ from blindpair.ledger.store import Change, Store, Transaction
 from blindpair.ops.commands import office
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support import folds
-from tests.support.backups import copy_of, put_back, rows_of
+from tests.support.backups import add_up, copy_of, put_back, rows_of
 from tests.support.charges import enter
-from tests.support.folds import fold_retired_epoch, fold_settled_records
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
+from tests.support.known_bugs import known_bug
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 
@@ -105,7 +106,7 @@ async def test_what_an_issuer_minted_is_noted_and_takes_nothing_from_the_next_ke
     audit = await retire(store, 2)
     assert (returns_in(audit), audit.minted, audit.unspent) == ((15, 5), 4, 0)
     assert audit.violations() == ["more tokens are charged than were drawn"]
-    assert (await backup.add_up(store)).minted == 4
+    assert (await add_up(store)).minted == 4
 
 
 async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_do():
@@ -113,7 +114,7 @@ async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_d
     await enter(store, *(books := [Book.made_up(0), Book.made_up(1)]))
     for number in (1, 2):
         await fold_settled_records(store, 2**32)
-        await Accounts(store).raise_floor(1)
+        await raise_floor(store, 1)
         await enter(store, *books, number=number)
     audit = await retire(store, 1)
     assert (returns_in(audit), audit.unspent) == ((15, 5), 32)
@@ -123,7 +124,7 @@ async def test_a_stub_counts_once_under_its_own_key_whatever_its_later_tickets_d
 async def test_a_fold_that_is_killed_at_any_write_or_has_a_rival_returns_the_same(monkeypatch):
     monkeypatch.setattr(folds, "_AT_ONCE", 2)
     start = await used(PaperStore(), 0, (7, 5, 3), 4)
-    await Accounts(start).raise_floor(1)
+    await raise_floor(start, 1)
     expected = returns_in(await retire(PaperStore(start.values()), 1))
     assert sum(expected) == 11
     for writes in itertools.count():
@@ -140,7 +141,7 @@ async def test_a_fold_that_is_killed_at_any_write_or_has_a_rival_returns_the_sam
 @pytest.mark.parametrize("size", [1, 2, 5, 100])
 async def test_the_slices_may_be_of_any_size_and_of_several_kinds(size):
     store = await used(PaperStore(), 0, (30, 10, 20), 30)
-    await Accounts(store).raise_floor(1)
+    await raise_floor(store, 1)
     while keys := [key for it in records.BY_EPOCH for key in await store.list(it)][:size]:
         assert await store.transact(lambda it, keys=keys: folding.fold_slice(0, keys, it))
     assert returns_in(await retire(store, 1)) == (15, 5, 10)
@@ -150,7 +151,7 @@ async def test_a_restore_returns_all_once_whichever_copies_have_folded_what():
     store = await used(await used(PaperStore(), 0, (30, 10), 8), 1, (8, 8), 4)
     await fold_settled_records(store, 2**32)
     copies = [await copy_of(await used(store, 0, (), 12))]
-    await Accounts(store).raise_floor(1)
+    await raise_floor(store, 1)
     while await cut_short(store, 1, fold_retired_epoch(store)):
         copies.append(await copy_of(store))
     copies.append(await copy_of(store))
@@ -177,7 +178,7 @@ async def test_a_late_salvage_is_merged_though_one_ledger_has_folded_a_retired_k
 ):
     """Each has draws and charges of its own under the next key."""
     lost = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 2)
-    await Accounts(lost).raise_floor(1)
+    await raise_floor(lost, 1)
     later = await restored(common := await copy_of(lost))
     await used(lost, 1, (0, 24 if is_lost_further else 4), 3)
     await used(later, 1, (4 if is_lost_further else 24,), 6)
@@ -205,7 +206,7 @@ async def test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_f
     await used(await used(later, 0, (6,), 5), 1, (0, 9), 1)
     if is_crowded:
         await fold_settled_records(later, 2**32)
-    await Accounts(later).raise_floor(1)
+    await raise_floor(later, 1)
     is_cut = True
     while is_cut:
         is_cut = await cut_short(later, 1, fold_retired_epoch(later))
@@ -217,6 +218,64 @@ async def test_a_late_salvage_is_merged_though_it_differs_under_a_key_that_was_f
         assert audit.returned - audit.returns.unpaid == 18 + lost_draws
     with pytest.raises(BadInput, match="cannot be merged"):
         Restore(copies)
+
+
+@pytest.mark.parametrize("lost_draws", [0, 4, 400])
+@pytest.mark.parametrize("is_lost_first", [False, True])
+async def test_a_late_salvage_is_merged_though_both_ledgers_have_folded_since(
+    lost_draws, is_lost_first
+):
+    """One has folded key 0, and the other's fold stops after each write."""
+    lost = await used(PaperStore(), 0, (30, 10), 20)
+    start = rows_of(Restore([common := await copy_of(lost)]))
+    await (later := PaperStore()).overwrite(start)
+    await used(await used(lost, 0, (0, lost_draws), 3), 1, (8,), 2)
+    await used(await used(later, 0, (6,), 5), 1, (0, 9), 1)
+    first, second = (lost, later) if is_lost_first else (later, lost)
+    await retire(first, 1)
+    await raise_floor(second, 1)
+    is_cut = True
+    while is_cut:
+        is_cut = await cut_short(second, 1, fold_retired_epoch(second))
+        copies = common, await copy_of(lost), await copy_of(later)
+        rows = rows_of(Restore(copies, last_start=start), 1)
+        await (merged := PaperStore()).overwrite(rows)
+        assert len((await retire(merged, 1)).tokens) == 3
+        audit = await retire(merged, 2)
+        assert (audit.drawn, audit.charged, audit.paid) == (63 + lost_draws, 31, 31 * LENGTH)
+        assert (audit.unspent, audit.violations()) == (0, [])
+        assert audit.returned - audit.returns.unpaid == 32 + lost_draws
+    with pytest.raises(BadInput, match="cannot be merged"):  # It has been merged already.
+        Restore([copies[1], await copy_of(merged)], last_start=rows)
+
+
+@known_bug("U-restores-1", "cannot be merged")
+async def test_so_is_one_that_has_made_stubs_under_a_live_key():
+    lost = await used(PaperStore(), 0, (30, 10), 20)
+    start = rows_of(Restore([await copy_of(lost)]))
+    await (later := PaperStore()).overwrite(start)
+    await fold_settled_records(await used(lost, 0, (0, 4), 3), 2**32)
+    await fold_settled_records(await used(later, 0, (6,), 5), 2**32)
+    merged = Restore([await copy_of(lost), await copy_of(later)], last_start=start)
+    assert read_audit(0, rows_of(merged)).charged == 28
+
+
+@pytest.mark.parametrize("floor", [1, 2, 3, 4])
+async def test_so_is_one_whose_live_keys_were_in_the_totals_of_an_old_backup(floor):
+    """As 0.5.0 wrote it. The later ledger has folded some of those keys, or all."""
+    lost = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 2)
+    audit = await take_audit(lost)
+    summary = {key: it for key, it in lost.values().items() if not key.startswith(records.BY_EPOCH)}
+    summary |= {records.payout_key(key): encode(it) for key, it in audit.payouts.items()}
+    start = rows_of(Restore([summary | {records.TOTALS: encode((0, 56, 22, audit.paid))}]))
+    await (later := PaperStore()).overwrite(start)
+    await used(await used(lost, 0, (0, 4), 3), 1, (7,), 2)
+    await retire(await used(await used(later, 0, (6,), 5), 1, (0, 9), 1), floor)
+    copies = await copy_of(lost), await copy_of(later)
+    await put_back(merged := PaperStore(), Restore(copies, last_start=start), floor)
+    audit = await retire(merged, 5)
+    assert (audit.drawn, audit.charged, audit.paid) == (82, 33, 33 * LENGTH)
+    assert (audit.returned - audit.returns.unpaid, audit.violations()) == (49, [])
 
 
 async def test_so_are_draws_that_only_the_smaller_ledgers_return_could_pay_for():
@@ -256,7 +315,7 @@ async def test_what_an_earlier_release_folded_comes_back_wherever_it_stopped(is_
     store = await used(await used(PaperStore(), 1, (4, 16), 2), 2, (10, 0), 3)
     await fold_settled_records(store, 2**32)
     await used(await used(store, 0, (56, 4), 15), 1, (), 3)
-    await Accounts(store).raise_floor(2)
+    await raise_floor(store, 2)
     values = store.values()
     order = [f"{prefix}{epoch}/" for epoch in (0, 1) for prefix in records.BY_EPOCH]
     keys = [key for prefix in order for key in values if key.startswith(prefix)]
@@ -335,7 +394,7 @@ async def test_what_members_leave_goes_back_to_their_groups_and_not_to_cover(cha
     start = await used(PaperStore(), 0, (30, 10), charges)
     await Accounts(start).grant(COVER_ACCOUNT, GRANT, b"")
     await Accounts(start).draw(COVER_ACCOUNT, 900, b"", 0)
-    await Accounts(start).raise_floor(1)
+    await raise_floor(start, 1)
     store, copies = PaperStore(start.values()), [await copy_of(start)]
     while await cut_short(store, 1, fold_retired_epoch(store)):
         copies.append(await copy_of(store))
