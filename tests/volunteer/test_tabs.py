@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from blindpair.base.signing import Signer
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import CHUNKS_AHEAD
-from blindpair.mpc.job import MAX_LOT_TOKENS, Job
+from blindpair.mpc.job import LONG_LOT_TOKENS, Job
 from blindpair.protocol import counts
 from blindpair.protocol.dispatch import NONCE_LIFE_S, Cancel, Forgone, Outcome
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
@@ -62,7 +62,7 @@ def test_a_cancelled_one_is_paid_for_what_its_hosts_signed_at_a_time_that_tells_
     rig.until(lambda: rig.counts)
     assert rig.now_s - began_at_s == pytest.approx(SOON_S, abs=TICK_S)
     assert len(rig.counts) == 4
-    assert given(asking) <= paid(rig, asking) <= given(asking) + MAX_LOT_TOKENS
+    assert given(asking) <= paid(rig, asking) <= given(asking) + LONG_LOT_TOKENS
 
 
 @pytest.mark.parametrize("dead", [[Seat.HOST_A], [Seat.DEALER_B], [Seat.HOST_A, Seat.HOST_B]])
@@ -75,7 +75,9 @@ def test_so_is_one_whose_gateway_dies_with_some_members(rig, dead):
         rig.kill(key)
     rig.wait(SOON_S + 1)
     assert {gateway for gateway, _ in rig.counts} == {rig.gateways[1]}
-    assert given(asking) <= paid(rig, asking) <= given(asking) + (CHUNKS_AHEAD + 2) * MAX_LOT_TOKENS
+    assert (
+        given(asking) <= paid(rig, asking) <= given(asking) + (CHUNKS_AHEAD + 2) * LONG_LOT_TOKENS
+    )
 
 
 def test_a_part_of_an_answer_is_paid_as_a_part(rig):
