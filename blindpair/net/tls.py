@@ -4,6 +4,9 @@ The handshake proves that a peer holds the Ed25519 key in its certificate, and w
 with the roster. OpenSSL also insists on a chain, so every certificate is signed by one authority
 whose key is public knowledge. That signature means nothing, and spares us a trust store that
 would change with every roster.
+
+OpenSSL sends the authority's certificate along if it trusts that for its own, which is a third
+of a handshake's cost. So a certificate is marked with its side, and we trust only the other's.
 """
 
 import asyncio
@@ -28,11 +31,16 @@ def make_context(signer: Signer, *, server: bool) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
+    # A system may prefer P-384, which triples a handshake's cost. From 3.5 on, OpenSSL's own
+    # choice resists quantum computers, and that is worth more.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("X25519")
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(cadata=_certificate(_AUTHORITY, _authority_key()).decode())
+    authority = _certificate(_AUTHORITY, _authority_key(), for_server=not server)
+    context.load_verify_locations(cadata=authority.decode())
     if server:
         context.num_tickets = 0  # a resumed session would skip the proof of the key
-    _load_identity(context, Ed25519PrivateKey.from_private_bytes(signer.secret()))
+    _load_identity(context, Ed25519PrivateKey.from_private_bytes(signer.secret()), server)
     return context
 
 
@@ -76,13 +84,13 @@ def peer_key(connection: ssl.SSLSocket) -> bytes:
     return key.public_bytes_raw()
 
 
-def _load_identity(context: ssl.SSLContext, key: Ed25519PrivateKey) -> None:
+def _load_identity(context: ssl.SSLContext, key: Ed25519PrivateKey, for_server: bool) -> None:
     # The ssl module reads keys only from files, so the key passes through one encrypted.
     password = digest("tls key file", key.private_bytes_raw()).hex().encode()
     encryption = serialization.BestAvailableEncryption(password)
     with tempfile.NamedTemporaryFile() as file:
         file.write(key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, encryption))
-        file.write(_certificate("blindpair machine", key))
+        file.write(_certificate("blindpair machine", key, for_server))
         file.flush()
         context.load_cert_chain(file.name, password=password)
 
@@ -91,7 +99,9 @@ def _authority_key() -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(digest("tls authority"))
 
 
-def _certificate(subject: str, key: Ed25519PrivateKey) -> bytes:
+def _certificate(subject: str, key: Ed25519PrivateKey, for_server: bool) -> bytes:
+    side = x509.SubjectKeyIdentifier(b"server" if for_server else b"client")
+    issued = x509.AuthorityKeyIdentifier.from_issuer_subject_key_identifier(side)
     builder = x509.CertificateBuilder(
         issuer_name=x509.Name.from_rfc4514_string(f"CN={_AUTHORITY}"),
         subject_name=x509.Name.from_rfc4514_string(f"CN={subject}"),
@@ -100,4 +110,5 @@ def _certificate(subject: str, key: Ed25519PrivateKey) -> bytes:
         not_valid_before=datetime.datetime(1970, 1, 1),  # the roster expires; these never do
         not_valid_after=datetime.datetime(9999, 12, 31),
     ).add_extension(x509.BasicConstraints(subject == _AUTHORITY, None), critical=True)
+    builder = builder.add_extension(side if subject == _AUTHORITY else issued, critical=False)
     return builder.sign(_authority_key(), None).public_bytes(_PEM)
