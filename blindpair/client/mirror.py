@@ -12,20 +12,22 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, Unavailable
+from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, PeerFault, Unavailable
 from blindpair.model import catalogue
 from blindpair.net import clock
-from blindpair.net.calls import Caller
+from blindpair.net.calls import Caller, Rejected
 from blindpair.net.files import Files
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import background
 from blindpair.protocol.config import MOST_REPLAYED_BYTES, Config, Group, Rules, decode_config
 from blindpair.protocol.directory import MAX_EPOCHS
+from blindpair.protocol.patches import PATCH_PATH, patched
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
     MIRROR_PATH,
     MODEL_PREFIX,
+    Certificate,
     Roster,
     decode_certificate,
     open_roster,
@@ -208,8 +210,11 @@ class Mirror:
     async def _fetch_from(self, url: str) -> int | None:
         """The epoch that the relay serves, unless it fails or is behind."""
         try:
-            if not await self._amend_from(url) and not await self._share_download(url):
-                await self._download_from(url)
+            later = await self._amend_from(url)
+            if (later or not self._roster) and await self._share_download():
+                later = await self._amend_from(url)
+            if later or not self._roster:
+                await self._download_from(url, later)
         except BlindpairError as error:
             if isinstance(error, NotUpgraded):
                 self._outdated = self._outdated or error
@@ -227,36 +232,44 @@ class Mirror:
                     await asyncio.to_thread(_save, Path(self._config_file), config := self.config)
                     self._saved = config
 
-    async def _amend_from(self, url: str) -> bool:
-        """Whether the mirror's listing is ours. Then its certificate is all that we lack."""
+    async def _amend_from(self, url: str) -> Certificate | None:
+        """If the mirror's listing is ours, its certificate is all that we lack. Or else this gives
+        that of a later listing."""
         if self._roster is None:
-            return False
+            return None
         certificate = decode_certificate(await self._get(url + CERTIFICATE_PATH))
         theirs, ours = certificate.version, self._roster.signed.certificate.version
         if theirs.epoch > ours.epoch:
-            return False
+            return certificate
         if (theirs.epoch, theirs.listing_digest) != (ours.epoch, ours.listing_digest):
             raise Unavailable("the mirror is behind, or has another listing")
         self._roster.check_fresh(time.time())
         self._roster.amend(certificate)
-        return True
+        return None
 
-    async def _share_download(self, url: str) -> bool:
-        """Whether a download that is under way from another relay brings this one's listing."""
+    async def _share_download(self) -> bool:
+        """Whether one was under way from another relay, which may have brought the same listing."""
         if self._downloaded is None or self._downloaded.is_set():
             return False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_HEAD_START_S):
                 await self._downloaded.wait()
-        return await self._amend_from(url)
+        return True
 
-    async def _download_from(self, url: str) -> None:
+    async def _download_from(self, url: str, later: Certificate | None) -> None:
         self._downloaded = has_ended = asyncio.Event()
         try:
-            data = await self._get(url + MIRROR_PATH)
+            data = await self._patched_from(url, later) or await self._get(url + MIRROR_PATH)
             self._adopt(open_roster(self.config, data, time.time()))
         finally:
             has_ended.set()
+
+    async def _patched_from(self, url: str, later: Certificate | None) -> bytes | None:
+        """A relay's patch fits only the listing before its own. We do not say which we hold."""
+        if later and (old := self._roster):
+            with contextlib.suppress(Rejected, PeerFault):
+                return encode(patched(old.signed, await self._get(url + PATCH_PATH), later))
+        return None
 
     async def _get(self, url: str) -> bytes:
         return await self._caller.get(

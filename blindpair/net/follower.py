@@ -42,6 +42,7 @@ from blindpair.protocol.notices import (
     attest,
     write_letter,
 )
+from blindpair.protocol.patches import patched
 from blindpair.protocol.roster import Certificate, Machine, Removal, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
@@ -53,7 +54,7 @@ LAST_RETRY_S = 4.0
 REFUSED_RETRY_S = 30.0
 # How long one registry has for a download before we ask the next. It grows with the roster.
 TURN_S = 0.5
-TURN_S_PER_MACHINE = 0.002
+TURN_S_PER_BYTE = 4e-6
 MAX_LETTERS = 64
 _LETTERS_REMEMBERED = 1024  # of each partner: more than it can write while their epoch is kept
 _MOST_SHOWN = 2**16  # since a liar could go on for ever
@@ -505,10 +506,24 @@ class Follower:
         epoch = certificate.version.epoch
         await self._briefly_until(lambda: self._has(epoch), self._turn_s(session))
         if not self._has(epoch):
-            reply = await session.ask(heartbeat.Fetch(epoch))
-            if isinstance(reply, heartbeat.Fetched) and reply.roster:
-                self._take_roster(reply.roster)
+            await self._fetch(session, certificate)
         self._take_certificate(certificate)
+
+    async def _fetch(self, session: Session, certificate: Certificate) -> None:
+        request = heartbeat.Fetch(epoch := certificate.version.epoch)
+        if known := self._newest_signed():
+            request = heartbeat.FetchSince(epoch, known.certificate.version.listing_digest)
+        match await session.ask(request):
+            case heartbeat.Fetched(signed) if signed:
+                self._take_roster(signed)
+            case heartbeat.Patched(patch) if known:
+                self._take_patch(known, patch, certificate)
+
+    def _take_patch(self, known: SignedRoster, patch: bytes, certificate: Certificate) -> None:
+        self._take_roster(patched(known, patch, certificate))
+
+    def _newest_signed(self) -> SignedRoster | None:
+        return self.directory.newest.signed if self.directory.rosters else None
 
     def rank(self, session: Session) -> int:
         """Each machine orders the registries its own way, which spreads the downloads evenly."""
@@ -517,8 +532,8 @@ class Follower:
         return [self._sessions[registry] for registry in order].index(session)
 
     def _turn_s(self, session: Session) -> float:
-        listed = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
-        return self.rank(session) * (TURN_S + listed * TURN_S_PER_MACHINE)
+        listing = known.listing if (known := self._newest_signed()) else b""
+        return self.rank(session) * (TURN_S + len(listing) * TURN_S_PER_BYTE)
 
     def _has(self, epoch: int) -> bool:
         return epoch in self.directory.rosters

@@ -18,7 +18,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Self, TypeVar
 
 from blindpair.base.codec import Decoder, encode
@@ -36,8 +36,8 @@ HANDSHAKE_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 60.0
 MAX_LINKS = 16384
 BACKLOG = 4096
-# A handshake takes milliseconds. Unpaced, many callers at once starve the links that we have, which
-# then time out and call again too.
+# Unpaced, many callers at once starve the links that we have, which then time out and call again
+# too. Only strangers count: a caller that is welcomed gives its turn to the next.
 HANDSHAKES_PER_S = 100
 HANDSHAKE_BURST = 100
 FRAMES_PER_S = 3000  # a host at full load sends its gateways about a quarter of this
@@ -86,6 +86,9 @@ class Link:
     source = 0  # of a link that we accepted: the same for all of one caller's addresses
     near_end: Place = ("", 0)
     far_end: Place = ("", 0)  # behind a router, the router's
+
+    welcome: Callable[[], None] = staticmethod(lambda: None)
+    """To be called once if the peer of a link that we accepted turns out to be no stranger."""
 
     reading_s = 0.0
     """The time that has gone on decrypting and copying what it brought. Its reader may reset it."""
@@ -481,6 +484,9 @@ Handler = Callable[[Link], Awaitable[None]]
 class Links:
     """Makes and takes links as the holder of one key."""
 
+    turned_away = 0
+    """How many callers we have had no time or room for."""
+
     def __init__(self, signer: Signer) -> None:
         self.signer = signer
         self._dialling = tls.make_context(signer, server=False)
@@ -526,7 +532,7 @@ class Links:
         """
         with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
             listener.setblocking(False)
-            door = _Door(self._answering, handle, slots)
+            door = _Door(self._answering, handle, slots, self._count_turned_away)
             watcher(slots).add_reader(listener.fileno(), lambda: door.answer(listener))
             try:
                 yield listener.getsockname()[1]
@@ -535,14 +541,23 @@ class Links:
                 listener.close()
                 await door.dismiss_all()
 
+    def _count_turned_away(self) -> None:
+        self.turned_away += 1
+
 
 class _Door:
     """Turns away, before any handshake, the callers that it has no time or room for."""
 
     def __init__(
-        self, context: ssl.SSLContext, handle: Handler, slots: SlotScheduler | None
+        self,
+        context: ssl.SSLContext,
+        handle: Handler,
+        slots: SlotScheduler | None,
+        on_turned_away: Callable[[], None] = _nothing,
     ) -> None:
         self._context, self._handle, self._slots = context, handle, slots
+        self._on_turned_away = on_turned_away
+        self._welcomed: dict[int, None] = {}  # the last so many sources, oldest first
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
@@ -560,11 +575,14 @@ class _Door:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _admit(self, caller: socket.socket, source: int) -> None:
-        """Room is kept for addresses that have not just called, so one cannot shut out all."""
-        burst = HANDSHAKE_BURST if source in self._recent_sources else 2 * HANDSHAKE_BURST
+        """Room is kept for addresses that have not just called, so one cannot shut out all. More
+        is kept for those that were welcome before, which no crowd of strangers can take."""
+        shares = 1 if source in self._recent_sources else 2 + (source in self._welcomed)
+        burst = shares * HANDSHAKE_BURST
         backlog_s = max(0.0, self._booked_until_s - self._loop.time())
         if len(self._tasks) >= MAX_LINKS or backlog_s * HANDSHAKES_PER_S > burst:
             caller.close()
+            self._on_turned_away()
             return
         self._recent_sources.append(source)
         self._booked_until_s = self._loop.time() + backlog_s + 1 / HANDSHAKES_PER_S
@@ -572,13 +590,21 @@ class _Door:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
+    def _welcome(self, source: int) -> None:
+        """So a crowd of our own comes in as fast as we get through it, a burst at a time."""
+        self._booked_until_s -= 1 / HANDSHAKES_PER_S
+        self._welcomed.pop(source, None)
+        self._welcomed[source] = None
+        if len(self._welcomed) > MAX_LINKS:
+            del self._welcomed[next(iter(self._welcomed))]
+
     async def _serve(self, caller: socket.socket, source: int) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 link = await _secure(caller, self._context, self._slots)
         except (OSError, PeerFault):
             return
-        link.source = source
+        link.source, link.welcome = source, partial(self._welcome, source)
         # The peer's fault, or the network's, costs only this link.
         try:
             with link, contextlib.suppress(BlindpairError):

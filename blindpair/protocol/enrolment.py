@@ -163,10 +163,15 @@ def _may_run(group: Group, machine: Machine) -> bool:
 def _is_chain_signed(group_key: bytes, enrolment: Enrolment) -> bool:
     machine, invitation = encode(enrolment.machine), enrolment.invitation
     return (
-        is_signed(group_key, invitation.signature, "invitation", encode(invitation.terms))
+        _is_invited(group_key, invitation)
         and is_signed(invitation.terms.operator_key, enrolment.approval, "approval", machine)
         and is_signed(enrolment.machine.key, enrolment.consent, "consent", machine)
     )
+
+
+@lru_cache(maxsize=2**14)  # an operator's machines share one, and it outlasts their keys
+def _is_invited(group_key: bytes, invitation: Invitation) -> bool:
+    return is_signed(group_key, invitation.signature, "invitation", encode(invitation.terms))
 
 
 @lru_cache(maxsize=2**14)

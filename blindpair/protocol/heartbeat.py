@@ -100,6 +100,12 @@ class Fetch(Message, tag="fetch"):
     epoch: Count
 
 
+class FetchSince(Fetch, tag="fetch since"):
+    """From the holder of an earlier listing. It may be answered by `Patched`."""
+
+    listing_digest: Bytes32
+
+
 class Report(Message, tag="report"):
     """Answered by a `Ruling`."""
 
@@ -173,6 +179,10 @@ class Fetched(Message, tag="fetched"):
     roster: SignedRoster | None
 
 
+class Patched(Message, tag="patched"):
+    patch: bytes
+
+
 class Ruling(Message, tag="ruling"):
     objection: Annotated[str, msgspec.Meta(pattern=r"\A[ -~]{0,200}\Z")] = ""  # empty: accepted
 
@@ -201,6 +211,7 @@ Request = (
     | Follow
     | Heartbeat
     | Fetch
+    | FetchSince
     | Report
     | Second
     | Listening
@@ -209,7 +220,7 @@ Request = (
     | Summon
 )
 Prompt = CallFrom | Found | Summoned  # These come unasked, to a volunteer that is `Listening`.
-Reply = Ruling | Fetched | Located | Replaced | Update | Prompt
+Reply = Ruling | Fetched | Patched | Located | Replaced | Update | Prompt
 
 decode_request: Decoder[Request] = Decoder(Request)
 decode_reply: Decoder[Reply] = Decoder(Reply)

@@ -1,12 +1,14 @@
 """Who is here, as one registry hears them."""
 
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from blindpair.base.codec import Message
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND
 from blindpair.protocol.config import Config, Role
@@ -34,14 +36,26 @@ from blindpair.registry.votes import Vote
 SERVICE_SILENCE_S = 60.0
 JUDGE_SILENCE_S = 10.0  # clients cannot see it for themselves, and should name other judges
 MAX_STEP_S = 1.0
-QUIET_S = 8.0  # twice the longest that a machine waits before it dials again
+REDIAL_S = 5.0  # the longest that a machine waits before it dials again, and then its handshake
+QUIET_S = 8.0
 # While a federation starts up, every newcomer is worth a new epoch.
 STARTUP_S = 60.0
 _OUSTED_REMEMBERED = 16
-_ARRIVALS_PER_S = 50  # half of what the door lets in, so thousands take longer than `STARTUP_S`
+_ARRIVALS_PER_S = 50  # the slowest door that we wait for. A usual one is ten times as fast.
 # Beyond so many there is room only for the first few of each group, so that
 # no dozen groups can keep the others out.
 MAX_HEARD, _ALWAYS_HEARD = 11_000, 32
+
+
+class Finding(Message):
+    """How a volunteer could be reached, for as long as it stays in that `place`. See `Presence`."""
+
+    place: tuple[str, str]  # the address that it enrolled, and the one that its link came from
+    reachable: bool
+    mapped: str
+    outside: str
+    holes: str
+    home: str
 
 
 @dataclass(slots=True)
@@ -60,7 +74,24 @@ class Presence:
     holes: str = ""  # the same, kept once it can be dialled too, since a roster may still list it
     source: str = ""  # the IP address that its link comes from
     home: str = ""  # the same, when we last dialled it
+    is_recalled: bool = False  # how it can be reached was found on an earlier link
     summoned_at_s: dict[bytes, float] = field(default_factory=dict)  # lately, by each host
+
+    @property
+    def finding(self) -> Finding | None:
+        if self.reachable is None or self.enrolment.machine.role is not Role.VOLUNTEER:
+            return None
+        is_closed = not (self.reachable or self.outside)  # Then no disk need hold where it is.
+        place = self.enrolment.machine.address, "" if is_closed else self.source
+        return Finding(place, self.reachable, self.mapped, self.outside, self.holes, self.home)
+
+    def recall(self, finding: Finding) -> None:
+        """It stands until the next probe has ended, so that a new link costs nobody a listing."""
+        (address, source), self.home = finding.place, finding.home
+        if address == self.enrolment.machine.address and source in ("", self.source):
+            self.reachable, self.mapped = finding.reachable, finding.mapped
+            self.outside, self.holes = finding.outside, finding.holes
+            self.is_recalled = True
 
     def can_open_as(self, listed: Machine) -> bool:
         return not self.sealing_keys or listed.sealing_key in self.sealing_keys
@@ -94,6 +125,10 @@ class Attendance:
         self.directory, self.config = directory, directory.config
         self.presences: dict[bytes, Presence] = {}
         self._groups: dict[str, dict[bytes, Presence]] = defaultdict(dict)  # the same, by group
+        self._judges: dict[bytes, Presence] = {}  # and those that are judges
+        self.recalled: dict[bytes, Finding] = {}  # from before our start, of those not yet back
+        self._turned_away_s = -math.inf  # when the door last had no time for a caller
+        self._most_away = 0  # of those without a link, since it has had none
         self._needed: set[bytes] = set()  # the judges that stay listed even if they are silent
         self._ticked_s, self.clock_s, self._last_arrival_s = now_s, 0.0, 0.0
         self.has_heard_all = False  # since our start, every living machine has had time to find us
@@ -127,13 +162,29 @@ class Attendance:
         is_quiet = self.clock_s - self._last_arrival_s > QUIET_S
         listed = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
         patience_s = max(STARTUP_S, listed / _ARRIVALS_PER_S)
-        self.has_heard_all |= is_quiet or self.clock_s > patience_s
+        self.has_heard_all |= (is_quiet and not self._is_crowded) or self.clock_s > patience_s
         judging = (self._groups[it.name] for it in self.config.groups if Role.JUDGE in it.roles)
         enrolments = (presence.enrolment for group in judging for presence in group.values())
         self._needed = self._last_judges(self._judges_to_keep(enrolments))
-        for key in [key for key, presence in self.presences.items() if not presence.linked]:
+        away = [key for key, presence in self.presences.items() if not presence.linked]
+        self._most_away = max(self._most_away, len(away)) if self._is_crowded else 0
+        for key in away:
             if self._is_silent(self.presences[key].enrolment.machine):
                 self._forget(key)
+        if self.has_heard_all:
+            self.recalled = {}
+
+    def note_crowd(self) -> None:
+        """The door has turned a caller away, who may be one whose link has dropped."""
+        self._turned_away_s = self.clock_s
+
+    @property
+    def _is_crowded(self) -> bool:
+        return self.clock_s - self._turned_away_s <= REDIAL_S
+
+    def findings(self) -> dict[bytes, Finding]:
+        found = ((key, presence.finding) for key, presence in self.presences.items())
+        return self.recalled | {key: finding for key, finding in found if finding}
 
     def absence(self, machine: Machine) -> Removal | None:
         presence = self.presences.get(machine.key)
@@ -188,18 +239,18 @@ class Attendance:
             raise PeerFault("the key is a judge's, whom committees may need")
         ousted = self._take_place(machine)
         self._make_room(enrolment)
-        earlier = self.presences.get(peer)
-        home = earlier.home if earlier else ""
-        # Behind a router, a machine may be somewhere else on each new link.
-        is_still = earlier and earlier.source == source and not (earlier.mapped or earlier.outside)
-        if earlier and is_still and earlier.enrolment == enrolment:
-            reachable = earlier.reachable
-        else:
-            reachable = None if machine.role is Role.VOLUNTEER and machine.address else False
-        self._last_arrival_s = self.clock_s
-        return self._add(
-            Presence(enrolment, self.clock_s, reachable, ousted=ousted, source=source, home=home)
-        )
+        reachable = None if machine.role is Role.VOLUNTEER and machine.address else False
+        presence = Presence(enrolment, self.clock_s, reachable, ousted=ousted, source=source)
+        finding = self.recalled.pop(peer, None)
+        if earlier := self.presences.get(peer):
+            presence.home = earlier.home
+            finding = earlier.finding if earlier.enrolment == enrolment else None
+        if finding:
+            presence.recall(finding)
+        # Among thousands, newcomers never stop arriving.
+        if not earlier and (self.directory.machine(peer) or not self.directory.rosters):
+            self._last_arrival_s = self.clock_s
+        return self._add(presence)
 
     def machine(self, key: bytes) -> Machine | None:
         presence = self.presences.get(key)
@@ -226,6 +277,12 @@ class Attendance:
         self._require_invited(presence.enrolment.machine)
         presence.heard_s, presence.draining = self.clock_s, draining
         presence.config_version, presence.fullness = config_version, fullness
+
+    def hear_again(self, presence: Presence) -> None:
+        """A heartbeat that says the same as its last."""
+        self.require_current(presence)
+        self._require_invited(presence.enrolment.machine)
+        presence.heard_s = self.clock_s
 
     def note_keys(self, presence: Presence, enrolment: Enrolment, held: Iterable[bytes]) -> None:
         """The next listing will have its new key. Until then it serves under the one before."""
@@ -254,9 +311,8 @@ class Attendance:
 
     def _last_judges(self, count: int) -> set[bytes]:
         """Those heard last, which stay listed even when they are silent."""
-        judges = (p for p in self.presences.values() if p.enrolment.machine.role is Role.JUDGE)
         latest: dict[str, bytes] = {}
-        for judge in sorted(judges, key=lambda presence: -presence.heard_s):
+        for judge in sorted(self._judges.values(), key=lambda presence: -presence.heard_s):
             latest.setdefault(judge.enrolment.machine.operator, judge.enrolment.machine.key)
         return set(list(latest.values())[:count])
 
@@ -269,17 +325,24 @@ class Attendance:
         machine = presence.enrolment.machine
         self._forget(machine.key)
         self.presences[machine.key] = self._groups[machine.group][machine.key] = presence
+        if machine.role is Role.JUDGE:
+            self._judges[machine.key] = presence
         return presence
 
     def _forget(self, key: bytes) -> None:
         if presence := self.presences.pop(key, None):
             del self._groups[presence.enrolment.machine.group][key]
+            self._judges.pop(key, None)
 
     def _is_silent(self, machine: Machine) -> bool:
         limit_s = self.config.rules.silence_s
         if machine.role is not Role.VOLUNTEER:
             limit_s = JUDGE_SILENCE_S if machine.role is Role.JUDGE else SERVICE_SILENCE_S
         if presence := self.presences.get(machine.key):
+            if not presence.linked:
+                # It may be at the door. The wait goes by how many are, not by the crowd, or any
+                # stranger could keep the dead listed by calling without end.
+                limit_s += self._most_away / _ARRIVALS_PER_S
             return self.clock_s - presence.heard_s > limit_s and machine.key not in self._needed
         return self.has_heard_all and self.clock_s > limit_s
 

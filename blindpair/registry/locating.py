@@ -2,40 +2,44 @@
 
 import math
 from collections.abc import Iterable
+from typing import cast
+
+from msgspec import Raw
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.veils import unveiled
+from blindpair.protocol.veils import Unveiled, unveiled
 from blindpair.registry.attendance import Attendance
 
 MAX_SUMMONERS = 16
 _BETWEEN_SUMMONSES_S = 2.0
-_KEPT_S, _MOST_KEPT = 1.0, 64  # of the replies
 
 
 class Locator:
-    """After an outage thousands ask for the same addresses, so a reply is kept for a second."""
+    """Every volunteer asks for every address. A veil stands for one, so each is worked out once."""
 
     def __init__(self, attendance: Attendance) -> None:
         self._attendance = attendance
-        self._replies: dict[heartbeat.Locate, bytes] = {}
-        self._since_s = 0.0
+        self._known: dict[int, dict[int, Raw]] = {}  # by epoch and position: an encoded `Unveiled`
 
     def reply(self, asker: bytes, request: heartbeat.Locate) -> bytes:
         """An encoded `Located`. It is empty, except for a volunteer that the same roster lists."""
-        directory, now_s = self._attendance.directory, self._attendance.clock_s
+        directory = self._attendance.directory
         roster = directory.rosters.get(request.epoch)
         listed = roster.machine(asker) if roster else None
         if not (roster and listed and listed.role is Role.VOLUNTEER) or directory.is_evicted(asker):
             return encode(heartbeat.Located(()))
-        if now_s - self._since_s >= _KEPT_S or len(self._replies) >= _MOST_KEPT:
-            self._replies, self._since_s = {}, now_s
-        if request not in self._replies:
-            self._replies[request] = encode(locate(self._attendance, roster, request.positions))
-        return self._replies[request]
+        if roster.epoch not in self._known:
+            self._known = {at: it for at, it in self._known.items() if at in directory.rosters}
+        known = self._known.setdefault(roster.epoch, {})
+        for at in set(request.positions).difference(known):
+            for place in locate(self._attendance, roster, [at]).places:
+                known[at] = Raw(encode(place))
+        places = tuple(known[at] for at in request.positions if at in known)
+        return encode(heartbeat.Located(cast(tuple[Unveiled, ...], places)))
 
 
 def locate(attendance: Attendance, roster: Roster, positions: Iterable[int]) -> heartbeat.Located:

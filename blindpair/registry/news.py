@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 
 class News:
-    """Wakes the links that wait for it: all of them for a new epoch, and else those not pausing."""
+    """A new epoch is a change too, and hurries the round of the volunteers (`rounds.py`)."""
 
     def __init__(self) -> None:
         self.changed, self.new_epoch = asyncio.Event(), asyncio.Event()
@@ -13,7 +13,7 @@ class News:
         self.gives_rosters = False
         self.awaits_ledger = True  # Meanwhile only the roster on our disk can prove an amendment.
         self.has_read_ledger = asyncio.Event()  # It is cleared again at once.
-        self.senders: dict[bytes, Callable[[], None]] = {}  # each posts one machine its update
+        self.senders: dict[bytes, Callable[[], object]] = {}  # each posts one machine its update
 
     def announce(self, is_new_epoch: bool = False) -> None:
         self.changed.set()

@@ -32,6 +32,7 @@ from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair.registry.amendments import spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.findings import keep_findings, load_findings
 from blindpair.registry.handover import Handover
 from blindpair.registry.news import News
 from blindpair.registry.ordering import keep_in_order
@@ -125,6 +126,7 @@ class Node:
         self._key, self._links = self._folder.signer().public, Links(self._folder.signer())
         self._directory, self._news = Directory(read_config(settings.config)), News()
         self._attendance = Attendance(self._directory, time.monotonic())
+        load_findings(self._folder.path, self._attendance)
         self._outlook = Outlook(self._attendance)
         self._archive = Archive(self._folder, store, self._directory, self._news)
         self._keeper = Keeper(self._folder.path, self._directory.latest)
@@ -138,7 +140,7 @@ class Node:
             self._links, self._directory, self._news, adopt, note_roster, self._keeper
         )
         self._resting: dict[bytes, tuple[bytes, ...]] = {}  # as last logged, with their quarrels
-        self._log_changes = -1
+        self._log_changes, self._turned_away = -1, 0
         self._saving, self._saved_version = asyncio.Lock(), self._directory.latest.version
 
     async def run(self) -> None:
@@ -158,7 +160,8 @@ class Node:
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments, informing),
             background(self._archive.keep_notices(), self._archive.keep_log()),
-            background(self._keep_config_saved()),
+            background(self._keep_config_saved(), server.rounds.run()),
+            background(keep_findings(self._folder.path, self._attendance)),
             background(self._archive.keep_rosters(), self._keep_in_order()),
             background(self._keeper.follow(self._directory), self._archive.keep_on_disk()),
             background(self._upholder.run(), self._peers.run(), work_in_bursts()),
@@ -197,6 +200,9 @@ class Node:
         self._share_progress()
         self._directory.forget(time.time())
         self._outlook.lying_mirrors = self._watcher.liars
+        if self._turned_away != self._links.turned_away:
+            self._turned_away = self._links.turned_away
+            self._attendance.note_crowd()
         self._outlook.tick(time.monotonic())
         if self._log_changes != self._directory.log.changes:
             self._archive.charge_for_convicts()

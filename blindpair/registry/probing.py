@@ -23,7 +23,7 @@ PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 1024  # most of those at homes only wait out their time
-REPEATS_PER_S = 30  # 10,000 volunteers need about 15
+REPEATS_PER_S = 60  # 10,000 volunteers need about 15, and more after a restart
 _HEAD_START_S = 1.0  # a machine that can be dialled has answered by then, and is spared the punch
 _LONGEST_DEAFNESS_S = 15.0  # after a probe, to the machine's wish for another
 
@@ -36,13 +36,11 @@ class Turnstile:
     """
 
     def __init__(self) -> None:
-        self.dials, self._booked_until_s = asyncio.Semaphore(MAX_PROBES), 0.0
+        self.dials, self._turn = asyncio.Semaphore(MAX_PROBES), asyncio.Lock()
 
     async def wait_to_repeat(self) -> None:
-        now_s = asyncio.get_running_loop().time()
-        turn_s = max(now_s, self._booked_until_s)
-        self._booked_until_s = turn_s + 1 / REPEATS_PER_S
-        await asyncio.sleep(turn_s - now_s)
+        async with self._turn:
+            await asyncio.sleep(1 / REPEATS_PER_S)
 
 
 class Prober:
@@ -76,8 +74,6 @@ class Prober:
         await link.receive(PROBE_TIMEOUT_S, max_bytes=0)
 
     async def run(self) -> None:
-        if not self.is_volunteers:
-            return
         try:
             async with background(*map(_echo, self._anchors)):
                 await self._keep_probing()
@@ -87,8 +83,10 @@ class Prober:
 
     async def _keep_probing(self) -> None:
         presence, pause_s = self._presence, FIRST_REPROBE_S
-        if presence.reachable:  # as we found on its last link
+        if self._is_settled:
             await self._rest(pause_s)
+        elif presence.is_recalled:  # Behind a router, it may be elsewhere on each new link.
+            await self._turns.wait_to_repeat()
         elif not self._machine.address:
             presence.reachable = None
         while True:
@@ -96,11 +94,16 @@ class Prober:
             pause_s = FIRST_REPROBE_S if presence.reachable else min(2 * pause_s, LAST_REPROBE_S)
             await self._rest(pause_s / 2)
 
+    @property
+    def _is_settled(self) -> bool:
+        """Whether it can be dialled, and no router has a say in that."""
+        return bool(self._presence.reachable and not self._presence.mapped)
+
     async def _rest(self, pause_s: float) -> None:
         await asyncio.sleep(deaf_s := min(pause_s, _LONGEST_DEAFNESS_S))
         if self._presence.reachable:
             pause_s = random.uniform(LAST_REPROBE_S / 2, LAST_REPROBE_S)
-        if self._presence.reachable and not self._presence.mapped:  # no router has a say in it
+        if self._is_settled:
             await asyncio.sleep(pause_s)
         else:
             await self._wait_for_news(pause_s - deaf_s)
@@ -125,7 +128,7 @@ class Prober:
             dialling.cancel()
 
     def _record(self, door: str) -> None:
-        self._presence.reachable = bool(door)
+        self._presence.reachable, self._presence.is_recalled = bool(door), False
         if door:
             self._presence.home = self._presence.source
         else:
@@ -138,7 +141,8 @@ class Prober:
         presence = self._presence
         hidden = Reach.PUNCHABLE if presence.outside else Reach.CLOSED
         found = heartbeat.Found(Reach.OPEN if presence.reachable else hidden, self._seen_host())
-        if self._listening and presence.reachable is not None and found != self._told:
+        is_known = self._is_settled or not (presence.reachable is None or presence.is_recalled)
+        if self._listening and is_known and found != self._told:
             self._told = found
             self._session.post(encode(found))
 

@@ -35,6 +35,7 @@ from blindpair.protocol.notices import (
     Revocation,
     Verdict,
 )
+from blindpair.protocol.patches import last_step, make_patch
 from blindpair.protocol.progress import Extent
 from blindpair.protocol.roster import Machine, Roster
 from blindpair.registry.archive import Archive
@@ -42,6 +43,7 @@ from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.locating import Locator, note_summons
 from blindpair.registry.news import News
 from blindpair.registry.probing import Prober, Turnstile
+from blindpair.registry.rounds import Rounds, briefly
 from blindpair.registry.upholding import Seconds, saved_words
 
 MAX_DOWNLOADS = 16
@@ -51,8 +53,7 @@ MAX_QUEUED_S = 30.0  # at the door's pace, under half of the links can then be q
 STRANGER_GAP_S = 0.5
 _CONFIGS_ENDORSED = 5
 _LOCATED_PER_FRAME = 16  # in what a link's rate is charged
-# Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
-UPDATES_PER_S = 500
+_UNHURRIED_S = 0.1  # Heartbeats this far apart are well within a link's rate.
 
 
 class Turns:
@@ -204,7 +205,7 @@ class Server:
             Turns(MAX_DOWNLOADS_PER_GROUP),
         )
         self._offers = Turns(1, MAX_QUEUED_PER_CALLER)
-        self._probes = Turnstile()
+        self._probes, self.rounds = Turnstile(), Rounds(news)
         self._probers: dict[Link, Prober] = {}  # by session
         self._sessions: dict[bytes, Link] = {}
         self._seconds, self._locator = Seconds(), Locator(attendance)
@@ -217,6 +218,7 @@ class Server:
                 case heartbeat.Join(enrolment):
                     self._archive.require_unsuspended(link.peer)
                     presence = self._attendance.join(link.peer, enrolment, link.far_end[0])
+                    link.welcome()
                     await self._attend(link, presence)
                 case heartbeat.Punch() if prober := self._prober_of(link.peer):
                     await prober.take_call(link)
@@ -286,6 +288,14 @@ class Server:
         roster = self._directory.rosters.get(epoch)
         return _encoded_reply(roster, roster.version if roster else 0)
 
+    def _reply_to(self, request: heartbeat.Fetch) -> bytes:
+        step = last_step(list(self._directory.rosters.values()))
+        if step and isinstance(request, heartbeat.FetchSince):
+            old, new = (each.signed.certificate.version for each in step)
+            if (request.listing_digest, request.epoch) == (old.listing_digest, new.epoch):
+                return _encoded_patch(*step)
+        return self._fetched(request.epoch)
+
     def _prober_of(self, key: bytes) -> Prober | None:
         return self._probers.get(self._sessions[key]) if key in self._sessions else None
 
@@ -320,18 +330,23 @@ class Server:
             with self._only_session(link):
                 link.post(encode(heartbeat.Ruling()))
                 self._news.senders[link.peer] = partial(self._tell_now, link, feed)
-                telling = self._tell(link, feed, is_paced=machine.role is Role.VOLUNTEER)
-                async with background(prober.run(), telling):
+                is_volunteer = machine.role is Role.VOLUNTEER
+                if is_volunteer:  # of which there are thousands, so it then waits its turn
+                    self.rounds.visits[link] = partial(self._tell_now, link, feed)
+                    while self._tell_now(link, feed):  # Its chain and notices are few.
+                        pass
+                async with background(prober.run() if is_volunteer else self._tell(link, feed)):
                     await self._answer(link, presence)
         finally:
             presence.linked = False
             del self._probers[link]
+            self.rounds.visits.pop(link, None)
 
     async def _lead(self, link: Link) -> None:
         """Another registry follows us (`peers.py`)."""
         feed, rate_limit = Feed(self._directory, None, self._signer), RateLimit()
         with self._only_session(link):
-            async with background(self._tell(link, feed, is_paced=False)):
+            async with background(self._tell(link, feed)):
                 while True:
                     if isinstance(request := await _receive(link, rate_limit), heartbeat.Fetch):
                         await rate_limit.pay_for(reply := self._fetched(request.epoch))
@@ -358,7 +373,7 @@ class Server:
                         await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
-                    link.post(self._fetched(epoch))
+                    link.post(self._reply_to(request))
                 case heartbeat.Report(notice):
                     link.post(encode(await self._rule_on(notice, link.peer)))
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
@@ -376,16 +391,21 @@ class Server:
         """The next request that is no plain heartbeat. Those are nearly all that a registry reads,
         so they are taken straight from the socket's reader, with no task woken and no timer set."""
         clock, attendance, others = asyncio.get_running_loop(), self._attendance, list[bytes]()
-        heard_s = clock.time()
+        heard_s, last_beat = clock.time(), None
 
         def take(frame: bytes) -> float:
-            nonlocal heard_s
-            beat, heard_s = heartbeat.decode_request(frame), clock.time()
+            nonlocal heard_s, last_beat
+            before_s, heard_s = heard_s, clock.time()
+            if frame == last_beat and heard_s - before_s > _UNHURRIED_S:
+                attendance.hear_again(presence)
+                return 0.0
+            beat = heartbeat.decode_request(frame)
             if not isinstance(beat, heartbeat.Heartbeat) or beat.newest or beat.enrolment:
                 others.append(frame)
                 return math.inf
             attendance.require_current(presence)
             attendance.hear(presence, beat.draining, beat.config_version, beat.fullness)
+            last_beat = frame
             return rate_limit.charge(1)
 
         pause_s = 0.0
@@ -448,31 +468,42 @@ class Server:
         if not (recipient in self._sessions and self._attendance.is_staying(recipient)):
             raise Unavailable("the partner is silent, or leaving")
 
-    def _tell_now(self, link: Link, feed: Feed) -> None:
-        if update := feed.take(gives_rosters=self._news.gives_rosters):
-            with contextlib.suppress(Unavailable):
-                link.post(encode(update))
+    def _tell_now(self, link: Link, feed: Feed, must_post: bool = False) -> bool:
+        """Whether more may be waiting."""
+        update = feed.take(gives_rosters=self._news.gives_rosters)
+        try:
+            if update or must_post:
+                link.post(encode(update or heartbeat.Update()))
+        except Unavailable:
+            return False
+        return _may_have_more(update)
 
-    async def _tell(self, link: Link, feed: Feed, *, is_paced: bool) -> None:
+    async def _tell(self, link: Link, feed: Feed) -> None:
         clock = asyncio.get_running_loop()
         due_s = clock.time() + heartbeat.KEEPALIVE_S
         while True:
-            changed, new_epoch = self._news.changed, self._news.new_epoch
+            changed = self._news.changed
             update = feed.take(gives_rosters=self._news.gives_rosters)
             if update or clock.time() >= due_s:
                 await link.send(encode(update or heartbeat.Update()))
                 due_s = clock.time() + heartbeat.KEEPALIVE_S
-            if is_paced:
-                rest_s = len(self._sessions) / UPDATES_PER_S
-                await _briefly(new_epoch, min(rest_s, due_s - clock.time()))
-            if not (update and (update.chain or update.notices or update.log)):  # or more may wait
-                await _briefly(changed, due_s - clock.time())
+            if not _may_have_more(update):
+                await briefly(changed, due_s - clock.time())
 
 
 @lru_cache(maxsize=2)
 def _encoded_reply(roster: Roster | None, _version: int) -> bytes:
     """Thousands ask at once, and their links share these bytes. A roster changes in place."""
     return encode(heartbeat.Fetched(roster.signed if roster else None))
+
+
+@lru_cache(maxsize=1)
+def _encoded_patch(old: Roster, new: Roster) -> bytes:
+    return encode(heartbeat.Patched(make_patch(old, new)))
+
+
+def _may_have_more(update: heartbeat.Update | None) -> bool:
+    return bool(update and (update.chain or update.notices or update.log))
 
 
 def _to_answer(key: bytes, quarrel: Notice) -> list[Notice]:
@@ -483,13 +514,6 @@ def _to_answer(key: bytes, quarrel: Notice) -> list[Notice]:
         case DealersConflict():
             return [quarrel]
     return []
-
-
-async def _briefly(event: asyncio.Event, limit_s: float) -> None:
-    if limit_s > 0:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(limit_s):
-                await event.wait()
 
 
 async def _receive(link: Link, rate_limit: RateLimit) -> heartbeat.Request:

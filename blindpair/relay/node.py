@@ -7,6 +7,7 @@ from blindpair.net.http import collect_seldom, serve, server_tls, work_in_bursts
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.protocol.config import Config, Role
+from blindpair.protocol.roster import Roster
 from blindpair.relay.service import Relay
 
 
@@ -22,8 +23,12 @@ class Settings(MemberSettings, kw_only=True):
 
 async def run(settings: Settings) -> None:
     member = make_member(settings, Role.RELAY, url=settings.url)
+
+    def kept() -> list[Roster]:
+        return list(member.follower.directory.rosters.values())
+
     async with Caller() as caller:
-        relay = Relay(caller, lambda: member.follower.roster)
+        relay = Relay(caller, lambda: member.follower.roster, kept=kept)
         async with (
             serve(*split_address(settings.listen), relay.routes(), server_tls(settings.tls)),
             belong(member, settings.metrics_listen, partial(_fetch_model, member, relay)),

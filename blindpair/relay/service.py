@@ -19,6 +19,7 @@ from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Role
+from blindpair.protocol.patches import PATCH_PATH, last_step, make_patch
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MIRROR_PATH,
@@ -93,10 +94,15 @@ _OVERLOADED = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway is overloaded")
 
 class Relay:
     def __init__(
-        self, caller: Caller, roster: Callable[[], Roster], in_flight_max: int = IN_FLIGHT_MAX
+        self,
+        caller: Caller,
+        roster: Callable[[], Roster],
+        in_flight_max: int = IN_FLIGHT_MAX,
+        kept: Callable[[], list[Roster]] = list,
     ) -> None:
+        """`kept` gives the last few rosters, oldest first."""
         self._caller = caller
-        self._roster = roster
+        self._roster, self._kept = roster, kept
         self._in_flight_max = in_flight_max
         self._in_flight: Counter[bytes] = Counter()
         self._batcher: dict[str, PollBatcher] = {}  # by URL, while any poll is in flight there
@@ -109,6 +115,7 @@ class Relay:
         return [
             Route("POST", path, self._relay, ohttp.REQUEST_TYPE, MESSAGE_MAX_BYTES),
             Route("GET", MIRROR_PATH, self._mirror),
+            Route("GET", PATCH_PATH, self._patch),
             Route("GET", CERTIFICATE_PATH, self._certificate),
             Route("GET", MODEL_PREFIX + "*", self._model),
         ]
@@ -116,6 +123,11 @@ class Relay:
     async def _mirror(self, request: Request) -> Reply:
         """A download shows that a client is online, which only a relay is meant to know."""
         return Reply(_encoded(self._roster().signed), _BYTES).compressed_for(request)
+
+    async def _patch(self, request: Request) -> Reply:
+        if not (step := last_step(self._kept())):
+            return Reply.error(HTTPStatus.NOT_FOUND, "there is no patch to this listing")
+        return Reply(make_patch(*step), _BYTES).compressed_for(request)
 
     async def _certificate(self, _: Request) -> Reply:
         return Reply(_encoded(self._roster().signed.certificate), _BYTES)

@@ -1,17 +1,18 @@
 /** The roster, as the relays mirror it. */
 
 import { decode } from "../base/codec.ts";
-import { expected, Outdated, Unavailable } from "../base/errors.ts";
+import { expected, Outdated, PeerFault, Unavailable } from "../base/errors.ts";
 import type { Config } from "../protocol/config.ts";
+import { PATCH_PATH, patched } from "../protocol/patches.ts";
 import {
   CERTIFICATE_PATH,
   Certificate,
   MAX_ROSTER_BYTES,
   MIRROR_PATH,
   openRoster,
-  type Roster,
+  Roster,
 } from "../protocol/roster.ts";
-import { call } from "./calls.ts";
+import { call, Rejected } from "./calls.ts";
 import { shuffled } from "./chance.ts";
 import { sleep, wallNowS } from "./clock.ts";
 
@@ -111,15 +112,15 @@ export class Mirror {
   /** The epoch that the relay serves, unless it fails or is behind. */
   async #fetchFrom(url: string): Promise<number | null> {
     try {
-      let epoch = await this.#amendFrom(url);
-      if (epoch === null && this.#listing) {
+      let later = await this.#amendFrom(url);
+      if ((later || !this.#roster) && this.#listing) {
         // Another relay's download is under way, and may well bring this one's listing.
         const patience = new Promise((resolve) => setTimeout(resolve, HEAD_START_S * 1000));
         await Promise.race([this.#listing.catch(() => null), patience]);
-        epoch = await this.#amendFrom(url);
+        later = await this.#amendFrom(url);
       }
-      if (epoch !== null) return epoch;
-      this.#listing = this.#downloadFrom(url);
+      if (!later && this.#roster) return this.#roster.epoch;
+      this.#listing = this.#downloadFrom(url, later);
       return await this.#listing;
     } catch (error) {
       if (expected(error) instanceof Outdated) this.#outdated = error as Outdated;
@@ -127,10 +128,11 @@ export class Mirror {
     }
   }
 
-  async #downloadFrom(url: string): Promise<number> {
+  async #downloadFrom(url: string, later: Certificate | null): Promise<number> {
     try {
-      const data = await call(url + MIRROR_PATH, LIMITS);
-      const roster = openRoster(this.config, data, wallNowS());
+      const roster =
+        (await this.#patchedFrom(url, later)) ??
+        openRoster(this.config, await call(url + MIRROR_PATH, LIMITS), wallNowS());
       this.#adopt(roster);
       return roster.epoch;
     } finally {
@@ -138,18 +140,37 @@ export class Mirror {
     }
   }
 
-  /** The mirror's epoch, if its listing is ours. Then its certificate is all that we lack. */
-  async #amendFrom(url: string): Promise<number | null> {
+  /** A relay's patch fits only the listing before its own. We do not say which we hold. */
+  async #patchedFrom(url: string, certificate: Certificate | null): Promise<Roster | null> {
+    const old = this.#roster;
+    if (!certificate || !old) return null;
+    try {
+      const patch = await call(url + PATCH_PATH, LIMITS);
+      const listing = patched(old.encodedListing, patch, certificate);
+      const roster = new Roster(old.config, { listing, certificate, chain: null });
+      roster.checkFresh(wallNowS());
+      return roster;
+    } catch (error) {
+      if (error instanceof Rejected || error instanceof PeerFault) return null;
+      throw error;
+    }
+  }
+
+  /**
+   * If the mirror's listing is ours, its certificate is all that we lack. Or else this gives that of
+   * a later listing.
+   */
+  async #amendFrom(url: string): Promise<Certificate | null> {
     if (!this.#roster) return null;
     const certificate = decode(Certificate, await call(url + CERTIFICATE_PATH, LIMITS));
     const [theirs, ours] = [certificate.version, this.#roster.certificate.version];
-    if (theirs.epoch > ours.epoch) return null;
+    if (theirs.epoch > ours.epoch) return certificate;
     if (theirs.epoch !== ours.epoch || theirs.listingDigest !== ours.listingDigest) {
       throw new Unavailable("the mirror is behind, or has another listing");
     }
     this.#roster.checkFresh(wallNowS());
     this.#roster.amend(certificate);
-    return this.#roster.epoch;
+    return null;
   }
 
   #adopt(roster: Roster): void {

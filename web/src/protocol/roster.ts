@@ -132,6 +132,7 @@ export class Lottery {
 export class Roster {
   readonly config: Config;
   readonly listing: Listing;
+  readonly encodedListing: Bytes;
   readonly pairs: readonly Pair<Machine>[];
   readonly isThin: boolean;
   readonly pairLottery: Lottery;
@@ -159,6 +160,7 @@ export class Roster {
     const at = (position: number) => item(listing.machines, position);
     this.config = config;
     this.listing = listing;
+    this.encodedListing = signed.listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
     this.dealers = dealers;
