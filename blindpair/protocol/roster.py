@@ -42,7 +42,7 @@ MODEL_PREFIX = "/model/"  # likewise; the SHA-256 of a replayed model follows, i
 CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
 
 
-class Machine(Message):
+class Machine(Message, gc=False):  # or every collection would walk thousands of them
     key: Bytes32  # Ed25519: its name, on links and under signatures
     sealing_key: Bytes32  # X25519
     operator: Name
@@ -136,11 +136,9 @@ class Lottery:
     go to colluders, and their chance of reading a question grows with the square of their weight.
     """
 
-    def __init__(self, entries: Sequence[Sequence[Machine]]) -> None:
-        self._entries = [tuple(machine.key for machine in entry) for entry in entries]
-        claims = [max(1, min(machine.capacity for machine in entry)) for entry in entries]
-        median = median_low(claims or [1])
-        self._bounds = list(accumulate(min(claim, median) for claim in claims))
+    def __init__(self, entries: Sequence[tuple[bytes, ...]], claims: Sequence[int]) -> None:
+        self._entries, median = entries, max(1, median_low(claims or [1]))
+        self._bounds = list(accumulate(median if it > median else it or 1 for it in claims))
 
     def winners(self, lots: Sequence[int]) -> Iterator[tuple[bytes, ...]]:
         """The entry that each lot picks, and then all in turn, in case none of those will do.
@@ -176,21 +174,22 @@ class Roster:
             raise PeerFault("the roster's epoch belongs to another configuration")
         self._listing_digest = listing_digest(signed.listing)
         self._by_key = {machine.key: machine for machine in self.listing.machines}
-        self._by_role = {
-            role: tuple(machine for machine in self.listing.machines if machine.role is role)
-            for role in Role
-        }
-        keys = [machine.key for machine in self.listing.machines]
+        machines, keys = self.listing.machines, list(self._by_key)
+        self._by_role = {role: tuple([it for it in machines if it.role is role]) for role in Role}
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
         self.seated = {*self._partners, *self.dealers}
         self.topology = Topology(self)
         # A closed host does not count as one, since it has a seat only beside an open one.
-        hosts = [self[key] for key in self._partners if self.topology.spot(key) != CLOSED]
-        self.is_thin = is_thin(config.rules, hosts, [self[key] for key in self.seated])
-        self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
-        self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
+        hosts = (self[key] for key in self._partners if self.topology.spot(key) != CLOSED)
+        self.is_thin = is_thin(config.rules, hosts, map(self._by_key.__getitem__, self.seated))
+        claims = [machine.capacity for machine in machines]
+        of_pairs = [min(claims[a], claims[b]) for a, b in self.listing.pairs]
+        of_dealers = [claims[position] for position in self.listing.dealers]
+        self.pair_lottery = Lottery(self.pairs, of_pairs)
+        self.dealer_lottery = Lottery(list(zip(self.dealers)), of_dealers)
+        self._kinds, self.working = self.topology.by_kind(self.dealers), -1
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
         self.changes = Changes({}, set())
         self._steps: tuple[tuple[int, Changes], ...] = ()  # what each version that we saw added
@@ -276,10 +275,16 @@ class Roster:
         self.removals = {machines[at].key: removal for at, removal in changes.removals.items()}
         self.separated = {frozenset(machines[at].key for at in two) for two in changes.separated}
         wanted = UNLIMITED if changes.is_crowded else self.listing.working
-        self.working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
-        self.seats = self.seats_at(self.pairs[: self.working])
-        self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
-        self.dealers_by_kind = self.topology.by_kind(filter(self.is_serving, self.dealers))
+        working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
+        if working != self.working:
+            self.working, self.seats = working, self.seats_at(self.pairs[:working])
+        self._leave_out_the_removed()
+
+    def _leave_out_the_removed(self) -> None:
+        """Every machine and client does this for each version, so it looks closely only at few."""
+        out, hit = self.removals, set(chain(self.removals, *self.separated))
+        self._whole_pairs = [it for it in self.pairs if hit.isdisjoint(it) or self.allows(it)]
+        self.dealers_by_kind = [[key for key in kind if key not in out] for kind in self._kinds]
 
 
 def fewest_pairs(drawn: int) -> int:
@@ -341,25 +346,29 @@ def check_listing(config: Config, listing: Listing) -> None:
     _check_volunteers(machines, list({at for _, its in listing.forwarders for at in its}))
 
 
-def is_thin(rules: Rules, hosts: Sequence[Machine], workers: Sequence[Machine]) -> bool:
+def is_thin(rules: Rules, hosts: Iterable[Machine], workers: Iterable[Machine]) -> bool:
     """Whoever can keep honest machines from the registries would be left with its friends."""
-    return (
-        len({each.operator for each in workers}) < rules.min_operators
-        or len({each.group for each in workers}) < rules.min_groups
-        or len({each.group for each in hosts}) < rules.min_host_groups
-    )
+    working, hosting = ({each.operator for each in its} for its in (workers, hosts))
+    if len(working) < rules.min_operators or len(_groups(working)) < rules.min_groups:
+        return True
+    return len(_groups(hosting)) < rules.min_host_groups
+
+
+def _groups(operators: set[str]) -> set[str]:
+    return set(map(group_of, operators))
 
 
 def _check_sides(config: Config, machines: Sequence[Machine]) -> None:
     """The configuration counts too: a group keeps its side while its server is off the roster."""
-    identity = config.identity_side() | {m.group for m in machines if m.role in IDENTITY_SIDE}
-    content = config.content_side() | {m.group for m in machines if m.role in CONTENT_SIDE}
-    if identity & content:
+    sides = tuple(IDENTITY_SIDE), tuple(CONTENT_SIDE)  # A role is slow to hash.
+    identity, content = (_groups({m.operator for m in machines if m.role in it}) for it in sides)
+    if (config.identity_side() | identity) & (config.content_side() | content):
         raise PeerFault("the roster puts one group on both sides")
 
 
 def _check_volunteers(machines: tuple[Machine, ...], positions: list[int]) -> None:
     if len(set(positions)) != len(positions):
         raise PeerFault("the roster gives a machine two places")
-    if any(at >= len(machines) or machines[at].role is not Role.VOLUNTEER for at in positions):
+    count, volunteer = len(machines), Role.VOLUNTEER
+    if any(at >= count or machines[at].role is not volunteer for at in positions):
         raise PeerFault("the roster gives work to what is not a volunteer")

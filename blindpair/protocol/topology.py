@@ -21,7 +21,9 @@ class Topology:
         self._outside = {keys[at]: address for at, address in listing.outside}
         self._punchable = punchable_spots(self._outside)
         self.forwarders = {keys[at]: [keys[it] for it in its] for at, its in listing.forwarders}
-        if any(self.route(*pair) is Route.FORWARD for pair in roster.pairs):
+        is_open = [bool(machine.address) for machine in listing.machines]
+        hidden = ((keys[a], keys[b]) for a, b in listing.pairs if not (is_open[a] or is_open[b]))
+        if any(self.route(*pair) is Route.FORWARD for pair in hidden):
             raise PeerFault("the roster pairs two hosts that cannot reach each other")
         if any(self.spot(key) != OPEN for its in self.forwarders.values() for key in its):
             raise PeerFault("the roster has a forwarder that cannot be reached")
@@ -41,9 +43,10 @@ class Topology:
 
     def by_kind(self, keys: Iterable[bytes]) -> list[list[bytes]]:
         """Those of one group and class together. Any of them can take another's seat."""
-        kinds: dict[tuple[str, Spot], list[bytes]] = defaultdict(list)
+        kinds: dict[tuple[str, Spot | None], list[bytes]] = defaultdict(list)
         for key in keys:
-            kinds[self._machines[key].group, self.spot(key)].append(key)
+            machine = self._machines[key]
+            kinds[machine.group, None if machine.address else self.spot(key)].append(key)
         return list(kinds.values())
 
     def forwarder(self, host: bytes, newest: "Roster") -> bytes | None:

@@ -47,8 +47,7 @@ class _Supposed(Roster):
         vars(self).update(vars(real))
         self.removals = dict.fromkeys(self._by_key.keys() - present, Removal.GONE)
         self.separated = separated
-        self._whole_pairs = list(filter(self.allows, self.pairs))
-        self.dealers_by_kind = self.topology.by_kind(filter(self.is_serving, self.dealers))
+        self._leave_out_the_removed()
 
 
 class Timetable:

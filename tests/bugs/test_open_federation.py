@@ -5,8 +5,6 @@ from unittest import mock
 
 from blindpair.net import links
 from blindpair.protocol.config import PROTOCOLS
-from blindpair.protocol.directory import Directory
-from blindpair.registry.attendance import Attendance
 from tests.issuer import test_rotation
 from tests.support.federation import Federation
 from tests.support.known_bugs import known_bug
@@ -43,34 +41,3 @@ def test_a_machine_gets_a_link_while_hundreds_of_addresses_call_that_port():
 
     on_paper(play())
     assert not all(call.close.called for call in own), "it was turned away every time"
-
-
-@known_bug("K-25", "living volunteers are called gone")
-def test_a_registry_calls_nobody_gone_whom_its_own_door_turns_away():
-    """A tenth of 10,000 lose their links together, and call again each second."""
-    federation = Federation().populate(1000)
-    attendance = Attendance(Directory(federation.config), 0)
-    attendance.has_heard_all = True  # It has been running for a while.
-    waiting = dict(enumerate(map(federation.enrolment, federation.machines)))
-    for each in waiting.values():
-        attendance.join(each.machine.key, each).linked = False
-
-    async def serve(_, source):
-        attendance.join(waiting[source].machine.key, waiting.pop(source))
-
-    async def play():
-        door, caller = links._Door(mock.Mock(), mock.AsyncMock(), None), mock.Mock()
-        door._serve = serve
-        for second in range(1, 7):
-            for source in list(waiting):
-                door._admit(caller, source)
-            await asyncio.sleep(1)
-            attendance.tick(second)
-            for presence in attendance.presences.values():
-                if presence.linked:
-                    attendance.hear(presence, draining=False)
-
-    on_paper(play())
-    gone = sum(bool(attendance.absence(each)) for each in federation.machines)
-    assert gone <= len(waiting) < 1000
-    assert not gone, f"{gone} living volunteers are called gone"

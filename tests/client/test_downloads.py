@@ -13,7 +13,9 @@ from blindpair.base.errors import Unavailable
 from blindpair.client import mirror
 from blindpair.net import http
 from blindpair.net.calls import Caller
-from blindpair.protocol.roster import MAX_ROSTER_BYTES, MIRROR_PATH
+from blindpair.protocol.config import Role
+from blindpair.protocol.patches import PATCH_PATH
+from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair.relay.service import Relay
 from tests.support.federation import Federation
 from tests.support.front import Front
@@ -80,6 +82,28 @@ async def test_a_relay_compresses_the_roster_for_those_who_ask() -> None:
         for asks in (True, False):
             got = await caller.get(url, timeout_s=PATIENCE_S, max_bytes=MAX_ROSTER_BYTES, gzip=asks)
             assert got == encode(roster.signed)
+
+
+@pytest.mark.parametrize(("epochs", "is_whole"), [(1, False), (2, True)])
+async def test_the_next_roster_comes_as_a_patch_and_a_later_one_whole(
+    epochs: int, is_whole: bool
+) -> None:
+    """Either way, no request names the listing that the client holds."""
+    federation = Federation().populate(20)
+    kept = [federation.roster(1)]
+    async with Caller() as caller:
+        relay = Relay(caller, lambda: kept[-1], kept=lambda: kept)
+        async with http.serve("127.0.0.1", 0, relay.routes()) as port:
+            follower, url = mirror.Mirror(federation.config, caller), f"http://127.0.0.1:{port}"
+            assert await follower._fetch_from(url) == 1
+            for epoch in range(2, 2 + epochs):
+                federation.add(Role.VOLUNTEER, f"newcomers/v{epoch}")
+                kept.append(federation.roster(epoch))
+            with mock.patch.object(caller, "get", wraps=caller.get) as get:
+                await follower._fetch_from(url)
+    assert follower.roster.signed == kept[-1].signed
+    paths = [call.args[0].removeprefix(url) for call in get.call_args_list]
+    assert paths == [CERTIFICATE_PATH, PATCH_PATH, *[MIRROR_PATH] * is_whole]
 
 
 @pytest.mark.parametrize("kind", ["a bomb", "cut short", "not gzip"])

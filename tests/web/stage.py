@@ -30,12 +30,14 @@ from blindpair.protocol import envelopes, launching, ohttp, polls, privacy_pass
 from blindpair.protocol.amendments import Chain, SignedRoot, root_of
 from blindpair.protocol.config import Config, Group, Role, with_model
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Question, Seat
+from blindpair.protocol.patches import PATCH_PATH, make_patch
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MIRROR_PATH,
     MODEL_PREFIX,
     Listing,
+    Roster,
     SignedRoster,
 )
 from tests.support import paper_gateway
@@ -215,7 +217,16 @@ class Stage:
             return http.Reply(msgspec.json.encode(launching.Proof((root,), endorsed)), _BYTES)
         if path == "/":
             return http.Reply(self._page(), "text/html; charset=utf-8")
+        return self._serve_roster(path)
+
+    def _serve_roster(self, path: str) -> http.Reply:
         signed_roster = self.signed()
+        if path == PATCH_PATH:
+            config, last = self.federation.config, self.listings.get(self.epoch - 1)
+            if self._amendment or not last:
+                return http.Reply.error(HTTPStatus.NOT_FOUND, "")
+            both = Roster(config, self.federation.sign(last)), Roster(config, signed_roster)
+            return http.Reply(make_patch(*both), _BYTES)
         part = signed_roster if path == MIRROR_PATH else signed_roster.certificate
         return http.Reply(encode(part), _BYTES)
 
@@ -249,7 +260,7 @@ async def staging(folder: Path) -> AsyncIterator[Stage]:
     stage = Stage(folder)
     fetched = ("/", launching.PROOF_PATH, MIRROR_PATH, CERTIFICATE_PATH, MODEL_PREFIX + "*")
     posted = (ohttp.RELAY_PREFIX + "*", privacy_pass.BATCH_PREFIX + "*")
-    routes = [http.Route("GET", path, stage.serve) for path in fetched]
+    routes = [http.Route("GET", path, stage.serve) for path in (*fetched, PATCH_PATH)]
     routes += [http.Route("POST", path, stage.serve, None, 99999) for path in posted]
     async with http.serve("127.0.0.1", 0, routes + launcher_routes()) as port:
         stage.url = f"http://127.0.0.1:{port}"

@@ -9,6 +9,7 @@ from playwright.async_api import Error, Page
 from blindpair.net import http
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.ohttp import RELAY_PREFIX
+from blindpair.protocol.patches import PATCH_PATH
 from blindpair.protocol.polls import Ask, GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair_lab.local import control
@@ -73,6 +74,21 @@ async def test_the_only_relay_cannot_have_the_page_ask_in_a_past_epoch(
     stage.epoch += 1
     await tab.wait_for_selector("[data-mood=done]")
     assert epochs == {stage.epoch}
+
+
+async def test_the_next_listing_comes_as_a_patch_and_a_later_one_whole(
+    stage: Stage, tab: Page
+) -> None:
+    def downloads() -> list[str]:
+        return [call.path for call in stage.calls if call.path in (MIRROR_PATH, PATCH_PATH)]
+
+    await enter(tab, stage.launcher())
+    await eventually(downloads)
+    stage.epoch += 1
+    await eventually(lambda: PATCH_PATH in downloads())
+    stage.epoch += 2
+    await eventually(lambda: len(downloads()) >= 4)
+    assert downloads() == [MIRROR_PATH, PATCH_PATH, PATCH_PATH, MIRROR_PATH]
 
 
 async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page) -> None:

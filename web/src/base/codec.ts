@@ -134,10 +134,13 @@ export function tuple<const C extends readonly Codec<unknown>[]>(...codecs: C): 
 /** Every field is present, in the order of `shape`. */
 export function message<S extends Shape>(shape: S): Message<Values<S>> {
   const [fields, row] = [Object.keys(shape), tuple(...Object.values(shape))];
-  const named = (value: unknown, at: number) => [item(fields, at), value];
   return {
     fields,
-    read: (raw) => Object.fromEntries(row.read(raw).map(named)),
+    read(raw) {
+      const [values, named] = [row.read(raw), {} as Record<string, unknown>];
+      for (let at = 0; at < fields.length; at++) named[item(fields, at)] = values[at];
+      return named as Values<S>;
+    },
     write: (value) => row.write(fields.map((field) => value[field])),
   };
 }

@@ -198,7 +198,8 @@ export function hasRepeats(values: readonly unknown[]): boolean {
 
 /** The one that invited its operator, and could have made that name up. */
 export function groupOf({ operator }: { readonly operator: string }): string {
-  return item(operator.split("/"), 0);
+  const end = operator.indexOf("/");
+  return end < 0 ? operator : operator.slice(0, end);
 }
 
 let lastSoundChain = ""; // Every roster carries it, and its signatures are slow to check.

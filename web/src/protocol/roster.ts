@@ -349,12 +349,17 @@ function checkListing(config: Config, listing: Listing): void {
 
 /** Whoever can keep honest machines from the registries would be left with its friends. */
 function isThin(rules: Rules, hosts: readonly Machine[], workers: readonly Machine[]): boolean {
-  return (
-    new Set(workers.map(({ operator }) => operator)).size < rules.minOperators ||
-    new Set(workers.map(groupOf)).size < rules.minGroups ||
+  return !(
+    hasSoMany(workers, ({ operator }) => operator, rules.minOperators) &&
+    hasSoMany(workers, groupOf, rules.minGroups) &&
     // Hosts have half of the seats. They are also the easiest machines to flood.
-    2 * new Set(hosts.map(groupOf)).size < rules.minGroups
+    hasSoMany(hosts, groupOf, rules.minGroups / 2)
   );
+}
+
+function hasSoMany(machines: readonly Machine[], name: (it: Machine) => string, least: number) {
+  const names = new Set<string>();
+  return least <= 0 || machines.some((each) => names.add(name(each)).size >= least);
 }
 
 /** The configuration counts too: a group keeps its side while its server is off the roster. */
