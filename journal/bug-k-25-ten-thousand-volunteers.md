@@ -4,8 +4,8 @@
 
 **How it showed.** With 10,000 volunteers the registries remove living ones, and miss epochs.
 
-**Cause.** Not traced. TLS handshakes took 65% of their time.
+**Cause.** Handshakes cost five times what they need, the door let only 100 a second in, and the silence of those at the door was counted against them. After a restart, a registry waited for arrivals to stop, which under churn they never do.
 
-**Open.** No fix has been run.
+**Fix.** See [registries for ten thousand](registries-for-ten-thousand.md).
 
-**Its expected failure** is in `tests/bugs/test_open_federation.py`. It stages only the suspected loop, on simulated time: if 1,000 links drop together, the door lets 100 a second back in, and the registry calls the rest gone after 4 s. That this caused the collapse is not proven.
+**Tests.** `tests/registry/test_crowds.py`. Its first test was the expected failure. The door now tells the attendance of those that it turns away, so the test joins the two as a registry does. It runs until all 1,000 are back, where it ran for 6 s, and looks every second.
