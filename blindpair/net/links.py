@@ -44,6 +44,8 @@ FRAMES_PER_S = 3000  # a host at full load sends its gateways about a quarter of
 
 _HEADER_BYTES = 4
 _LINGER_S = 2.0
+_STARTS_AT_ONCE = 4  # of handshakes, in two turns of the loop
+_LONGEST_WAIT_S = 2.0  # for that
 _QUIET_S = 3600.0
 _RECORD_BYTES = 2**14  # the most that TLS puts in one
 _WRAPPING_BYTES = 22  # the least that TLS adds to a record
@@ -561,6 +563,7 @@ class _Door:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
+        self._starts, self._waiting = asyncio.Semaphore(_STARTS_AT_ONCE), 0
         self._recent_sources: deque[int] = deque(maxlen=HANDSHAKE_BURST)
 
     def answer(self, listener: socket.socket) -> None:
@@ -580,9 +583,11 @@ class _Door:
         shares = 1 if source in self._recent_sources else 2 + (source in self._welcomed)
         burst = shares * HANDSHAKE_BURST
         backlog_s = max(0.0, self._booked_until_s - self._loop.time())
-        if len(self._tasks) >= MAX_LINKS or backlog_s * HANDSHAKES_PER_S > burst:
-            caller.close()
-            self._on_turned_away()
+        if (
+            len(self._tasks) >= MAX_LINKS
+            or max(backlog_s * HANDSHAKES_PER_S, self._waiting) > burst
+        ):
+            self._turn_away(caller)
             return
         self._recent_sources.append(source)
         self._booked_until_s = self._loop.time() + backlog_s + 1 / HANDSHAKES_PER_S
@@ -590,8 +595,25 @@ class _Door:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
+    def _turn_away(self, caller: socket.socket) -> None:
+        caller.close()
+        self._on_turned_away()
+
+    async def _has_turn(self) -> bool:
+        """A few begin in each turn of the loop. However slow the machine is, its turns then stay
+        short, and the links that it has come first."""
+        came_s = self._loop.time()
+        self._waiting += 1
+        try:
+            async with self._starts:
+                if is_timely := self._loop.time() - came_s < _LONGEST_WAIT_S:
+                    await asyncio.sleep(0)
+                return is_timely
+        finally:
+            self._waiting -= 1
+
     def _welcome(self, source: int) -> None:
-        """So a crowd of our own comes in as fast as we get through it, a burst at a time."""
+        """So a crowd of our own comes in as fast as we get through it."""
         self._booked_until_s -= 1 / HANDSHAKES_PER_S
         self._welcomed.pop(source, None)
         self._welcomed[source] = None
@@ -600,8 +622,11 @@ class _Door:
 
     async def _serve(self, caller: socket.socket, source: int) -> None:
         try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                link = await _secure(caller, self._context, self._slots)
+            with caller:  # TLS takes its descriptor over
+                if not await self._has_turn():
+                    return self._turn_away(caller)
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                    link = await _secure(caller, self._context, self._slots)
         except (OSError, PeerFault):
             return
         link.source, link.welcome = source, partial(self._welcome, source)
