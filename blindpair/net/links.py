@@ -628,7 +628,7 @@ class _Door:
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                     link = await _secure(caller, self._context, self._slots)
         except (OSError, PeerFault):
-            return
+            return None
         link.source, link.welcome = source, partial(self._welcome, source)
         # The peer's fault, or the network's, costs only this link.
         try:

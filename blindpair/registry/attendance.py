@@ -40,6 +40,8 @@ REDIAL_S = 5.0  # the longest that a machine waits before it dials again, and th
 QUIET_S = 8.0
 # While a federation starts up, every newcomer is worth a new epoch.
 STARTUP_S = 60.0
+_GATHERED_IN_STARTUP = 5000  # More than that make it last longer.
+_RECALLED_SHARE = 0.99  # of the listed. It takes two more votes to leave one of the rest out.
 _OUSTED_REMEMBERED = 16
 _ARRIVALS_PER_S = 50  # the slowest door that we wait for. A usual one is ten times as fast.
 # Beyond so many there is room only for the first few of each group, so that
@@ -47,15 +49,23 @@ _ARRIVALS_PER_S = 50  # the slowest door that we wait for. A usual one is ten ti
 MAX_HEARD, _ALWAYS_HEARD = 11_000, 32
 
 
-class Finding(Message):
-    """How a volunteer could be reached, for as long as it stays in that `place`. See `Presence`."""
+class Finding(Message, gc=False):
+    """The part of a `Presence` that outlasts its link, and our restart."""
 
-    place: tuple[str, str]  # the address that it enrolled, and the one that its link came from
+    enrolment: Enrolment
+    config_version: int
     reachable: bool
+    source: str  # empty for one that cannot be reached: no disk need hold where that is
     mapped: str
     outside: str
     holes: str
     home: str
+
+    def presence(self) -> "Presence":
+        found = Presence(self.enrolment, 0.0, None, source=self.source, linked=False)
+        found.config_version = self.config_version
+        found.recall(self)
+        return found
 
 
 @dataclass(slots=True)
@@ -75,20 +85,22 @@ class Presence:
     source: str = ""  # the IP address that its link comes from
     home: str = ""  # the same, when we last dialled it
     is_recalled: bool = False  # how it can be reached was found on an earlier link
+    matched: tuple[object, str] = None, ""  # the last result of `address_for`, and what it was of
     summoned_at_s: dict[bytes, float] = field(default_factory=dict)  # lately, by each host
 
     @property
     def finding(self) -> Finding | None:
-        if self.reachable is None or self.enrolment.machine.role is not Role.VOLUNTEER:
+        if self.reachable is None or self.draining:
             return None
-        is_closed = not (self.reachable or self.outside)  # Then no disk need hold where it is.
-        place = self.enrolment.machine.address, "" if is_closed else self.source
-        return Finding(place, self.reachable, self.mapped, self.outside, self.holes, self.home)
+        source = self.source if self.reachable or self.outside else ""
+        places = source, self.mapped, self.outside, self.holes, self.home
+        return Finding(self.enrolment, self.config_version, self.reachable, *places)
 
     def recall(self, finding: Finding) -> None:
         """It stands until the next probe has ended, so that a new link costs nobody a listing."""
-        (address, source), self.home = finding.place, finding.home
-        if address == self.enrolment.machine.address and source in ("", self.source):
+        self.home = finding.home
+        is_same = is_same_but_for_keys(self.enrolment.machine, finding.enrolment.machine)
+        if is_same and finding.source in ("", self.source):
             self.reachable, self.mapped = finding.reachable, finding.mapped
             self.outside, self.holes = finding.outside, finding.holes
             self.is_recalled = True
@@ -104,8 +116,10 @@ class Presence:
         has_left = self.mapped or (not self.reachable and self.home not in ("", self.source))
         enrolled = "" if has_left else self.enrolment.machine.address
         known = self.mapped, self.outside, self.holes, enrolled
-        invitation = self.enrolment.invitation
-        return next((each for each in known if stands_for(listed, invitation, each)), "")
+        if self.matched[0] != (listed, known):
+            found = (it for it in known if it and stands_for(listed, self.enrolment.invitation, it))
+            self.matched = (listed, known), next(found, "")
+        return self.matched[1]
 
     def is_as(self, listed: Machine | None) -> bool:
         """But for its keys. Other registries may reach a volunteer that we cannot."""
@@ -125,6 +139,7 @@ class Attendance:
         self.directory, self.config = directory, directory.config
         self.presences: dict[bytes, Presence] = {}
         self._groups: dict[str, dict[bytes, Presence]] = defaultdict(dict)  # the same, by group
+        self._operators: dict[str, dict[bytes, Presence]] = {}  # and by operator
         self._judges: dict[bytes, Presence] = {}  # and those that are judges
         self.recalled: dict[bytes, Finding] = {}  # from before our start, of those not yet back
         self._turned_away_s = -math.inf  # when the door last had no time for a caller
@@ -136,7 +151,7 @@ class Attendance:
 
     @property
     def is_starting(self) -> bool:
-        return self.clock_s < STARTUP_S
+        return self.clock_s < STARTUP_S * max(1.0, len(self.presences) / _GATHERED_IN_STARTUP)
 
     def is_ready_for(self, config: Config) -> bool:
         """Just after a restart, those that are not ready may not have found us yet."""
@@ -156,18 +171,40 @@ class Attendance:
     def knows(self, roster: Roster) -> bool:
         return all(m.key in self.presences for role in Role for m in roster.serving(role))
 
+    def can_speak_for(self, roster: Roster) -> bool:
+        """Whether our vote would keep its machines. Thousands take a while to come through the door
+        after a restart, so meanwhile we speak for them by what we knew before."""
+        if self.has_heard_all or self.knows(roster):
+            return True
+        if not (self.is_crowded and self.recalled and self.clock_s > QUIET_S):
+            return False
+        serving = [each.key for role in Role for each in roster.serving(role)]
+        known = sum(key in self.presences or key in self.recalled for key in serving)
+        return known >= _RECALLED_SHARE * len(serving)
+
+    def expected(self) -> list[Presence]:
+        """Those that are here, and the listed that have not yet had time to come back."""
+        directory = self.directory
+        return list(self.presences.values()) + [
+            finding.presence()
+            for key, finding in self.recalled.items()
+            if directory.rosters
+            and directory.newest.is_serving(key)
+            and finding.enrolment.machine.operator not in directory.revocations
+        ]
+
     def tick(self, now_s: float) -> None:
         self.clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
         self._ticked_s = now_s
         is_quiet = self.clock_s - self._last_arrival_s > QUIET_S
         listed = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
         patience_s = max(STARTUP_S, listed / _ARRIVALS_PER_S)
-        self.has_heard_all |= (is_quiet and not self._is_crowded) or self.clock_s > patience_s
+        self.has_heard_all |= (is_quiet and not self.is_crowded) or self.clock_s > patience_s
         judging = (self._groups[it.name] for it in self.config.groups if Role.JUDGE in it.roles)
         enrolments = (presence.enrolment for group in judging for presence in group.values())
         self._needed = self._last_judges(self._judges_to_keep(enrolments))
         away = [key for key, presence in self.presences.items() if not presence.linked]
-        self._most_away = max(self._most_away, len(away)) if self._is_crowded else 0
+        self._most_away = max(self._most_away, len(away)) if self.is_crowded else 0
         for key in away:
             if self._is_silent(self.presences[key].enrolment.machine):
                 self._forget(key)
@@ -179,7 +216,7 @@ class Attendance:
         self._turned_away_s = self.clock_s
 
     @property
-    def _is_crowded(self) -> bool:
+    def is_crowded(self) -> bool:
         return self.clock_s - self._turned_away_s <= REDIAL_S
 
     def findings(self) -> dict[bytes, Finding]:
@@ -325,13 +362,17 @@ class Attendance:
         machine = presence.enrolment.machine
         self._forget(machine.key)
         self.presences[machine.key] = self._groups[machine.group][machine.key] = presence
+        self._operators.setdefault(machine.operator, {})[machine.key] = presence
         if machine.role is Role.JUDGE:
             self._judges[machine.key] = presence
         return presence
 
     def _forget(self, key: bytes) -> None:
         if presence := self.presences.pop(key, None):
-            del self._groups[presence.enrolment.machine.group][key]
+            machine = presence.enrolment.machine
+            del self._groups[machine.group][key], self._operators[machine.operator][key]
+            if not self._operators[machine.operator]:
+                del self._operators[machine.operator]
             self._judges.pop(key, None)
 
     def _is_silent(self, machine: Machine) -> bool:
@@ -355,7 +396,7 @@ class Attendance:
         """The newcomer wins. Two that both run would oust each other by turns, so the first stays
         out, and is told why, for as long as the second is linked."""
         ousted: tuple[bytes, ...] = ()
-        for key, presence in list(self._groups[machine.group].items()):
+        for key, presence in list(self._operators.get(machine.operator, {}).items()):
             if not _succeeds(machine, presence):
                 continue
             if presence.linked and machine.key in presence.ousted:
@@ -367,11 +408,9 @@ class Attendance:
 
     def _make_room(self, enrolment: Enrolment) -> None:
         terms = enrolment.invitation.terms
-        kin = dict(self._groups[enrolment.machine.group])
-        kin.pop(enrolment.machine.key, None)
-        others = {
-            key: it for key, it in kin.items() if it.enrolment.machine.operator == terms.operator
-        }
+        own, kin = enrolment.machine.key, self._groups[enrolment.machine.group]
+        others = dict(self._operators.get(terms.operator, {}))
+        others.pop(own, None)
         if (role := enrolment.machine.role) is not Role.VOLUNTEER:
             alike = [key for key, each in others.items() if each.enrolment.machine.role is role]
             if len(alike) >= MAX_SERVICES_PER_GROUP:
@@ -381,8 +420,9 @@ class Attendance:
             self._drop_one(
                 others, role, "the operator has as many machines as its invitation allows"
             )
-        elif role is Role.VOLUNTEER:  # Services have their own bound, and are never crowded out.
-            lent = [key for key, each in kin.items() if each.enrolment.machine.role is role]
+        # Services have their own bound, and are never crowded out.
+        elif role is Role.VOLUNTEER and len(kin) >= MAX_VOLUNTEERS_PER_GROUP:
+            lent = [k for k, it in kin.items() if it.enrolment.machine.role is role and k != own]
             if len(lent) >= MAX_VOLUNTEERS_PER_GROUP:
                 self._drop_one(lent, role, "the group has as many volunteers as a registry hears")
 

@@ -1,4 +1,4 @@
-"""Carries what the probes have found over a restart, so that no epoch waits for thousands anew."""
+"""Carries who is here over a restart, so that no epoch waits for thousands to be heard anew."""
 
 import asyncio
 import contextlib
@@ -10,13 +10,13 @@ from blindpair.net.folder import write_if_room
 from blindpair.registry.attendance import Attendance, Finding
 
 _FILE = "findings"
-_SAVE_EVERY_S = 10.0
+_SAVE_EVERY_S = 15.0
 
 _decode: Decoder[dict[bytes, Finding]] = Decoder(dict[bytes, Finding])
 
 
 def load_findings(folder: Path, attendance: Attendance) -> None:
-    """If the file is lost or damaged, we only have to probe first."""
+    """If the file is lost or damaged, we only have to hear and probe them first."""
     with contextlib.suppress(OSError, PeerFault):
         attendance.recalled = _decode((folder / _FILE).read_bytes())
 

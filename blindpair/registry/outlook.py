@@ -12,7 +12,7 @@ from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.roster import Listing, Machine, Roster
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.demand import Demand
-from blindpair.registry.timetable import Haste, Timetable
+from blindpair.registry.timetable import Haste, Timetable, has_run_out
 from blindpair.registry.votes import Vote
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
@@ -44,6 +44,10 @@ class Outlook:
 
     def wants_new_epoch(self, now_s: float) -> bool:
         """`now_s` is Unix time."""
+        if self.attendance.is_starting and self.attendance.is_crowded and self._newest():
+            return has_run_out(
+                self._directory.newest, now_s
+            )  # A listing would only delay the rest.
         fit = self.fit()
         timetable = self._timetable(fit, now_s)
         return timetable.is_listing_due() if timetable else bool(fit)
@@ -102,10 +106,10 @@ class Outlook:
         version = self.attendance.config.version  # Without its model, one would only decline work.
         fit = [
             presence
-            for key, presence in self.attendance.presences.items()
+            for presence in self.attendance.expected()
             if presence.reachable is not None
             and not self._removal(machine := presence.enrolment.machine)
-            and (machine.operator not in watched or self._directory.machine(key))
+            and (machine.operator not in watched or self._directory.machine(machine.key))
             and (presence.config_version >= version or machine.role is not Role.VOLUNTEER)
         ]
         surplus = self._surplus(fit)

@@ -50,7 +50,7 @@ BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
 # An opinion takes a pass over every machine, and a wish takes several. So both are kept a while.
-_JUDGED_PER_S, _WEIGHED_PER_S = 10_000, 2500
+_JUDGED_PER_S, _WEIGHED_PER_S = 20_000, 5000
 
 
 class Seat:
@@ -175,7 +175,7 @@ class Seat:
             return False
         if not self._directory.rosters:
             return self._attendance.has_heard_all or self._agreement.epoch == 0
-        return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
+        return self._attendance.can_speak_for(self._directory.newest)
 
     async def _wants_new_epoch(self) -> bool:
         roster = self._directory.newest if self._directory.rosters else None
@@ -224,10 +224,15 @@ class Seat:
         return rotation.rotated(roster, rotation.open_ballots(roster, (e.value for e in entries)))
 
     async def _load_votes(self) -> None:
-        for call in self._agreement.wanted_votes():
+        async def load(call: Signed[Call]) -> None:
             if vote := await self._find_vote(call):
                 self._attendance.recall_judges(vote)
             self._agreement.take_vote(call, vote)
+
+        loads = map(load, dict.fromkeys(self._agreement.wanted_votes()))
+        for outcome in await asyncio.gather(*loads, return_exceptions=True):
+            if outcome:
+                raise outcome
 
     async def _find_vote(self, call: Signed[Call]) -> Vote | None:
         digest = call.claim.vote_digest

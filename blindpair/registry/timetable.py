@@ -23,8 +23,8 @@ from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
 
 UPHEAVAL_SHARE = 0.25
-# Every machine downloads each listing, so the larger it is, the longer it must stand.
-LISTED_PER_SECOND = 250
+# The ledger carries each vote, so the larger a listing is, the longer it must stand.
+LISTED_PER_SECOND = 500
 # Machines keep only so many rosters, so after this many in quick succession they are spaced out.
 _HASTY_EPOCHS = MAX_EPOCHS - 8
 _SPACED_EPOCHS = 6

@@ -139,6 +139,29 @@ def test_findings_outlast_a_restart_for_those_that_have_not_moved(tmp_path: Path
     assert not damaged.recalled
 
 
+def test_while_a_crowd_comes_back_a_restarted_registry_votes_for_those_that_it_knew() -> None:
+    hall = Hall(8)
+    roster, (dead, *_) = hall.attendance.directory.newest, hall.machines
+    for machine in hall.federation.machines:
+        hall.join(machine).reachable = True
+    before, saved = Outlook(hall.attendance).vote(0), hall.attendance.findings()
+    hall.attendance = attendance = Attendance(hall.attendance.directory, 0)
+    for _ in range(int(QUIET_S) + 1):
+        hall.pass_second(is_crowded=True)
+    assert not attendance.can_speak_for(roster), "with its disk lost"
+    attendance.recalled = saved
+    assert attendance.can_speak_for(roster)
+    assert Outlook(attendance).vote(0) == before
+
+    for machine in hall.federation.machines:
+        if machine != dead:
+            hall.join(machine)
+    for _ in range(int(QUIET_S) + 1):
+        hall.pass_second()
+    assert [each for each in hall.machines if attendance.absence(each)] == [dead]
+    assert len(Outlook(attendance).vote(0).enrolments) == len(before.enrolments) - 1
+
+
 def test_thousands_hear_of_an_epoch_within_a_second_and_none_falls_quiet() -> None:
     async def play():
         news, clock = News(), asyncio.get_running_loop()
