@@ -179,7 +179,7 @@ class Roster:
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
-        self.seated = {*self._partners, *self.dealers}
+        self.seated, self.drawn = {*self._partners, *self.dealers}, {*self.pairs, *self.dealers}
         self.topology = Topology(self)
         # A closed host does not count as one, since it has a seat only beside an open one.
         hosts = (self[key] for key in self._partners if self.topology.spot(key) != CLOSED)
@@ -278,6 +278,7 @@ class Roster:
         working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
         if working != self.working:
             self.working, self.seats = working, self.seats_at(self.pairs[:working])
+        self.is_busy_day = working > _AMPLE_PAIRS  # Only load puts more to work.
         self._leave_out_the_removed()
 
     def _leave_out_the_removed(self) -> None:
