@@ -28,8 +28,8 @@ from blindpair.ledger.seat import node as ledger
 from blindpair.ledger.seat.founding import seat_key
 from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
+from blindpair.net.bursts import collect_seldom
 from blindpair.net.folder import Folder
-from blindpair.net.http import collect_seldom
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import (
     FEWEST_SEATS,
