@@ -50,7 +50,7 @@ BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
 # An opinion takes a pass over every machine, and a wish takes several. So both are kept a while.
-_JUDGED_PER_S, _WEIGHED_PER_S = 10_000, 2500
+_JUDGED_PER_S, _WEIGHED_PER_S = 20_000, 5000
 
 
 class Seat:
@@ -97,11 +97,16 @@ class Seat:
     async def run(self, page_hash: bytes, publish: Publish) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
         keys = _keys(layout.AGENDAS, self._config) + _keys(layout.STATEMENTS, self._config)
-        with contextlib.closing(Lookout(self._store, keys)) as table:
+        lookout = Lookout(self._store, lambda: self._store.get_together(keys), keys)
+        with contextlib.closing(lookout) as table:
             await self._follow(table, keys, page_hash, publish)
 
     async def _follow(
-        self, table: Lookout, keys: list[str], page_hash: bytes, publish: Publish
+        self,
+        table: Lookout[Sequence[Entry | None]],
+        keys: list[str],
+        page_hash: bytes,
+        publish: Publish,
     ) -> None:
         last, changed_s, thought_s, is_busy = None, 0.0, 0.0, True
         while True:
@@ -170,7 +175,7 @@ class Seat:
             return False
         if not self._directory.rosters:
             return self._attendance.has_heard_all or self._agreement.epoch == 0
-        return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
+        return self._attendance.can_speak_for(self._directory.newest)
 
     async def _wants_new_epoch(self) -> bool:
         roster = self._directory.newest if self._directory.rosters else None
@@ -219,10 +224,15 @@ class Seat:
         return rotation.rotated(roster, rotation.open_ballots(roster, (e.value for e in entries)))
 
     async def _load_votes(self) -> None:
-        for call in self._agreement.wanted_votes():
+        async def load(call: Signed[Call]) -> None:
             if vote := await self._find_vote(call):
                 self._attendance.recall_judges(vote)
             self._agreement.take_vote(call, vote)
+
+        loads = map(load, dict.fromkeys(self._agreement.wanted_votes()))
+        for outcome in await asyncio.gather(*loads, return_exceptions=True):
+            if outcome:
+                raise outcome
 
     async def _find_vote(self, call: Signed[Call]) -> Vote | None:
         digest = call.claim.vote_digest
