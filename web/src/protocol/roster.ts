@@ -132,6 +132,7 @@ export class Lottery {
 export class Roster {
   readonly config: Config;
   readonly listing: Listing;
+  readonly encodedListing: Bytes;
   readonly pairs: readonly Pair<Machine>[];
   readonly isThin: boolean;
   readonly pairLottery: Lottery;
@@ -159,6 +160,7 @@ export class Roster {
     const at = (position: number) => item(listing.machines, position);
     this.config = config;
     this.listing = listing;
+    this.encodedListing = signed.listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
     this.dealers = dealers;
@@ -347,12 +349,17 @@ function checkListing(config: Config, listing: Listing): void {
 
 /** Whoever can keep honest machines from the registries would be left with its friends. */
 function isThin(rules: Rules, hosts: readonly Machine[], workers: readonly Machine[]): boolean {
-  return (
-    new Set(workers.map(({ operator }) => operator)).size < rules.minOperators ||
-    new Set(workers.map(groupOf)).size < rules.minGroups ||
+  return !(
+    hasSoMany(workers, ({ operator }) => operator, rules.minOperators) &&
+    hasSoMany(workers, groupOf, rules.minGroups) &&
     // Hosts have half of the seats. They are also the easiest machines to flood.
-    2 * new Set(hosts.map(groupOf)).size < rules.minGroups
+    hasSoMany(hosts, groupOf, rules.minGroups / 2)
   );
+}
+
+function hasSoMany(machines: readonly Machine[], name: (it: Machine) => string, least: number) {
+  const names = new Set<string>();
+  return least <= 0 || machines.some((each) => names.add(name(each)).size >= least);
 }
 
 /** The configuration counts too: a group keeps its side while its server is off the roster. */
