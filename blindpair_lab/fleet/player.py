@@ -45,7 +45,9 @@ async def play(layout: Layout, address: str, start_unix_s: float, out: Path) -> 
         stack.push_async_callback(fork_server.stop)
         machine = Machine(layout, script, address, start_unix_s, fork_server)
         machine.office = LocalOffice(layout.office)
-        store = await stack.enter_async_context(machine.office.store())
+        # A seat keeps only so many of the office's links, and those that it drops dial again.
+        reads_books = address == script.crowds[0]
+        store = await stack.enter_async_context(machine.office.store()) if reads_books else None
         await _Player(machine, Witness(machine, store, start_unix_s), out).run()
 
 

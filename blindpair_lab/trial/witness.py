@@ -38,7 +38,9 @@ _LAST_WRITE_S = 10.0  # several batches, in which a gateway might charge an aske
 
 
 class Witness:
-    def __init__(self, network: Network, store: Store, origin_unix_s: float) -> None:
+    """Without a `store` it cannot read the books."""
+
+    def __init__(self, network: Network, store: Store | None, origin_unix_s: float) -> None:
         self._network, self._store, self._origin_unix_s = network, store, origin_unix_s
         self._reading = asyncio.Lock()
         self.books: list[Books] = []
@@ -63,6 +65,7 @@ class Witness:
         return await self._read_books() is not None
 
     async def _read_books(self) -> Books | None:
+        assert self._store
         async with self._reading:
             with contextlib.suppress(Unavailable):
                 from_at = self._now()
