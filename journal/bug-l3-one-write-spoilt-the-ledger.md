@@ -101,3 +101,5 @@ The expected failure for minting is in `tests/bugs/test_open_books.py`.
 **Test.** `test_an_issuer_cannot_spend_covers_balance`, now in `issuer/test_signed_draws.py`. As an expected failure it gave the gate no mandate. Now the office's own code writes one, and six forgeries are tried beside the unsigned draw.
 
 **A group with codes of 20 letters cannot be helped,** by the argument above, until those codes are revoked. Doing that in the upgrade would shut out all their holders at once, so it stays the office's choice.
+
+**A gateway can no longer withhold pay,** by [the receipt](working-on-trust.md) and [the final counts](pay-by-the-hosts-counts.md). **Minting** has [an entry of its own](minting.md).

@@ -12,5 +12,6 @@
 
 **Cost.** A program that counted on parts must now ask for them.
 
-**What remains.** A question that is paid for can no longer be refused. So if its second try finds slower volunteers, that try may come in parts, and says so.
-`test_a_second_try_comes_in_no_parts_that_its_asker_did_not_choose`, in `tests/bugs/test_open_second_tries.py`, is expected to fail.
+**A second try** used to be split unasked, since a paid question cannot be refused. If what is left no longer fits 90 s, no client can give all three of a whole answer, the deadline and no parts. So it now pauses at once, keeps its credit, and says that parts would do. A choice of parts in an earlier try stands, unless the agent was killed. The page already asked again.
+
+Its expected failure required the whole answer with no parts from a network too slow for that. It was replaced by `test_a_second_try_comes_in_no_parts_that_its_asker_did_not_choose`, in `tests/client/test_parts.py`, which requires the pause, and then the whole answer on one charge in both ways.

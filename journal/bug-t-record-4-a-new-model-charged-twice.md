@@ -15,7 +15,7 @@
 **What failed.** 7d611b12 did not keep what was sent, and fell back on a temperature of 1 by itself. That gave two wrong answers, U-credit-3 and -5.
 
 **After a kill,** words that were cut to fit paid again, since the next agent has only a hash of the whole. It now learns them when the same is asked again, says that the credit is kept, and takes the cut words for them. `test_words_that_are_cut_to_fit_a_new_model_go_on_with_their_credit`, in `tests/client/test_killed_agent.py`, fails without that.
-Whoever sends only the cut words to the new agent still pays again. So does a caller of `serve`, which refuses the whole before the agent sees it.
+Whoever sends only the cut words to the new agent still pays again. `serve` used to refuse the whole before the agent saw it. It now passes on a request that a killed agent had paid for (`test_so_do_those_of_a_caller_of_serve`).
 
 **Its expected failure** is in `tests/bugs/test_open_charges.py`. It shows the second charge after a kill.
 

@@ -17,3 +17,5 @@
 **The pay is fixed.** A client reads nothing past its [receipt](receipts-in-tickets.md). The test of the pay required it to read on, so it was replaced by one that requires each committee's pay to equal what was read from it.
 
 **Open: the wait.** The same rule means that asking again no longer gets the answer while the ledger is down. It comes when the ledger is back, on the same credit. To read on would leave the first committee unpaid, and the client cannot learn that its ticket will never be saved. `tests/bugs/test_found_in_record.py` shows it.
+
+**Narrowed in 0.7.0.** [Pay no longer goes by receipts](pay-by-the-hosts-counts.md), so a client reads on once its submission has lapsed, after 48 s on a made-up clock. A move with less time left still fails. To fetch with every other poll while a submission waits would end it, and was not built.

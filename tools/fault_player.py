@@ -70,7 +70,7 @@ class Player:
         self._founded, self._machine, self._data, self._out = founded, machine, data, out
         self._setup = Setup.read(founded)
         self._schedule = plan.schedule_of(self._setup.acts)
-        self._end_s = self._schedule.length_s + plan.LAST_ANSWER_S
+        self._end_s = self._schedule.length_s + plan.LAST_ANSWER_S + plan.ADDING_UP_S
         self._groups = [name for name, (at, roles) in GROUPS.items() if at == machine and roles]
         self._commands: dict[str, list[Any]] = {}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -303,6 +303,8 @@ class Player:
         version = 1 + sum(each.at_s <= amendment.at_s for each in earlier)
         model = "".join(digest for name, digest in SHIPPED.items() if f"model={name}" in changes)
         self._note("amended", version=version, model=model, epoch_s=plan.EPOCH_S)
+        if amendment.changes == plan.RETIRING:
+            self._note("retired")
 
     # Watching
 

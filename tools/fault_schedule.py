@@ -50,6 +50,10 @@ FIRST_ASK_S = 22
 # In a restore, when the replicas accept the new ledger, the office fills it, and the rest accept.
 RESTORING_STEPS_S = (6, 25, 35)
 LAST_ANSWER_S = 180  # after the last act, by when its asks have ended
+# Then an amendment retires every token key, so that the ledger adds up the earnings. The short
+# epochs and deadline only hasten that.
+RETIRING = ("token_key_floor=1000", "token_key_s=150", "epoch_s=15", "deadline_s=30", "aim_s=30")
+ADDING_UP_S = 200
 
 
 def volunteer(machine: int, number: int) -> str:
@@ -473,5 +477,6 @@ def schedule_of(acts: Iterable[str]) -> Schedule:
         whole.events += [event._replace(at_s=start_s + event.at_s) for event in act.events]
         whole.length_s = start_s + act.length_s
     # Cover stops with the askers, so that no token is in use when the accounts are added up.
-    whole.events.append(Fault(whole.length_s, "kill", "dunes/cover", 2 * LAST_ANSWER_S))
+    whole.events.append(Fault(whole.length_s, "kill", "dunes/cover", 4 * LAST_ANSWER_S))
+    whole.events.append(Amendment(whole.length_s + LAST_ANSWER_S, RETIRING))
     return whole

@@ -14,6 +14,8 @@ text of prompts or answers was found, which node ended by itself, and which logg
 {"is": "searched", "at": TIME, "holders": [PROCESS_OR_FILE, ...]}
 {"is": "died", "at": TIME, "machine": NUMBER, "node": NAME, "code": NUMBER}
 {"is": "bug", "at": TIME, "node": NAME, "said": TEXT}
+If an amendment has retired every token key, all the pay must have been added up by the end:
+{"is": "retired", "at": TIME}
 A restored ledger forgets what came after its backup. So from a restore on, `restores` and `backups`
 judge what the new one kept, in place of the rule that adds up the payouts:
 {"is": "restored", "at": FROM, "until": TO}
@@ -489,6 +491,9 @@ def wages(record: Record) -> Iterator[str]:
 
 def earnings(record: Record) -> Iterator[str]:
     """Once a token key is retired, its records' pay is added to their committees' shares."""
+    keys = {_key_epoch(key) for key in record.ledger if key.startswith("token/")}
+    if record.of["retired"] and max(keys, default=-1) >= record.ledger.get("totals", [0])[0]:
+        yield "payout: every token key was retired, and some pay was never added up"
     if record.of["restored"]:
         return
     if record.ledger.get("totals", [0])[0] < record.ledger.get("floor", 0):

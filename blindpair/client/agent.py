@@ -125,7 +125,10 @@ class Agent:
 
     def _ready(self) -> Ready:
         self._forget_old()
-        ready = Ready(self._client.mirror.config.rules, self._client.hides_in_s, {}, {})
+        client = self._client
+        ready = Ready(
+            client.mirror.config.rules, client.hides_in_s, {}, {}, client.keepsakes.inherited()
+        )
         for answer in (it for it in self._unread if it.is_outdated):
             (ready.failed if answer.has_failed else ready.kept)[answer.order.request] = answer.rules
         return ready

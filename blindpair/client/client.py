@@ -189,8 +189,7 @@ class Client:
             self.keepsakes.hand_over(paid, question)
             if seed is None:
                 on_seed(question.query.seed)
-            # One that is paid for cannot be refused any more, so parts are the only way on.
-            in_parts, given = in_parts or not question.needs_credit, 0
+            given = 0
             while not question.is_answered:
                 async with departure.persisting():
                     credit, began_at_s = await self._credit(question, began_at_s, departure)

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.base.hashing import digest
@@ -26,6 +27,7 @@ from blindpair.client.agent import ASKS_AT_ONCE, BUSY
 from blindpair.client.completions import ChatCompletion, Completion
 from blindpair.client.events import Paused, TooLong
 from blindpair.client.inquiry import Inquiry
+from blindpair.client.keepsakes import name_of_sent
 from blindpair.client.line import LOOKS, Line
 from blindpair.client.messages import (
     CHECK,
@@ -43,6 +45,7 @@ from blindpair.client.messages import (
 from blindpair.client.parameters import BadParameter, Json, TooMuchText, UnknownModel
 from blindpair.client.responses import Response
 from blindpair.client.wallet import OutOfCredit
+from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.net.links import BACKLOG, listen_on
 from blindpair.net.logs import log_bug
 from blindpair.net.member import background
@@ -213,9 +216,14 @@ class Endpoint:
         try:
             inquiry = read(rules := ready.kept.get(name, ready.rules), time.time())
         except BadInput:
-            if name not in ready.failed:
+            if name in ready.failed:
+                inquiry = read(rules := ready.failed[name], time.time())
+            elif name_of_sent(name) in ready.inherited:
+                # The agent will refuse it too. But it must see the words, to know them once cut.
+                rules = ready.rules
+                inquiry = read(replace(rules, longest_prompt=MOST_PROMPT_BYTES), time.time())
+            else:
                 raise
-            inquiry = read(rules := ready.failed[name], time.time())
         order = Order(inquiry.wish(self._now), model=rules.model_digest, request=name)
         async with self._telling_agent(as_line(order)) as (line, reader):
             reply = _stream if inquiry.is_streamed else _whole

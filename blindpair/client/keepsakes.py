@@ -151,6 +151,10 @@ class Keepsakes:
         found = self._unclaimed(seed).values()
         return next((it for it in found if it.sent == _digest(sent)), None)
 
+    def inherited(self) -> frozenset[bytes]:
+        """What was sent for each of an earlier agent's paid questions, by `name_of_sent`."""
+        return frozenset(it.sent for it in self._unclaimed(None).values())
+
     @contextlib.contextmanager
     def claim(self, query: Query, sent: Hashable, seed: int | None) -> Iterator[Paid | None]:
         """That, or else one that was asked again in vain, and is now made to fit a new model.
@@ -268,6 +272,10 @@ class Keepsakes:
 def _brief(book: Book) -> KeptBook:
     """Only ticket 0 shows an acceptance, and room is short."""
     return replace(book.kept(), acceptance=None if book.is_charged else book.acceptance)
+
+
+def name_of_sent(sent: Hashable) -> bytes:
+    return _digest(sent)
 
 
 def _digest(value: Hashable) -> bytes:

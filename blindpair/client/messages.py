@@ -95,6 +95,7 @@ class Ready(Message, tag="ready"):
     # By `Order.request`, the rules of each question that left under an earlier model.
     kept: dict[bytes, Rules]  # Its answer can be had again.
     failed: dict[bytes, Rules]  # It may go on with its credit.
+    inherited: frozenset[bytes] = frozenset()  # what a killed agent had paid for, by `name_of_sent`
 
 
 class Text(Message, tag="text"):

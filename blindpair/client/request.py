@@ -122,7 +122,7 @@ class Request:
         self._attempt: Attempt | None = None  # the last that was saved, until its part ends
         self._last_failed: Attempt | None = None
         self._longest = query.length  # of a part
-        self._attempts = 0
+        self._attempts, self._in_parts = 0, False
 
     @property
     def text(self) -> str:
@@ -146,10 +146,12 @@ class Request:
     def begin(self, now_s: float, in_parts: bool = True, most_parts: int = 0) -> None:
         """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused.
 
-        An asker who agreed to `most_parts` is given no more without being asked again.
+        One that is paid for is paused instead, unless an earlier try chose parts. An asker who
+        agreed to `most_parts` is given no more without being asked again.
         """
         self.error, self.has_left = None, False
-        self._in_parts, self._most_parts, self._draft = in_parts, most_parts, None
+        self._in_parts = in_parts or (self._in_parts and not self.book.is_free)
+        self._most_parts, self._draft = most_parts, None
         self._began_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
@@ -446,8 +448,9 @@ class Request:
         if parts and self._in_parts and not 0 < self._most_parts < parts:
             self._longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
-        elif parts and self._most_parts and not self.book.is_free:
-            self.stop(f"the network has slowed, so the answer would come in {parts} parts", 1)
+        elif parts and not self.book.is_free:
+            slowed = f"the network has slowed, so the answer would come in {parts} parts"
+            self.stop(*(slowed, 1) if self._in_parts else (f"{slowed} if you allow parts", 60))
         elif parts:
             self._find_no_room(error_for(refusal, parts))
         else:  # It is too long for this committee, but the next may be faster.

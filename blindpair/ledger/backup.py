@@ -24,6 +24,7 @@ from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.books import checkpoint
 from blindpair.ledger.calls import CALL_TIMEOUT_S, WantCheckpoint
 from blindpair.ledger.quorum import Quorum
+from blindpair.ledger.returning import epoch_of
 from blindpair.ledger.seat.fetching import copy_checkpoint
 from blindpair.ledger.seat.pulse import Pulse
 from blindpair.ledger.store import Store, payload
@@ -141,14 +142,38 @@ def read_checkpoint(path: Path, name: bytes) -> Iterator[tuple[str, int, bytes]]
 
 def add_up(rows: Rows) -> Sums:
     charged, paid, payouts = 0, 0, Counter[bytes]()
-    for values in _parts(_under(rows, records.PAYOUTS, records.TOKENS)):
+    unspent = Counter[int]()  # by token key, of what is not folded
+    for values in _parts(_under(rows, records.DRAWS, records.PAYOUTS, records.TOKENS)):
         part = read_audit(0, values)
+        unspent.update(_unspent(values, part))
         charged, paid = charged + part.charged, paid + part.paid
         payouts += part.payouts
     accounts = read_audit(0, dict(_under(rows, *_BALANCES)))
     totals = replace(accounts.folded, charged=accounts.folded.charged + charged)
     whole = dataclasses.replace(accounts, folded=totals)
-    return Sums(whole.charged, whole.paid + paid, payouts, whole.minted)
+    return Sums(
+        whole.charged, whole.paid + paid, payouts, max(whole.minted, _minted(accounts, unspent))
+    )
+
+
+def _unspent(values: Mapping[str, bytes], part: Audit) -> Counter[int]:
+    unspent = Counter[int]()
+    for key in (it for it in values if it.startswith(records.DRAWS) and it not in part.spoilt):
+        unspent[epoch_of(key) or 0] += records.decode_transfer(values[key]).count
+    charged = (token for token, record in part.tokens.items() if record.has_charge)
+    unspent.subtract(token.epoch for token in (*charged, *part.old_tokens))
+    return unspent
+
+
+def _minted(accounts: Audit, unfolded: Counter[int]) -> int:
+    """Key by key, so that what lies unspent under one hides nothing under another."""
+    returns, by_pool = accounts.returns, Counter[int]()
+    for epoch, count in (
+        *unfolded.items(),
+        *((at, it.unspent) for at, it in returns.pools.items()),
+    ):
+        by_pool[max(epoch, returns.pooled_until)] += count
+    return max(0, returns.unpaid + (-by_pool).total() - accounts.excess)
 
 
 def copy_rows(rows: Rows, into: Sink) -> None:

@@ -5,13 +5,16 @@ import functools
 import shutil
 from unittest import mock
 
+import aiohttp
 import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import keepsakes
-from blindpair.client.agent_socket import SOCKET_FILE, stop_in
+from blindpair.client.agent import Agent
+from blindpair.client.agent_socket import SOCKET_FILE, listen, stop_in
 from blindpair.client.client import Client
+from blindpair.client.endpoint import Endpoint
 from blindpair.client.events import Paused
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.shortlist import MEMORY_S, Shortlist
@@ -220,6 +223,31 @@ async def test_words_that_are_cut_to_fit_a_new_model_go_on_with_their_credit(fro
     assert await ask(client, LETTER[:500]) == reference.answer(OTHER, LETTER[:500], 1, 100)
     client.hang_up()
     assert (front.honest.charges, "goes on with that credit" in str(told.value)) == (1, True)
+
+
+async def test_so_do_those_of_a_caller_of_serve(front, home):
+    async def post(client, prompt):
+        with listen(home) as listener:
+            async with (
+                Agent(client, is_local=True).listening(listener),
+                Endpoint(home).listen(0) as url,
+                aiohttp.ClientSession() as session,
+            ):
+                body = {"prompt": prompt, "seed": 1, "max_tokens": 100}
+                async with session.post(f"{url}/completions", json=body) as reply:
+                    return reply.status, await reply.text()
+
+    client, put_off = await next_client(front, home, 4), withhold(front, from_index=1)
+    asking = asyncio.create_task(post(client, LETTER))
+    await eventually(lambda: put_off)
+    client.hang_up()
+    assert "on this credit" in (await asking)[1]
+    await amend(front, client := await next_client(front, home))
+    heal(front)
+    (refused, told), (status, _) = await post(client, LETTER), await post(client, LETTER[:500])
+    client.hang_up()
+    assert (refused, status, front.honest.charges) == (400, 200, 1)
+    assert "goes on with that credit" in told
 
 
 @pytest.mark.parametrize(("room_bytes", "count"), [(None, 12), (1700, 3)])

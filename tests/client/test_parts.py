@@ -1,11 +1,14 @@
 """An answer that could not finish within one deadline comes in parts, on one credit."""
 
+import asyncio
+
 import pytest
 
 from blindpair.client.events import Accepted, InParts, PartEnded, Paused, TooLong
 from blindpair.protocol import lengths
 from blindpair.protocol.polls import Poll, Reply, Submit
-from tests.support.person import Person
+from tests.client.test_leaving import Line
+from tests.support.person import ANSWER, Person
 from tests.web.world import World
 
 
@@ -143,3 +146,30 @@ def test_no_more_parts_come_than_the_asker_agreed_to(world: World) -> None:
     assert len(person.text) == 250
     assert person.ask() is None
     assert person.honest.charges == 1
+
+
+@pytest.mark.parametrize("way_on", ["in parts", "once it is fast again"])
+def test_a_second_try_comes_in_no_parts_that_its_asker_did_not_choose(way_on):
+    """T-record-12."""
+
+    async def ask(client, in_parts=False):
+        options = {"in_parts": in_parts, "on_progress": told.append}
+        pieces = client.ask("why", seed=1, max_tokens=1000, **options)
+        return "".join([piece.text async for piece in pieces])
+
+    async def scene(client):
+        with pytest.raises(Paused):
+            await ask(client)
+        await asyncio.sleep(200)
+        fits = line.gateway.fits
+        line.gateway.fits, line.gateway.lost = 330, set(line.gateway.accepted)
+        with pytest.raises(Paused, match="if you allow parts"):
+            await ask(client)
+        assert not any(isinstance(event, InParts) for event in told)
+        line.gateway.fits = 330 if way_on == "in parts" else fits
+        assert await ask(client, way_on == "in parts") == ANSWER[:1000]
+
+    line, told = Line((10, 200), pace=20), []
+    line.gateway.answer = ANSWER[:1000]
+    assert line.play(scene).gateway.charges == 1
+    assert any(isinstance(event, InParts) for event in told) == (way_on == "in parts")

@@ -20,8 +20,10 @@ from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.ops.accounts import Treasurer
 from blindpair.protocol import config, drawing, privacy_pass
+from blindpair_lab.bench.books import Book
 from tests.ledger.test_gate import is_allowed, step
 from tests.support.backups import add_up
+from tests.support.charges import enter
 from tests.support.issuers import GROUP, issuers
 from tests.support.ledger import ledger
 
@@ -95,6 +97,16 @@ async def test_the_audit_says_how_many_tokens_were_minted(ledger):
     async with await ledger.empty_store() as store:
         await store.overwrite({key: encode(value) for key, value in values.items()})
         assert (await take_audit(store)).minted == (await add_up(store)).minted == 7
+
+
+@pytest.mark.parametrize(("spent", "minted"), [(3, 0), (5, 2)])
+async def test_tokens_that_lie_unspent_under_one_key_hide_none_under_another(ledger, spent, minted):
+    async with await ledger.empty_store() as store:
+        await Accounts(store).grant("a", 100, b"")
+        for epoch, count in enumerate((50, 3)):
+            await Accounts(store).draw("a", count, b"", epoch)
+        await enter(store, *(Book.made_up(1) for _ in range(spent)))
+        assert (await add_up(store)).minted == minted
 
 
 async def test_a_group_goes_from_short_codes_to_signed_draws(issuers, ledger, tmp_path):

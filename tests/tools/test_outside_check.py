@@ -347,6 +347,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("never signed", {"attempt": {"committee": ["a", "b", "c", "e"]}}),
     ("never signed", {"attempt": {"start": 1}}),
     ("never signed", reread(book(FIRST, RETRIED))),
+    ("never added up", {"retired": {"is": "retired", "at": 200}, "reread": None}),
     ("unpaid for 1", {"fetched": {"count": 17}}),
     (
         "unpaid for 16",
