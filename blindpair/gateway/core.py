@@ -123,6 +123,9 @@ class Core:
         self.attempts: dict[bytes, Attempt] = {}  # by manifest: those whose tickets are saved
         self.in_flight: dict[Attempt, None] = {}  # all that hold seats, saved or not
         self._ended: deque[Attempt] = deque()  # of the saved ones, earliest first
+        # When each manifest ended that its members heard of, but that was not saved. They would
+        # neither run it again nor count for its next entry, which would then be paid in full.
+        self._unsaved: dict[bytes, float] = {}
         self._with_evidence: list[Attempt] = []  # of the finished ones
         # By token's holder: the attempt that is queued or being written, and the last to start.
         self._pending: dict[bytes, Attempt] = {}
@@ -309,7 +312,8 @@ class Core:
         members = self._vet(ask, now_s, True)  # It has had its offer.
         if isinstance(members, Refusal):
             return members
-        if not all(map(Volunteer.honours, members, terms.nonces)):
+        is_fresh = _manifest_of(submit) not in self._unsaved
+        if not (is_fresh and all(map(Volunteer.honours, members, terms.nonces))):
             return self._refusal(Reason.STALE)
         attempt = Attempt(submit, token, use, salt, members, now_s)
         if not likely:
@@ -688,6 +692,8 @@ class Core:
             return []
         if attempt.state is State.RUNNING:
             self._ended.append(attempt)
+        elif attempt.may_be_saved:
+            self._unsaved[attempt.manifest] = now_s
         self.in_flight.pop(attempt, None)
         self.totals.endings[ending] += 1
         at_work = attempt.end(ending, now_s)
@@ -698,6 +704,9 @@ class Core:
     def _forget(self, now_s: float) -> None:
         self.health.forget(now_s)
         self._waiting.tick(now_s, self._rules.batch_s)
+        self._unsaved = {
+            it: at for it, at in self._unsaved.items() if now_s - at < KEPT_AFTER_END_S
+        }
         finished, self._with_evidence = self._with_evidence, []
         for attempt in finished:
             if now_s - max(attempt.ended_at_s, attempt.fetched_at_s) > _OBJECTIONS_WITHIN_S:

@@ -285,7 +285,7 @@ class Volunteer:
 
     def _run(self, gateway: Channel, part: Part) -> None:
         manifest, terms = part.manifest.id(), part.manifest.terms
-        if (refusal := self._refusal(manifest, terms, part.seat)) is not None:
+        if (refusal := self._refusal(gateway, manifest, terms, part.seat)) is not None:
             self._trust.tell(gateway, Ended(manifest, refusal))
             return
         model, now_s = self._own.models[terms.model], self._clock.now_s()
@@ -311,7 +311,9 @@ class Volunteer:
             if is_same_token and earlier.gateway != request.gateway:
                 self._end(earlier, Outcome.ABANDONED)
 
-    def _refusal(self, manifest: bytes, terms: Terms, seat: Seat) -> Outcome | None:
+    def _refusal(
+        self, gateway: Channel, manifest: bytes, terms: Terms, seat: Seat
+    ) -> Outcome | None:
         is_for_us = terms.committee.members[seat] == self._own.signer.public
         # Then it is not the client's fault that we cannot open its envelope.
         is_lost = self._directory.lists_lost_key(self._own.signer.public, self._own.sealing_secrets)
@@ -319,7 +321,7 @@ class Volunteer:
             return Outcome.DECLINED
         if not _is_lawful(self._directory, terms) or self._has_accused_member(terms):
             return Outcome.DECLINED
-        if not self._nonces.use(terms.nonces[seat], manifest):
+        if not self._nonces.use(gateway, terms.nonces[seat], manifest):
             return Outcome.STALE
         try:
             return None if self._advertiser.has_room_for(seat, terms) else Outcome.FULL

@@ -1,8 +1,9 @@
 """Our final counts of the attempts that stopped short (`protocol/counts.py`). No I/O.
 
 A *tab* is opened for each attempt that a gateway tells us of, whether or not we run it. It must
-know of all the work that we ever do under that entry. So it is opened only while the manifest's
-nonce is live, and is kept until that has died: no repeat can open a second, with a count of zero.
+know of all the work that we ever do under that entry. So it is opened only while we know the
+manifest's nonce as that gateway's, and is kept for as long: no repeat can open a second, with a
+count of zero.
 
 A count leaves a fixed time after its tab was opened, so that its time tells nothing, and it does
 not compete with the retry's ticket. Any gateway can take it to the ledger.
@@ -47,7 +48,8 @@ class Tabs:
         """False if there is no room, and then the attempt must not run."""
         tabs, terms = self._tabs.setdefault(gateway, {}), manifest.terms
         members, own = terms.committee.members, self._context.signer.public
-        if own in members and self._nonces.is_live(nonce := terms.nonces[members.index(own)]):
+        nonce = terms.nonces[members.index(own)] if own in members else b""
+        if self._nonces.is_known(gateway, nonce):
             if len(tabs) >= _MOST_TABS:
                 return False
             tab = _Tab(voucher, members.index(own), nonce, self._context.clock.now_s())
@@ -68,7 +70,7 @@ class Tabs:
                     break
                 if not (tab.is_closed or manifest in self._running):
                     tab.is_closed = self._close(gateway, manifest, tab)
-                if tab.is_closed and not self._nonces.is_live(tab.nonce):
+                if tab.is_closed and not self._nonces.is_known(gateway, tab.nonce):
                     forgotten.append(manifest)
             for manifest in forgotten:
                 del tabs[manifest]
@@ -80,7 +82,7 @@ class Tabs:
             return True
         if not (linked := context.watch.channels(Peer.GATEWAY)):
             return False
-        self._nonces.use(tab.nonce, manifest)  # so that it cannot run after all
+        self._nonces.use(gateway, tab.nonce, manifest)  # so that it cannot run after all
         entry = nonce_for(gateway.key, manifest, voucher.salt)
         count = sign_count(context.signer, tab.seat, entry, tab.tokens)
         bearer = gateway if gateway in linked else min(linked)

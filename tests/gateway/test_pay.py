@@ -3,12 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.book import Book
 from blindpair.gateway.attempt import Ending
 from blindpair.protocol import tickets
 from blindpair.protocol.dispatch import Counted, Forgone, Run
-from blindpair.protocol.tickets import TICKETS, FinalCount, paid_output
+from blindpair.protocol.tickets import TICKETS, FinalCount, Ticket, paid_output
 from tests.support.mishaps import record_of, restart, send, submission
 from tests.support.rehearsal import Rehearsal, midway
 
@@ -59,6 +60,36 @@ def test_sixteen_tickets_at_two_gateways_each_pay_for_all_that_was_given():
         due.update(dict.fromkeys(committee.members, 1000))
     world.count_up()
     assert (world.ledger.writes, world.ledger.pay) == (TICKETS, due)
+
+
+def test_envelopes_that_lost_a_race_for_one_ticket_get_no_other():
+    """Their members have begun on them, so they would refuse, and have no count for that entry."""
+    person = (world := Rehearsal()).ask()
+    world.finish()
+    charged, save = dict(world.ledger.records), world._save
+    mark, holder = record_of(world).stub.mark, person.credit.holder
+
+    def send_on(number, submit):
+        ticket = Ticket.signed(holder, number, 16, submit.ticket.members, mark)
+        world.core.bookings.by_holder.clear()  # as when it has been silent for a while
+        send(world, replace(submit, ticket=ticket))
+        world.run(5)
+
+    def read_too_soon(core, batch):
+        core.read(batch, charged, world.now_s)
+        save(core, batch)
+
+    winner, loser = (submission(world, person.credit, 1) for _ in range(2))
+    send_on(1, winner)
+    world._save = read_too_soon
+    send_on(1, loser)
+    world._save = save
+    runs = [it.message for _, it in world.sent if isinstance(it.message, Run)]
+    assert runs[-1].part.manifest == loser.question.manifest
+    send_on(2, loser)
+    assert len(record_of(world).entries) == 2
+    send_on(2, submission(world, person.credit, 2))
+    assert len(record_of(world).entries) == 3
 
 
 def test_a_committee_that_lost_a_member_before_its_start_is_paid_nothing_and_sees_nothing():

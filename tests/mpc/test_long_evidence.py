@@ -72,7 +72,7 @@ def test_a_signed_lie_is_convicted_on_small(
     orders = Orders(1, (Trick.OPENING,))
     cheater = Cheater(lambda: orders, lambda _: None, Random(1))
     rig.restart(liar, cheater.engine)
-    nonces = {volunteer: advert.nonce for (_, volunteer), advert in rig.adverts.items()}
+    nonces = rig.nonces()
     question = asking.Asking(rig.roster, rig.committee(), nonces, 16, "x" * prompt_bytes)
     rig._askings[question.id] = question
     rig.release(question, *Seat)

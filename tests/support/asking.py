@@ -37,11 +37,12 @@ def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
 
 
 def paid_run(part: Part, gateway: bytes, **receipt: Any) -> Run:
-    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), b"")
+    salt = receipt.pop("salt", b"")
+    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), salt)
     length = receipt.pop("length", terms.job.answer_length)
     return Run(
         part,
-        Voucher(TOKEN, b"", length),
+        Voucher(TOKEN, salt, length),
         receipt_for(terms.committee.members, length, nonce, **receipt),
     )
 

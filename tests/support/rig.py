@@ -155,8 +155,14 @@ class Rig:
         """Of the default committee."""
         return self.machines[self.committee().members[seat]]
 
-    def seal(self, committee: Committee | None = None, length: int = 8, **question: Any) -> Asking:
-        nonces = {volunteer: advert.nonce for (_, volunteer), advert in self.adverts.items()}
+    def nonces(self, gateway: int = 0) -> dict[bytes, bytes]:
+        adverts = self.adverts.items()
+        return {key: it.nonce for (to, key), it in adverts if to == self.gateways[gateway]}
+
+    def seal(
+        self, committee: Committee | None = None, length: int = 8, gateway: int = 0, **question: Any
+    ) -> Asking:
+        nonces = question.pop("nonces", None) or self.nonces(gateway)
         asking = Asking(self.roster, committee or self.committee(), nonces, length, **question)
         self._askings[asking.id] = asking
         return asking

@@ -238,6 +238,12 @@ def test_no_envelope_runs_twice_even_after_a_restart(rig: Rig) -> None:
         rig.release(asking, *Seat, gateway=1)
         rig.until(asking.has_ended)
         assert {asking.report(seat) for seat in Seat} == {(Outcome.STALE, None)}
+        asking.ended.clear()
+        for seat in Seat:  # at its own gateway, on another ticket
+            run = paid_run(asking.run(seat).part, rig.gateways[0], salt=then.encode()[:8])
+            rig.tell(asking.committee.members[seat], run)
+        rig.until(asking.has_ended)
+        assert {asking.report(seat) for seat in Seat} == {(Outcome.STALE, None)}
 
 
 def test_a_nonce_outlasts_its_advertise(rig: Rig) -> None:
@@ -304,7 +310,7 @@ def test_a_cancel_that_comes_after_the_partners_drop_frees_every_seat(rig: Rig) 
 
 
 def test_cancelling_or_losing_the_gateway_frees_every_seat(rig: Rig) -> None:
-    cancelled, orphan = rig.ask(length=LONG), rig.seal(length=LONG)
+    cancelled, orphan = rig.ask(length=LONG), rig.seal(length=LONG, gateway=1)
     rig.release(orphan, *Seat, gateway=1)
     rig.until(lambda: cancelled.text() and orphan.text())
     for member in rig.committee().members:

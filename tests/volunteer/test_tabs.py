@@ -91,7 +91,7 @@ def test_a_part_of_an_answer_is_paid_as_a_part(rig):
 def test_no_repeat_gets_a_count_of_zero_for_work_that_was_done(rig):
     rig.until((asking := rig.ask()).is_answered)
     forgone = Forgone(asking.sealed.question.manifest, asking.run(Seat.HOST_A).voucher)
-    for wait_s in (0, SOON_S + 1, NONCE_LIFE_S, NONCE_LIFE_S):
+    for wait_s in (0, SOON_S + 1, *[NONCE_LIFE_S] * 3):
         rig.wait(wait_s)
         rig.release(asking, *Seat)
         tell_all(rig, forgone)
@@ -120,11 +120,35 @@ def test_nor_does_another_salt_hide_the_work_from_the_count(rig):
     assert paid(rig, asking) == 8
 
 
-def test_a_client_that_repeats_its_envelopes_at_another_gateway_earns_them_nothing(rig):
-    rig.until((asking := rig.ask()).is_answered)
-    rig.release(asking, *Seat, gateway=1)
+def test_no_other_gateway_honours_the_same_envelopes(rig):
+    """So a client that repeats them there is refused, before any ticket is written."""
+    assert set(rig.nonces(0).values()).isdisjoint(rig.nonces(1).values())
+
+
+@pytest.mark.parametrize(
+    "at_second", [(Seat.DEALER_A, Seat.DEALER_B), (Seat.HOST_B, Seat.DEALER_B)]
+)
+def test_two_gateways_get_no_zeros_by_sharing_one_committee_between_them(rig, at_second):
+    """Each has two members work, and tells the other two that its attempt will never start."""
+    sides = {rig.member(seat).key: int(seat in at_second) for seat in Seat}
+    asking = rig.seal(nonces={key: rig.nonces(side)[key] for key, side in sides.items()})
+    forgone = Forgone(asking.sealed.question.manifest, asking.run(Seat.HOST_A).voucher)
+    for seat, (key, side) in zip(Seat, sides.items(), strict=True):
+        rig.tell(key, forgone, 1 - side)
+        rig.release(asking, seat, gateway=side)
     rig.wait(SOON_S + 1)
-    assert [paid(rig, asking, 8, gateway) for gateway in (0, 1)] == [8, 0]
+    assert asking.is_answered()
+    assert max(paid(rig, asking, 8, gateway) for gateway in (0, 1)) == 8
+
+
+def test_an_attempt_whose_nonces_died_on_its_way_earns_nothing(rig):
+    """Its gateway had yet to hear of their successors, and a client can wait for that moment."""
+    asking = rig.seal()
+    rig.wait(2 * NONCE_LIFE_S + 1)
+    rig.release(asking, *Seat)
+    rig.wait(SOON_S + 1)
+    assert set(map(asking.report, Seat)) == {(Outcome.STALE, None)}
+    assert paid(rig, asking, 8) == 0
 
 
 def test_a_member_that_leaves_hands_its_counts_in_first(rig, monkeypatch):

@@ -21,7 +21,7 @@ def rig():
 
 
 def on_trust(rig, seats=Seat, length=8, gateway=0):
-    asking = rig.seal(length=length)
+    asking = rig.seal(length=length, gateway=gateway)
     for seat in seats:
         rig.tell(rig.member(seat).key, replace(asking.run(seat), receipt=None), gateway)
     return asking
