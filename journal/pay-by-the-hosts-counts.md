@@ -45,7 +45,7 @@ So claims err towards too little, and final counts towards too much. A share too
 - **A repeat must not earn a count of 0.** A gateway could send a finished attempt's envelope again, once the member had forgotten it. So a member opens a tab only while the manifest's nonce is live, keeps it until that has died, and uses the nonce up when it signs.
 - **A count names its entry by the nonce, and that had 8 bytes.** A gateway could find two attempts with one nonce in 2³² hashes, cancel one, and file its zeros against the other. It now has 16.
 - **A ticket can be saved for a committee that is never sent its envelopes,** if a member is lost meanwhile. The gateway then sends the manifest alone, in `Forgone`, and the others count 0.
-- **A client can send one set of envelopes to two gateways.** The second entry is refused as stale, so tabs are kept by gateway, and it gets 0.
+- **A client can send one set of envelopes to two gateways.** The second entry is refused as stale, so tabs are kept by gateway, and it gets 0. [That let two gateways take the pay](a-test-of-the-pay.md), so the second now refuses them.
 - **Counts go in the tickets' batch.** A write of their own would show anyone who counts blocks that an attempt had failed.
 - A stub waits ten minutes after a retry's last write. A restore joins the counts of all copies. A repeated ticket and a receipt leave the counts out.
 
@@ -55,7 +55,7 @@ So claims err towards too little, and final counts towards too much. A share too
 
 - [SECURITY](../docs/SECURITY.md) has the table of what can be overclaimed. A host that quits at once is paid for the 28 tokens that four chunks of `tiny` cover. It is also shut out for quitting.
 - **Output that nobody read is paid.** A committee that its client has left goes on to the end, and earns all of it.
-- **A member learns its token's id and the number of its key.** It knew the holder's key already, which the record has too.
+- **A member learns its token's id.** It knew the holder's key already, which the record has too.
 - **A count can follow a client's poll in one case:** an objection ends an attempt, on the next boundary, and the count shows roughly which. That needs a forged token, and the retry's ticket shows the same moment better. The old `taken` followed every poll.
 - A part of a longer answer is always short of its ticket, so it takes a second write.
 

@@ -103,7 +103,7 @@ class Attempt:
         self.number = submit.ticket.number
         self.token = token
         self.use = use
-        self.voucher = Voucher(token, salt, submit.ticket.length)
+        self.voucher = Voucher(token.digest, salt, submit.ticket.length)
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
 

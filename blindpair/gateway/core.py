@@ -590,7 +590,7 @@ class Core:
             self._effects.append(report)
             return
         if isinstance(report, Counted):
-            self.postbag.add(volunteer, report)
+            self.postbag.add(volunteer, report, submissions.key_numbers(self._directory))
             return
         attempt = self.attempts.get(report.manifest)
         seat = attempt.seats.get(volunteer) if attempt else None

@@ -1,7 +1,7 @@
 """Members' final counts, on their way to the ledger. They may be of any gateway's attempts."""
 
 from collections import deque
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from blindpair.ledger.charging import Found
 from blindpair.ledger.records import TokenId
@@ -27,8 +27,10 @@ class Postbag:
     def __len__(self) -> int:
         return sum(map(len, self._waiting.values()))
 
-    def add(self, volunteer: bytes, counted: Counted) -> None:
-        self._add(volunteer, TokenId(*counted.token), counted.count)
+    def add(self, volunteer: bytes, counted: Counted, epochs: Iterable[int]) -> None:
+        """Its token is under one of those keys. The others have no such record."""
+        for epoch in epochs:
+            self._add(volunteer, TokenId(epoch, counted.token), counted.count)
 
     def take(self, busy: Container[TokenId]) -> Counts:
         """For one batch, which has tickets for the `busy` tokens. Their counts wait."""

@@ -56,6 +56,12 @@ def verify_token(
     return Reason.TOKEN_EXPIRED
 
 
+def key_numbers(directory: Directory) -> list[int]:
+    """Of the token keys under which a ticket may have been written lately."""
+    rings = [keyring(roster.listing.publication) for roster in directory.rosters.values()]
+    return sorted({at for it in rings for at in (*map(it.key_epoch, it.keys), *it.retired)})
+
+
 def is_retired(directory: Directory, token: Token) -> bool:
     """Its key may have been retired for a leak, and then anyone can make such tokens."""
     return not keyring(directory.newest.listing.publication).find(token.key_id)

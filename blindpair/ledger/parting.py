@@ -49,10 +49,12 @@ def beyond_start(
 ) -> Sums:
     """What we lack of their earlier keys. Raises `BadInput` unless both have all of the start."""
     # A fold takes the pay of machines that no roster seated into one sum.
-    for name in [it for it in start[0] if isinstance(it, bytes) and not ours[0][it]]:
+    unpaid = [it for it in start[0] if isinstance(it, bytes) and not ours[0][it]]
+    for name in unpaid if ours[0][_UNLISTED] else ():
         for each in (*start, *ours, *theirs):
             each[_UNLISTED] += each.pop(name, 0)
-    _require(start[0] <= ours[0] and start[0] <= theirs[0])
+    rising = [it for it in start[0] if isinstance(it, str) or it == _CHARGED]  # Counts lower pay.
+    _require(all(start[0][it] <= min(ours[0][it], theirs[0][it]) for it in rising))
     more = theirs[0] + start[1]
     more.subtract(start[0] + theirs[1])
     return more

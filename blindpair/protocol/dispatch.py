@@ -292,14 +292,14 @@ class Tell(Message, tag="tell"):
 class Counted(Message, tag="counted"):
     """For the ledger, by way of any gateway."""
 
-    token: tuple[Count, Bytes32]  # as in the `Voucher`
+    token: Bytes32  # as in the `Voucher`
     count: FinalCount
 
 
 class Voucher(Message):
     """Where an attempt's pay is kept. A gateway that lies about it can only leave that too high."""
 
-    token: tuple[Count, Bytes32]  # the record's name
+    token: Bytes32  # its id. Its key's number would tell an issuer roughly when it was drawn.
     salt: Annotated[bytes, msgspec.Meta(max_length=SALT_BYTES)]  # of the entry's nonce
     length: Given  # the ticket's
 

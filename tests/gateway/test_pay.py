@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from blindpair.client.book import Book
 from blindpair.gateway.attempt import Ending
+from blindpair.gateway.counts import Postbag
 from blindpair.protocol import tickets
 from blindpair.protocol.dispatch import Counted, Forgone, Run
 from blindpair.protocol.tickets import TICKETS, FinalCount, Ticket, paid_output
@@ -103,6 +104,22 @@ def test_a_committee_that_lost_a_member_before_its_start_is_paid_nothing_and_see
     assert list(map(type, told)) == [Forgone] * 4 + [Run] * 4
 
 
+def test_no_member_learns_which_key_a_token_is_under():
+    """Soon after a change of keys, an issuer could name the few who hold the new one's tokens."""
+    person = midway(world := Rehearsal(volunteers=40))
+    world.kill(world.committee_of(person)[1])
+    world.count_up()
+    vouchers = [it.message.voucher for _, it in world.sent if isinstance(it.message, Run)]
+    assert {each.token for each in vouchers} == {person.credit.token.id}
+    assert next(paid_output(record_of(world))) < 300
+
+
+def test_a_count_is_tried_under_every_key_that_could_have_its_record():
+    count, bag = FinalCount(bytes(16), 0, 0, bytes(64)), Postbag()
+    bag.add(b"member", Counted(bytes(32), count), [4, 5])
+    assert list(bag.take(busy=())) == [(4, bytes(32)), (5, bytes(32))]
+
+
 def test_counts_outlast_an_outage_and_a_flood_of_false_ones():
     person = midway(world := Rehearsal(volunteers=40))
     world.kill(world.committee_of(person)[1])
@@ -111,7 +128,7 @@ def test_counts_outlast_an_outage_and_a_flood_of_false_ones():
     world.ledger.is_up = False
     for at in range(5000):
         count = FinalCount(record_of(world).entries[1].nonce, at % 4, 0, at.to_bytes(64))
-        world.tell(world.core, liar, Counted(token if at % 2 else (0, at.to_bytes(32)), count))
+        world.tell(world.core, liar, Counted(token.digest if at % 2 else at.to_bytes(32), count))
     world.hand_in_counts()
     world.run(20)
     world.ledger.is_up = True

@@ -21,6 +21,7 @@ from blindpair.ledger.records import Group, Pool, Totals
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Change, Store, Transaction
 from blindpair.ops.commands import office
+from blindpair.protocol.tickets import decode_record
 from blindpair_lab.bench.books import LENGTH, Book
 from tests.support import folds
 from tests.support.backups import add_up, copy_of, put_back, rows_of
@@ -247,6 +248,21 @@ async def test_a_late_salvage_is_merged_though_both_ledgers_have_folded_since(
         assert audit.returned - audit.returns.unpaid == 32 + lost_draws
     with pytest.raises(BadInput, match="cannot be merged"):  # It has been merged already.
         Restore([copies[1], await copy_of(merged)], last_start=rows)
+
+
+async def test_so_is_one_in_which_an_attempt_of_the_backups_was_counted_short():
+    lost = await used(PaperStore(), 0, (30, 10), 2)
+    start = rows_of(Restore([await copy_of(lost)]))
+    await (later := PaperStore()).overwrite(start)
+    key, row = min((await lost.list(records.TOKENS)).items())
+    (entry,) = (record := decode_record(row.value)).entries
+    counted = replace(entry, counts=((0, 7, bytes(64)), (1, 7, bytes(64))))
+    await lost.put(key, encode(replace(record, entries=(counted,))))
+    await retire(await used(lost, 0, (0, 4), 0), 1)
+    await retire(await used(later, 0, (6,), 5), 1)
+    rows = rows_of(Restore([await copy_of(lost), await copy_of(later)], last_start=start))
+    audit = read_audit(0, rows)
+    assert (audit.drawn, audit.paid, audit.violations()) == (50, 6 * LENGTH + 7, [])
 
 
 @known_bug("U-restores-1", "cannot be merged")

@@ -127,7 +127,7 @@ def test_hosts_catch_a_false_commitment(commitment: str, monkeypatch: pytest.Mon
         open_as_host(question.part(Seat.HOST_B), SECRETS[Seat.HOST_B])
 
 
-RUN = encode(Run(seal().question.part(Seat.HOST_A), Voucher((0, bytes(32)), b"", 16)))
+RUN = encode(Run(seal().question.part(Seat.HOST_A), Voucher(bytes(32), b"", 16)))
 
 
 @example(len(RUN) - 1, 1)

@@ -19,7 +19,7 @@ from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import Entry, Ticket
 
 MODEL = catalogue.load("tiny")
-TOKEN = (0, bytes(32))
+TOKEN = bytes(32)
 KEEPERS = [Signer(bytes([200 + at]) * 32) for at in range(7)]
 
 
