@@ -3,12 +3,14 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.book import Book
 from blindpair.gateway.attempt import Ending
+from blindpair.gateway.counts import Postbag
 from blindpair.protocol import tickets
 from blindpair.protocol.dispatch import Counted, Forgone, Run
-from blindpair.protocol.tickets import TICKETS, FinalCount, paid_output
+from blindpair.protocol.tickets import TICKETS, FinalCount, Ticket, paid_output
 from tests.support.mishaps import record_of, restart, send, submission
 from tests.support.rehearsal import Rehearsal, midway
 
@@ -61,6 +63,36 @@ def test_sixteen_tickets_at_two_gateways_each_pay_for_all_that_was_given():
     assert (world.ledger.writes, world.ledger.pay) == (TICKETS, due)
 
 
+def test_envelopes_that_lost_a_race_for_one_ticket_get_no_other():
+    """Their members have begun on them, so they would refuse, and have no count for that entry."""
+    person = (world := Rehearsal()).ask()
+    world.finish()
+    charged, save = dict(world.ledger.records), world._save
+    mark, holder = record_of(world).stub.mark, person.credit.holder
+
+    def send_on(number, submit):
+        ticket = Ticket.signed(holder, number, 16, submit.ticket.members, mark)
+        world.core.bookings.by_holder.clear()  # as when it has been silent for a while
+        send(world, replace(submit, ticket=ticket))
+        world.run(5)
+
+    def read_too_soon(core, batch):
+        core.read(batch, charged, world.now_s)
+        save(core, batch)
+
+    winner, loser = (submission(world, person.credit, 1) for _ in range(2))
+    send_on(1, winner)
+    world._save = read_too_soon
+    send_on(1, loser)
+    world._save = save
+    runs = [it.message for _, it in world.sent if isinstance(it.message, Run)]
+    assert runs[-1].part.manifest == loser.question.manifest
+    send_on(2, loser)
+    assert len(record_of(world).entries) == 2
+    send_on(2, submission(world, person.credit, 2))
+    assert len(record_of(world).entries) == 3
+
+
 def test_a_committee_that_lost_a_member_before_its_start_is_paid_nothing_and_sees_nothing():
     person = (world := Rehearsal(volunteers=40)).ask()
     world.run_until(lambda: world.core.in_flight)
@@ -72,6 +104,22 @@ def test_a_committee_that_lost_a_member_before_its_start_is_paid_nothing_and_see
     assert list(map(type, told)) == [Forgone] * 4 + [Run] * 4
 
 
+def test_no_member_learns_which_key_a_token_is_under():
+    """Soon after a change of keys, an issuer could name the few who hold the new one's tokens."""
+    person = midway(world := Rehearsal(volunteers=40))
+    world.kill(world.committee_of(person)[1])
+    world.count_up()
+    vouchers = [it.message.voucher for _, it in world.sent if isinstance(it.message, Run)]
+    assert {each.token for each in vouchers} == {person.credit.token.id}
+    assert next(paid_output(record_of(world))) < 300
+
+
+def test_a_count_is_tried_under_every_key_that_could_have_its_record():
+    count, bag = FinalCount(bytes(16), 0, 0, bytes(64)), Postbag()
+    bag.add(b"member", Counted(bytes(32), count), [4, 5])
+    assert list(bag.take(busy=())) == [(4, bytes(32)), (5, bytes(32))]
+
+
 def test_counts_outlast_an_outage_and_a_flood_of_false_ones():
     person = midway(world := Rehearsal(volunteers=40))
     world.kill(world.committee_of(person)[1])
@@ -80,7 +128,7 @@ def test_counts_outlast_an_outage_and_a_flood_of_false_ones():
     world.ledger.is_up = False
     for at in range(5000):
         count = FinalCount(record_of(world).entries[1].nonce, at % 4, 0, at.to_bytes(64))
-        world.tell(world.core, liar, Counted(token if at % 2 else (0, at.to_bytes(32)), count))
+        world.tell(world.core, liar, Counted(token.digest if at % 2 else at.to_bytes(32), count))
     world.hand_in_counts()
     world.run(20)
     world.ledger.is_up = True
