@@ -154,6 +154,7 @@ def bench_federation(
     seed: WorkloadSeed = None,
     cheaters: Annotated[float, typer.Option(help="With --real: their share.")] = 0.03,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="With --real.")] = 20,
+    model: Annotated[str, typer.Option(help="With --real: a shipped model's name.")] = "tiny",
     program: Annotated[
         Path | None,
         typer.Option(exists=True, dir_okay=False, help="With --real: another release's blindpair."),
@@ -176,6 +177,7 @@ def bench_federation(
     if real:
         command = [str(program.absolute())] if program else [sys.executable, "-m", "blindpair"]
         options = [f"--volunteers={count}", f"--round-trip-ms={round_trip_ms}"]
+        options += [f"--model={model}"]
         options += [f"--workers={workers}"] if workers else []
         options += [] if program else ["--timed"]
         figures = asyncio.run(real_federation.measure(out, traffic, seed, command, options))

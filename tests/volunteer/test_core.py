@@ -21,7 +21,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import PROMISE_S, seats_for
-from blindpair.volunteer.channels import Channel, Engine, Peer
+from blindpair.volunteer.channels import DEALER_PING_INTERVAL_S, Channel, Engine, Peer
 from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
 from tests.support.asking import paid_run
 from tests.support.rig import SEATS, Rig
@@ -193,7 +193,7 @@ def test_preprocessing_and_wants_take_the_place_of_pings_only_while_they_flow(ri
     assert pings() == before
     rig.until(asking.is_answered)
     before = pings()
-    rig.wait(2)
+    rig.wait(2 * DEALER_PING_INTERVAL_S)
     assert pings() == [count + 2 for count in before]
 
 
