@@ -6,17 +6,18 @@ from random import Random
 
 import numpy as np
 import pytest
-from scipy.special import softmax
 
 from blindpair.base.errors import BadInput
 from blindpair.client.replay import replay
 from blindpair.cover.questions import Composer
 from blindpair.model import catalogue, reference
+from blindpair.model.model import Model
 from blindpair_lab.bench.committee import Committee
-from blindpair_lab.models import corpus
+from blindpair_lab.models import corpus, twin
 from tests.support.models import DEFINITION, seed_that_ends
 
 MODEL = catalogue.load("dictionary")
+FLAT = catalogue.load("dictionary-0.6")
 HELD_OUT = Path(__file__).with_name("held-out.txt")
 """The first paragraphs of WordNet that training left out. Its licence is beside the model."""
 
@@ -25,15 +26,24 @@ def test_it_predicts_text_that_it_never_saw() -> None:
     assert corpus.bits_per_character(MODEL, HELD_OUT.read_text().strip().split("\n\n")) <= 2.2
 
 
+def test_it_has_lost_under_three_percent_to_the_model_of_0_6_0() -> None:
+    paragraphs = HELD_OUT.read_text().strip().split("\n\n")
+    new, old = (corpus.bits_per_character(it, paragraphs) for it in (MODEL, FLAT))
+    assert new <= 1.03 * old
+
+
+@pytest.mark.parametrize("model", [MODEL, FLAT], ids=["tree", "flat"])
 @pytest.mark.parametrize("temperature", [1, 8 / 11, 8 / 15])
-def test_its_tokens_are_drawn_from_the_softmax_at_the_temperature(temperature: float) -> None:
-    tokens = MODEL.alphabet.encode(DEFINITION, 1)
-    logits = reference.Transformer(MODEL, tokens).logits(len(tokens) - 1)
+def test_its_tokens_are_drawn_from_the_ideal_at_the_temperature(
+    model: Model, temperature: float
+) -> None:
+    tokens = model.alphabet.encode(DEFINITION, 1)
+    logits = reference.Transformer(model, tokens).logits(len(tokens) - 1)
     draws = reference.draws(1, 20_000, temperature)
-    counts = Counter(reference.sample(MODEL, logits, draw) for draw in draws)
-    shares = np.array([counts[token] for token in MODEL.alphabet.tokens]) / len(draws)
-    nats = logits / 2**MODEL.logit.low * np.log(2)
-    distances = {t: abs(shares - softmax(nats / t)).sum() / 2 for t in 8 / np.arange(8, 16)}
+    counts = Counter(reference.sample(model, logits, draw) for draw in draws)
+    shares = np.array([counts[token] for token in model.alphabet.tokens]) / len(draws)
+    ideals = {t: np.exp(twin.ideal_logs(model, logits, t)) for t in 8 / np.arange(8, 16)}
+    distances = {t: abs(shares - ideal).sum() / 2 for t, ideal in ideals.items()}
     assert min(distances, key=distances.__getitem__) == temperature
     assert distances[temperature] < 0.03
 
@@ -66,6 +76,13 @@ def test_shares_equal_the_reference_and_show_neither_the_end_nor_the_temperature
     assert corpus.END[0] in map(ord, ended)
     assert corpus.END[0] not in map(ord, running)
     assert traffic == other_traffic
+
+
+def test_the_model_of_0_6_0_is_still_exact_at_a_temperature() -> None:
+    committee = Committee(FLAT, 1)
+    request = committee.ask(DEFINITION, 1, 4, temperature=0.6)
+    committee.run()
+    assert request.answer() == "".join(reference.generate(FLAT, DEFINITION, 1, 4, 0.6))
 
 
 def test_cover_asks_at_every_temperature() -> None:

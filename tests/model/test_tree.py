@@ -11,7 +11,7 @@ from blindpair.model.model import Integers, Model
 from blindpair_lab.models import twin
 
 TINY = catalogue.load("tiny")
-CASES = [("tiny", 0)]
+CASES = [("tiny", 0), *(("dictionary", cooling) for cooling in (0, 3, 7))]
 
 
 def test_every_tree_is_as_shallow_as_can_be_and_pairs_its_leaves() -> None:
