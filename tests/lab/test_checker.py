@@ -38,7 +38,7 @@ from blindpair_lab.workloads.workload import Action, Ask, Fault, Target
 COMMITTEE = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)
 HONEST = Conduct("honest", frozenset({"a"}), [], evicted_at=None)
-FIRST = Ticket(0, 16, (*"xbcd",))
+FIRST = Ticket(0, 16, (*"xbcd",), counts=(2, 2))
 SECOND = Ticket(1, 14, (*COMMITTEE,))
 PAID = Charge(1.0, (FIRST, SECOND))
 HUNG_UP = Charge(4.0, (Ticket(0, 16, (*COMMITTEE,)),))
@@ -251,6 +251,13 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         both(dealt((1.1, "m1"), is_paid=False), books(reading(1.2), BOOKS)),
         Kind.LOST_CHARGE,
     ),
+    "a start on a ticket that was used long before": (
+        both(
+            record(0, replays=[Replay(40, [Attempt(40, "again", COMMITTEE, number=1)])]),
+            dealt((40.1, "again"), is_paid=False),
+        ),
+        Kind.OVERSPEND,
+    ),
     "one attempt started twice": (dealt((6.1, "m1"), (9, "m1"), is_paid=False), Kind.OVERSPEND),
     "one attempt run twice": (dealt((6.1, "m1"), (9, "m1")), Kind.OVERSPEND),
     "two attempts on one ticket": (
@@ -323,6 +330,14 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         Kind.WRONG_PAYOUT,
     ),
     "a replaced committee not paid": (
+        books(first_token(Ticket(0, 16, FIRST.committee, counts=(0, 1)), SECOND)),
+        Kind.WRONG_PAYOUT,
+    ),
+    "final counts that vanish": (
+        books(BOOKS, first_token(Ticket(0, 16, FIRST.committee), SECOND, at=32)),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a retry for more than was left": (
         books(first_token(FIRST, Ticket(1, 16, SECOND.committee))),
         Kind.WRONG_PAYOUT,
     ),
@@ -580,6 +595,15 @@ def test_two_hosts_that_both_call_a_check_failed_may_hold_two_dealers(lie, is_al
     volunteers = among(replace(ACCUSER, rests=rests), partner, resting("c", rests))
     found = check(replace(clean(), volunteers=volunteers))
     assert ("c" not in {each.subject for each in found}) == is_allowed
+
+
+def test_but_not_if_they_agreed_only_beside_other_dealers() -> None:
+    history, rests, lie = clean(), rest(6, "xbcd"), Corruption(4, "earlier")
+    history.records[1].attempts = [Attempt(3.0, "earlier", [*"xbef"])]
+    accuser = replace(ACCUSER, corruptions=[lie, *ACCUSER.corruptions], rests=rests)
+    partner = replace(ACCUSER, name="b", keys=frozenset("b"), corruptions=[lie], rests=rests)
+    found = check(replace(history, volunteers=among(accuser, partner, resting("c", rests))))
+    assert "c" in {each.subject for each in found}
 
 
 @pytest.mark.parametrize(("victim", "at"), [("c", 10.0), ("c", 26.0), ("e", 10.0)])
