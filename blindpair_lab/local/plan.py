@@ -35,13 +35,13 @@ COVER_FLOOR_MAX = 30
 _VOLUNTEERS_PER_CORE = 1.0  # with no delay; the federation and the clients fill their waits
 _VOLUNTEERS_PER_CORE_AND_MS = 0.09  # a host that waits for its frames leaves its core to others
 _VOLUNTEERS_PER_CORE_MAX = 2.75
-_ANSWERS_PER_CORE = 38  # usual ones, at once
+_ANSWERS_PER_CORE = 70  # usual ones, at once
 _IDLE_CORES = 0.6  # what the federation's own nodes take
 _IDLE_CORES_WITH_DELAY = 1.0  # the wire takes half the deadline, so a small machine needs a margin
 _ANSWER_BYTES = 32 * 2**20  # in its four volunteers, with a margin
 _COVER_FLOOR_PER_CORE = 0.01  # which keeps cover to a few percent of the machine
 _COVER_FLOOR_PER_NODE = 3
-_SEATS_MIN, _SEATS_MAX = 2, 48
+_SEATS_MIN, _SEATS_MAX = 2, 96
 _SHORT_ANSWERS_PER_SEAT = 4
 _LENT_SHARE = 0.9  # of a home's uplink, since the guide says to lend less than there is
 _HOME = {"cores": 1, "memory_mb": 1500, "download_mbit_s": 100}
@@ -100,6 +100,9 @@ class Plan:
     curious: bool = False  # whether nodes pry, with all their credentials and clocks
     leaky: bool = False  # whether to plant leaks, for the audit to find
     signed_in: bool = False  # whether the client's wallet starts with tokens
+    # It notes when each attempt reached each stage. It is off because it costs hosts a little in
+    # each exchange. Fleets and benchmarks turn it on, for journal/where-the-time-goes.md.
+    timed: bool = False
     model: str = "tiny"  # a shipped one's name, or the absolute path of a file
     cover_floor: float = 0.0
     cover_lengths: tuple[tuple[int, int], ...] = ()  # for cover to imitate, if they are known

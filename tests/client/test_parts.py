@@ -1,11 +1,14 @@
 """An answer that could not finish within one deadline comes in parts, on one credit."""
 
+import asyncio
+
 import pytest
 
 from blindpair.client.events import Accepted, InParts, PartEnded, Paused, TooLong
-from blindpair.protocol import lengths, tickets
+from blindpair.protocol import lengths
 from blindpair.protocol.polls import Poll, Reply, Submit
-from tests.support.person import Person
+from tests.client.test_leaving import Line
+from tests.support.person import ANSWER, Person
 from tests.web.world import World
 
 
@@ -45,7 +48,7 @@ def test_each_part_is_accepted_by_itself_and_the_asker_is_told_before_the_charge
     assert len(record.entries) == len(stops)
 
 
-def test_each_committee_is_paid_for_the_tokens_that_it_gave(world: World) -> None:
+def test_each_ticket_names_its_committee_and_what_was_left(world: World) -> None:
     person = person_on(world, 1000, 330)
 
     def lose_one(poll: Poll) -> Reply:
@@ -56,9 +59,10 @@ def test_each_committee_is_paid_for_the_tokens_that_it_gave(world: World) -> Non
     assert person.ask(lose_one) is None
     first, *_, last = person.committees
     [record] = person.honest.records.values()
-    assert tickets.pay(record) == dict.fromkeys(first.members, 300) | dict.fromkeys(
-        last.members, 700
-    )
+    assert [(it.ticket.members, it.ticket.length) for it in record.entries] == [
+        *((first.members, left) for left in (1000, 750)),
+        *((last.members, left) for left in (700, 500, 250)),
+    ]
     assert [event.stop for event in person.told(Accepted)] == [250, 500, 750, 1000]
 
 
@@ -142,3 +146,30 @@ def test_no_more_parts_come_than_the_asker_agreed_to(world: World) -> None:
     assert len(person.text) == 250
     assert person.ask() is None
     assert person.honest.charges == 1
+
+
+@pytest.mark.parametrize("way_on", ["in parts", "once it is fast again"])
+def test_a_second_try_comes_in_no_parts_that_its_asker_did_not_choose(way_on):
+    """T-record-12."""
+
+    async def ask(client, in_parts=False):
+        options = {"in_parts": in_parts, "on_progress": told.append}
+        pieces = client.ask("why", seed=1, max_tokens=1000, **options)
+        return "".join([piece.text async for piece in pieces])
+
+    async def scene(client):
+        with pytest.raises(Paused):
+            await ask(client)
+        await asyncio.sleep(200)
+        fits = line.gateway.fits
+        line.gateway.fits, line.gateway.lost = 330, set(line.gateway.accepted)
+        with pytest.raises(Paused, match="if you allow parts"):
+            await ask(client)
+        assert not any(isinstance(event, InParts) for event in told)
+        line.gateway.fits = 330 if way_on == "in parts" else fits
+        assert await ask(client, way_on == "in parts") == ANSWER[:1000]
+
+    line, told = Line((10, 200), pace=20), []
+    line.gateway.answer = ANSWER[:1000]
+    assert line.play(scene).gateway.charges == 1
+    assert any(isinstance(event, InParts) for event in told) == (way_on == "in parts")

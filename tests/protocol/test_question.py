@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
+from blindpair.model.model import KEY_BYTES
 from blindpair.mpc.job import Job, Side, masked_input_bytes
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
@@ -20,6 +21,7 @@ from blindpair.protocol.dispatch import (
     Draft,
     Run,
     Tokens,
+    Voucher,
     decode_from_gateway,
     decode_from_volunteer,
 )
@@ -83,7 +85,7 @@ def test_the_longest_question_fits_a_poll() -> None:
     job = Job(64, 1023)
     masked_input = bytes(masked_input_bytes(job))
     sealed = seal_question(replace(TERMS, job=job), HOLDER, KEYS, MASTER, masked_input)
-    assert len(encode(sealed.question)) <= 4100
+    assert len(encode(sealed.question)) <= 4100 + KEY_BYTES
 
 
 def test_the_gateway_refuses_what_it_did_not_offer() -> None:
@@ -126,7 +128,7 @@ def test_hosts_catch_a_false_commitment(commitment: str, monkeypatch: pytest.Mon
         open_as_host(question.part(Seat.HOST_B), SECRETS[Seat.HOST_B])
 
 
-RUN = encode(Run(seal().question.part(Seat.HOST_A)))
+RUN = encode(Run(seal().question.part(Seat.HOST_A), Voucher(bytes(32), b"", 16)))
 
 
 @example(len(RUN) - 1, 1)
@@ -138,7 +140,7 @@ def test_no_altered_part_opens(position: int, change: int) -> None:
         message = decode_from_gateway(altered)
         assert isinstance(message, Run)
         open_as_host(message.part, SECRETS[Seat.HOST_A])
-        assert encode(Run(message.part)) == RUN
+        assert encode(Run(message.part, message.voucher)) == RUN
 
 
 @given(st.binary(max_size=200))

@@ -11,6 +11,7 @@ from blindpair.ledger import wire
 from blindpair.ledger.calls import (
     Batch,
     Denied,
+    Glance,
     Listing,
     Outcome,
     Outcomes,
@@ -96,6 +97,26 @@ async def test_five_alike_are_believed_and_four_are_not(tmp_path, request_):
             await line.call(request_, BRIEF_S)
         replies[-1] = YES
         assert await line.call(request_, AMPLE_S) == (YES, False)
+
+
+@pytest.mark.parametrize(
+    ("too_few", "enough"),
+    [
+        ([YES, YES, YES, YES], [YES, YES, YES, YES, NO]),
+        ([YES, YES, NO, NO, Outcomes([])], [YES, YES, NO, NO, YES]),
+    ],
+)
+async def test_a_glance_needs_five_replies_of_which_three_are_alike(tmp_path, too_few, enough):
+    replies, glance = dict(enumerate(too_few)), Glance(READ.parts)
+
+    async def reply(index, request):
+        return replies.get(index) if isinstance(request, Read) else None
+
+    async with scripted(tmp_path, reply) as (line, _):
+        with pytest.raises(Unavailable, match="no majority"):
+            await line.call(glance, BRIEF_S)
+        replies.update(enumerate(enough))
+        assert await line.call(glance, AMPLE_S) == (YES, False)
 
 
 async def test_a_word_under_another_key_does_not_count(tmp_path):

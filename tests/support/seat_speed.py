@@ -4,10 +4,15 @@ python -m tests.support.seat_speed idle           # a start's processor time, an
 python -m tests.support.seat_speed delays         # the slowest write beside two bad seats
 python -m tests.support.seat_speed rate 1000 600  # so many charges a second, for so long
 python -m tests.support.seat_speed large 2048     # a ledger of so many MiB, started and copied
+python -m tests.support.seat_speed federation 2   # a real one, at so many questions a second
 """
 
 import asyncio
 import contextlib
+import itertools
+import json
+import multiprocessing
+import os
 import shutil
 import signal
 import statistics
@@ -20,25 +25,37 @@ from unittest import mock
 
 import psutil
 
-from blindpair.base.codec import encode
+from blindpair.base.codec import Decoder, encode
 from blindpair.ledger import records
+from blindpair.ledger.backup import tally
 from blindpair.ledger.calls import ATTEMPT_ID_BYTES
 from blindpair.ledger.charging import write_batch
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store
 from blindpair.net.member import background
-from blindpair.protocol.tickets import Record
+from blindpair.protocol.tickets import Use
 from blindpair_lab.bench.books import Book
 from blindpair_lab.cheating.seats import LIES
-from tests.support.charges import issued, publish_keys
+from blindpair_lab.commands.network import make_plan
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.network import launch
+from blindpair_lab.local.processes import Process
+from blindpair_lab.local.wire import Forward
+from blindpair_lab.trial.asker import DRAW_AHEAD_S
+from blindpair_lab.trial.run import run_trial
+from blindpair_lab.workloads.workload import parse
+from tests.support.charges import issued, publish_keys, token_key
 from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.ledger_faults import seated
 from tests.support.ledger_trials import idle_cores
 from tests.support.seat_trials import LIARS, WITH_LIARS, tell_lies
-from tests.support.slow_disks import slow_disks
+from tests.support.slow_disks import slow_disks, slow_syncs
+from tests.support.trials import asks, fault
 from tests.support.waiting import patiently
 
 _USUAL: dict[str, Any] = {"checkpoint_bytes": 64 << 20}
 _BATCH_S = 1.5
+_MOST_LOADED_S = 300
 
 
 def _say(text: str) -> None:
@@ -50,16 +67,58 @@ def _used_s(ledger: LocalLedger) -> float:
     return sum(sum(psutil.Process(ledger.pid(each)).cpu_times()[:2]) for each in ledger.everyone)
 
 
-def _spread(times_s: list[float]) -> str:
-    median_s = statistics.median(times_s)
-    return f"{len(times_s)} batches, median {median_s:.2f} s, slowest {max(times_s):.2f} s"
+Times = list[tuple[float, float]]  # of each batch: until committees could start, and in all
 
 
-async def _charge(store: Store, uses, times_s: list[float]) -> None:
-    began_s = time.monotonic()
-    found = await patiently(lambda: write_batch(store, uses, int(time.time())))
-    assert all(isinstance(each, Record) for each in found.values())
-    times_s.append(time.monotonic() - began_s)
+def _spread(times_s: Times) -> str:
+    def of(some_s) -> str:
+        return f"median {statistics.median(some_s):.3f} s, slowest {max(some_s):.2f} s"
+
+    starts_s, writes_s = zip(*times_s, strict=True)
+    return f"{len(times_s)} batches; to the start {of(starts_s)}; to the receipt {of(writes_s)}"
+
+
+async def _charge(store: Store, uses, times_s: Times) -> None:
+    def note(_) -> None:
+        read_at_s.append(time.monotonic())
+
+    began_s, read_at_s = time.monotonic(), list[float]()
+    with store.lane() as lane:
+        found: Any = await patiently(lambda: write_batch(lane, uses, int(time.time()), note))
+    assert all(found[token].entries == (use.entry,) for token, use in uses.items())
+    times_s.append((read_at_s[0] - began_s, time.monotonic() - began_s))
+
+
+def _pile(size: int) -> bytes:
+    return encode([(it.id, it.use()) for it in (issued() for _ in range(size))])
+
+
+async def _piles(per_s: int, seconds: int) -> list[bytes]:
+    """Real tokens, for two gateways. They are kept encoded, or the collector's walk through
+    millions of objects would pass for the ledger's delay."""
+    token_key(0)
+    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        return pool.map(_pile, [int(per_s * _BATCH_S / 2)] * (2 * int(seconds / _BATCH_S)))
+
+
+async def _gateways(ledger: LocalLedger, piles: list[bytes], times_s: Times) -> None:
+    """Two, with their own rights. Their batches leave together on every boundary, as real ones do,
+    whether or not the last has been answered."""
+    decode = Decoder[Any](list[tuple[TokenId, Use]])
+    async with (
+        Store(ledger.settings_of("gateway", "1")) as one,
+        Store(ledger.settings_of("gateway", "2")) as other,
+        asyncio.TaskGroup() as batches,
+    ):
+        for store in (one, other):
+            await patiently(store.revision)
+        began_s = time.monotonic()
+        for turn in range(len(piles) // 2):
+            due = [(store, dict(decode(piles.pop()))) for store in (one, other)]
+            await asyncio.sleep(began_s + turn * _BATCH_S - time.monotonic())
+            for store, uses in due:
+                batches.create_task(_charge(store, uses, times_s))
+            await asyncio.sleep(_BATCH_S * 0.9)
 
 
 @contextlib.asynccontextmanager
@@ -72,7 +131,7 @@ async def _charging(ledger: LocalLedger):
             await _charge(store, {each.id: each.use() for each in books}, times_s)
             await asyncio.sleep(0.05)
 
-    times_s: list[float] = []
+    times_s = Times()
     async with Store(ledger.settings) as store:
         await patiently(lambda: store.put("first", b""))
         async with background(charge()):
@@ -97,70 +156,47 @@ async def delays(folder: Path, seconds: str = "10") -> None:
     """At 50 ms between any two. Neighbours propose in turn, so they are the worst pair to lose."""
     async with seated(folder, WITH_LIARS, one_way_s=0.025, **_USUAL) as rig:
         ledger, pair = rig.ledger, (2, 3)
-        for fault in ("none", "killed", "paused", "cut off", "syncing for 3 s", *LIES):
+        for harm in ("none", "killed", "paused", "cut off", "syncing for 3 s", *LIES):
             await ledger.serving(*EVERYONE)
             with contextlib.ExitStack() as undo:
                 async with _charging(ledger) as times_s:
                     await asyncio.sleep(0.5)
-                    if fault == "killed":
+                    if harm == "killed":
                         ledger.kill(*pair)
                         undo.callback(ledger.start, *pair)
-                    elif fault == "paused":
+                    elif harm == "paused":
                         ledger.send(signal.SIGSTOP, *pair)
                         undo.callback(ledger.send, signal.SIGCONT, *pair)
-                    elif fault == "cut off":
+                    elif harm == "cut off":
                         await rig.cut(*pair)
-                    elif fault in LIES:
-                        tell_lies(rig, fault, *LIARS)
+                    elif harm in LIES:
+                        tell_lies(rig, harm, *LIARS)
                         undo.callback(tell_lies, rig, "")
-                    elif fault != "none":
+                    elif harm != "none":
                         await asyncio.to_thread(undo.enter_context, slow_disks(ledger, 3, *pair))
                     await asyncio.sleep(float(seconds))
             await rig.cut()
-            _say(f"two seats, {fault}: {_spread(times_s)}")
+            _say(f"two seats, {harm}: {_spread(times_s)}")
 
 
-async def rate(folder: Path, per_s: str = "1000", seconds: str = "60", kind: str = "real") -> None:
-    """Two gateways, with their own rights and real tokens, which are made beforehand. With tokens
-    that are `made-up`, the seats check neither."""
-    size, batches = int(int(per_s) * _BATCH_S / 2), int(int(seconds) / _BATCH_S)
-    is_real = kind == "real"
-    make = issued if is_real else Book.made_up
-    piles = [
-        [{it.id: it.use() for it in (make() for _ in range(size))} for _ in range(batches)]
-        for _ in "12"
-    ]
-    with LocalLedger(folder, is_for_tests=not is_real, **_USUAL) as ledger:
-        ledger.start(*EVERYONE)
-        await ledger.serving(*EVERYONE)
-        await publish_keys(ledger)
-
-        async def gateway(machine: int) -> None:
-            settings = ledger.settings_of("gateway", str(machine)) if is_real else ledger.settings
-            async with Store(settings) as store:
-                for turn, uses in enumerate(piles[machine]):
-                    await asyncio.sleep(
-                        began_s + (turn + machine / 2) * _BATCH_S - time.monotonic()
-                    )
-                    await _charge(store, uses, times_s)
-
-        times_s: list[float] = []
+async def rate(folder: Path, per_s: str = "1000", seconds: str = "60", ms: str = "50") -> None:
+    """With round trips of `ms` between any two, through one forwarder."""
+    piles, times_s = await _piles(int(per_s), int(seconds)), Times()
+    count = len(piles) * int(int(per_s) * _BATCH_S / 2)
+    async with seated(folder, one_way_s=int(ms) / 2000, is_for_tests=False, **_USUAL) as rig:
+        await publish_keys(ledger := rig.ledger)
         began_s, before_s = time.monotonic(), _used_s(ledger)
-        await asyncio.gather(gateway(0), gateway(1))
-        took_s, used_s, count = (
-            time.monotonic() - began_s,
-            _used_s(ledger) - before_s,
-            2 * size * batches,
-        )
-        _say(
-            f"{count} charges in {took_s:.0f} s: {count / took_s:.0f} a second; {_spread(times_s)}"
-        )
-        _say(
-            f"{used_s / took_s:.2f} cores, or {1000 * used_s / count:.2f} ms a charge, in all seven"
-        )
+        await _gateways(ledger, piles, times_s)
+        took_s, used_s = time.monotonic() - began_s, _used_s(ledger) - before_s
+        async with Store(ledger.settings) as store:
+            assert (await tally(store)).charged == count
+        checkpoints = ledger.said(0).count("CheckpointCertified")
+    _say(f"{count} charges in {took_s:.0f} s, and {checkpoints} checkpoints; {_spread(times_s)}")
+    _say(f"{used_s / took_s:.2f} cores, or {1000 * used_s / count:.2f} ms a charge, in all seven")
 
 
-async def large(folder: Path, mebibytes: str = "2048") -> None:
+async def large(folder: Path, mebibytes: str = "2048", per_s: str = "1000") -> None:
+    piles = await _piles(int(per_s), _MOST_LOADED_S)
     stored = bytes(ATTEMPT_ID_BYTES) + encode(issued().record(charged_at_s=int(time.time())))
     count = (int(mebibytes) << 20) // (len(stored) + 90)
     step = 2**256 // count
@@ -192,25 +228,77 @@ async def large(folder: Path, mebibytes: str = "2048") -> None:
         with timed("their first start, which loads it"):
             ledger.start(*EVERYONE)
             await until_all(serves)
-        async with _charging(ledger) as times_s:
-            await asyncio.sleep(5)
-        _say(f"then {_spread(times_s)}")
-        with timed("all killed, and started again"):
-            ledger.kill(*EVERYONE)
-            ledger.start(*EVERYONE)
-            await until_all(serves)
-        async with _charging(ledger) as times_s:
+        await publish_keys(ledger)
+        async with background(_gateways(ledger, piles, times_s := Times())):
+
+            def tell(when: str) -> None:
+                assert piles, "the load has run out"
+                _say(f"{when}: {_spread(times_s)}")
+                times_s.clear()
+
+            await asyncio.sleep(15)
+            tell(f"at {per_s} charges a second")
             with timed("a wiped seat refilled"):
                 ledger.kill(0)
                 await asyncio.to_thread(shutil.rmtree, ledger.folder(0) / "disk")
                 ledger.start(0)
                 await until_all(serves)
-        _say(f"meanwhile {_spread(times_s)}")
+            tell("meanwhile")
+            with timed("all killed, and started again"):
+                ledger.kill(*EVERYONE)
+                ledger.start(*EVERYONE)
+                await until_all(serves)
+            await asyncio.sleep(10)
+            tell("through that restart")
+
+
+def _seats_in(folder: Path) -> list[Process]:
+    return [it.process for it in Layout(folder).census().nodes if it.role == "ledger"]
+
+
+async def federation(folder: Path, per_s: str = "2", volunteers: str = "16") -> None:
+    """Every link to a seat has round trips of 50 ms. Two seats are paused, then two are down, and
+    then two take 3 s to sync, each for 25 s. Unlike a trial's checker, it excuses no wait."""
+    is_playing = asyncio.Event()
+
+    def forward(node, public, private, one_way_s, name):
+        return Forward(node, public, private, 0.025 if "ledger" in node else one_way_s, name)
+
+    def hear(news: str) -> None:
+        if news.startswith("Playing"):
+            is_playing.set()
+
+    async def slow_two() -> None:
+        await is_playing.wait()
+        await asyncio.sleep(DRAW_AHEAD_S + 85)
+        with slow_syncs(3, *(each.pid for each in _seats_in(folder / "trial")[2:4])):
+            await asyncio.sleep(25)
+
+    plan = make_plan(int(volunteers), 20)
+    async with launch(folder / "idle", make_plan(4, 0)):
+        await asyncio.sleep(15)
+        used_s = [sum(each.core_s() for each in _seats_in(folder / "idle"))]
+        for _ in range(3):
+            await asyncio.sleep(10)
+            used_s.append(sum(each.core_s() for each in _seats_in(folder / "idle")))
+    _say(f"idle: {[round((b - a) / 10, 3) for a, b in itertools.pairwise(used_s)]} cores")
+    lines = asks(int(115 * float(per_s)), 1 / float(per_s))
+    lines += [
+        fault(at, do, "ledger", count=2, for_s=25) for at, do in ((15, "pause"), (50, "restart"))
+    ]
+    workload = parse(json.dumps(each) for each in sorted(lines, key=lambda line: line["at"]))
+    with mock.patch("blindpair_lab.local.wiring.Forward", forward):
+        async with background(slow_two()):
+            report = await run_trial(workload, folder / "trial", plan, hear)
+    _say(f"{report.finished} of {report.asks} answered; broken promises: {report.violations}")
+    waits_s = report.ledger_wait_p50_s, report.ledger_wait_max_s
+    _say(f"the longest wait for a boundary: {report.batch_wait_max_s} s")
+    _say(f"the median and the longest wait for the ledger: {waits_s} s")
 
 
 def _main(name: str, *arguments: str) -> None:
     with tempfile.TemporaryDirectory(prefix="seats-") as folder:
-        bench = {each.__name__: each for each in (idle, delays, rate, large)}[name]
+        bench = {each.__name__: each for each in (idle, delays, rate, large, federation)}[name]
         asyncio.run(bench(Path(folder), *arguments))
 
 

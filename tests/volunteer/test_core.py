@@ -21,7 +21,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import PROMISE_S, seats_for
-from blindpair.volunteer.channels import Channel, Engine, Peer
+from blindpair.volunteer.channels import DEALER_PING_INTERVAL_S, Channel, Engine, Peer
 from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
 from tests.support.asking import paid_run
 from tests.support.rig import SEATS, Rig
@@ -193,7 +193,7 @@ def test_preprocessing_and_wants_take_the_place_of_pings_only_while_they_flow(ri
     assert pings() == before
     rig.until(asking.is_answered)
     before = pings()
-    rig.wait(2)
+    rig.wait(2 * DEALER_PING_INTERVAL_S)
     assert pings() == [count + 2 for count in before]
 
 
@@ -236,6 +236,12 @@ def test_no_envelope_runs_twice_even_after_a_restart(rig: Rig) -> None:
         rig.wait(3 * NONCE_LIFE_S if then == "much later" else 0)
         asking.ended.clear()
         rig.release(asking, *Seat, gateway=1)
+        rig.until(asking.has_ended)
+        assert {asking.report(seat) for seat in Seat} == {(Outcome.STALE, None)}
+        asking.ended.clear()
+        for seat in Seat:  # at its own gateway, on another ticket
+            run = paid_run(asking.run(seat).part, rig.gateways[0], salt=then.encode()[:8])
+            rig.tell(asking.committee.members[seat], run)
         rig.until(asking.has_ended)
         assert {asking.report(seat) for seat in Seat} == {(Outcome.STALE, None)}
 
@@ -304,7 +310,7 @@ def test_a_cancel_that_comes_after_the_partners_drop_frees_every_seat(rig: Rig) 
 
 
 def test_cancelling_or_losing_the_gateway_frees_every_seat(rig: Rig) -> None:
-    cancelled, orphan = rig.ask(length=LONG), rig.seal(length=LONG)
+    cancelled, orphan = rig.ask(length=LONG), rig.seal(length=LONG, gateway=1)
     rig.release(orphan, *Seat, gateway=1)
     rig.until(lambda: cancelled.text() and orphan.text())
     for member in rig.committee().members:
