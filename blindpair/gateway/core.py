@@ -29,6 +29,7 @@ from blindpair.gateway.health import Health, Volunteer
 from blindpair.gateway.messages import Delivery, Report
 from blindpair.gateway.output import Conflict
 from blindpair.gateway.rests import Rests
+from blindpair.gateway.stragglers import Stragglers
 from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
@@ -113,7 +114,7 @@ class Core:
         self._signer = signer
         self._started_at_unix_s = started_at_unix_s
         self.health = Health()
-        self._waiting = Waiting()
+        self._waiting, self._stragglers = Waiting(), Stragglers()
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
@@ -231,13 +232,15 @@ class Core:
         if offer := self.bookings.standing_offer(holder, ask):
             return offer
         self.bookings.free_seats(holder, now_s)
-        members = self._vet(ask, now_s, self._goes_first(holder, ask))
+        members = self._vet(ask, now_s, goes_first := self._goes_first(holder, ask))
         if isinstance(members, Refusal):
             if members.reason is Reason.UNAVAILABLE and current not in self.in_flight:
                 self._wait_for(holder, ask, now_s)
             return members
         if current in self.in_flight and not self._is_better(ask, members, current, now_s):
             return self._refusal(Reason.UNAVAILABLE)
+        if not goes_first and self._stragglers.passes(holder, ask.committee.hosts, members):
+            return Refusal(Reason.UNAVAILABLE)  # With no hint, its client may come round again.
         self._waiting.end(holder)
         return self._offer(holder, ask, members, now_s)
 
@@ -502,6 +505,7 @@ class Core:
     def _weigh_load(self, now_s: float) -> None:
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
+        self._stragglers.weigh(pairs)
         seats = sum(admission.seats_of(pair, self._rules) for pair in pairs)
         self.load = Load(len(self.in_flight), seats)
         is_busy = 2 * len(self.in_flight) >= seats

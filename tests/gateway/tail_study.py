@@ -89,6 +89,7 @@ class _Asker:
     shortlist: Shortlist
     first: Committee | None = None
     place: int = 0
+    refusals: int = 0  # in a row, with a hint
     polls: int = 0
     submit: Submit | None = None
     reading: Manifest | None = None
@@ -176,7 +177,7 @@ class Model:
 
     def _poll(self, asker: _Asker) -> None:
         left_s = int(asker.asked_at_s + _CLIENT_DEADLINE_S - self._now_s)
-        is_refused = not asker.committees and asker.place >= MAX_COMMITTEES
+        is_refused = not asker.committees and asker.refusals >= MAX_COMMITTEES
         if left_s <= 0 or is_refused or not asker.missing:
             return
         self._world.at(self._now_s + 1, partial(self._poll, asker))
@@ -218,8 +219,9 @@ class Model:
             asker.submit = None
             if reply.decision.reason is Reason.UNAVAILABLE:
                 asker.place = choice.place + 1
+                asker.refusals = asker.refusals + 1 if reply.decision.retry_after_s else 0
             elif not asker.committees:
-                asker.place = MAX_COMMITTEES
+                asker.refusals = MAX_COMMITTEES
 
     def _seal(self, asker: _Asker, choice: Choice, offer: Offer, left_s: int) -> Submit:
         job = Job(640 + self._scenario.tokens - asker.missing, asker.missing)
