@@ -85,6 +85,7 @@ class Listing(Message):
     group_cap: Count = UNLIMITED  # the seats that any one group could have, if nobody rested
     outside: tuple[tuple[Count, Address], ...] = ()  # each punchable volunteer's, veiled
     forwarders: tuple[tuple[Count, tuple[Count, ...]], ...] = ()  # a host's, and then its spares
+    load: Count = UNLIMITED  # the pairs that the last hour's peak would half fill
 
 
 class RosterVersion(Message):
@@ -251,6 +252,11 @@ class Roster:
         """They wait for more load, or to replace broken ones. No removal makes a new pair."""
         return self._whole_pairs[self.working :]
 
+    def seats_for(self, load: int) -> int:
+        """Those by which gateways open, with some for a sudden crowd however low the load is."""
+        count = min(self.working, max(load, fewest_pairs(len(self.pairs)) // 2))
+        return self.seats_at(self.pairs[:count])
+
     def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:
         """Seats are a pair's own word, and one boastful pair must not count for many."""
         claims = [min(self[a].capacity, self[b].capacity) for a, b in pairs]
@@ -277,7 +283,8 @@ class Roster:
         wanted = UNLIMITED if changes.is_crowded else self.listing.working
         working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
         if working != self.working:
-            self.working, self.seats = working, self.seats_at(self.pairs[:working])
+            self.working = working
+            self.seats = self.seats_for(self.listing.load)
         self.is_busy_day = working > _AMPLE_PAIRS  # Only load puts more to work.
         self._leave_out_the_removed()
 

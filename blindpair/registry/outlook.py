@@ -50,7 +50,9 @@ class Outlook:
             )  # A listing would only delay the rest.
         fit = self.fit()
         timetable = self._timetable(fit, now_s)
-        return timetable.is_listing_due() if timetable else bool(fit)
+        if not timetable:
+            return bool(fit)
+        return timetable.is_listing_due(self._demand.wants_a_gateway(self._directory.newest))
 
     def vote(self, now_s: float) -> Vote:
         fit, newest = list(filter(self.attendance.is_admitted, self.fit())), self._newest()
@@ -71,6 +73,7 @@ class Outlook:
             working=(newest.working if newest and renewal else self._demand.pairs,),
             mapped=tuple((it.enrolment.machine.key, it.mapped) for it in fit if it.mapped),
             outside=tuple((it.enrolment.machine.key, it.outside) for it in fit if it.outside),
+            load=(self._demand.peak_load,),
         )
 
     def changes(self, listing: Listing) -> Changes:

@@ -5,7 +5,7 @@ ends early only for a committee that nothing else can give, or for a cause that 
 bring about.
 
 For a lesser cause there is a *renewal*: a listing with the same draw, which takes in the services
-and the seated volunteers that have come back.
+and the seated volunteers that have come back, and opens the gateways that the load now needs.
 """
 
 import math
@@ -80,13 +80,13 @@ class Timetable:
         self._prompt = [each for each in self._services if had[each] < _PROMPT_RENEWALS]
         self.hastes.update(Haste(self._newest.epoch, each) for each in self._prompt)
 
-    def is_listing_due(self) -> bool:
+    def is_listing_due(self, wants_a_gateway: bool = False) -> bool:
         if has_run_out(self._newest, self._now_s):
             return True
         listed = max(len(self._newest.listing.machines), len(self._fit))
         if self._age_s < max(1 + listed / LISTED_PER_SECOND, self._spacing_s()):
             return False
-        is_due = self._is_draw_due() or self._is_renewal_due()
+        is_due = wants_a_gateway or self._is_draw_due() or self._is_renewal_due()
         # Those that return while a listing is being agreed must wait for that, and for another.
         return is_due and not self._is_futile()
 

@@ -69,6 +69,7 @@ class Vote(Message):
     working: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # how many pairs the load needs
     mapped: _Addresses = ()  # of those reachable, if at another than they enrolled
     outside: _Addresses = ()  # of those that can be punched through
+    load: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # as in a listing
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -140,6 +141,7 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
         tuple((at, outside[each.key]) for at, each in enumerate(machines) if each.key in outside),
         # A renewal's randomness is known, so whoever left could choose the forwarders by it.
         name_forwarders(machines, agenda.randomness(), places, outside),
+        sorted(sum(vote.load) for vote in votes)[-needed],
     )
 
 

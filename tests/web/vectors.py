@@ -327,6 +327,16 @@ def _working() -> Iterator[Case]:
         yield {"drawn": drawn, "result": roster.fewest_pairs(drawn)}
 
 
+def _seats(world: World) -> Iterator[Case]:
+    machines = tuple(replace(each, capacity=30) for each in world.listing.machines)
+    for load in (0, 5, 6, roster.UNLIMITED):
+        signed = world.federation.sign(replace(world.listing, machines=machines, load=load))
+        yield {
+            "roster": encode(signed),
+            "result": roster.Roster(world.federation.config, signed).seats,
+        }
+
+
 def _draws(drawn_from: roster.Roster, seed: bytes) -> list[list[int] | None]:
     """Four in a row, by position. Each avoids those before it, and the last excludes the first."""
     keys = [machine.key for machine in drawn_from.listing.machines]
@@ -532,6 +542,7 @@ def _vectors(world: World) -> Case:
         "amendments": [*_amendments(world)],
         "removals": [*_removals()],
         "working": [*_working()],
+        "seats": [*_seats(world)],
         "committees": [*_committees(world)],
         "tokenKeys": [*_token_keys(world)],
         "draw": _draw(world),

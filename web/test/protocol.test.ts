@@ -138,6 +138,8 @@ each("removals", vectors.removals, ({ data }) =>
 
 each("the fewest pairs that work", vectors.working, ({ drawn }) => rosters.fewestPairs(drawn));
 
+each("the seats by which gateways open", vectors.seats, ({ roster }) => rosterOf(roster).seats);
+
 each("committees", vectors.committees, ({ seed, roster: hex }) => {
   const roster = rosterOf(hex);
   const position = (key: string) => roster.listing.machines.findIndex((each) => each.key === key);

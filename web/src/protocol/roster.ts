@@ -62,6 +62,7 @@ export const Listing = message({
   groupCap: count,
   outside: list(tuple(count, Address)), // each punchable volunteer's, veiled
   forwarders: list(tuple(count, list(count))), // a host's, and then its spares
+  load: count, // the pairs that the last hour's peak would half fill
 });
 export type Listing = Of<typeof Listing>;
 
@@ -185,10 +186,11 @@ export class Roster {
     return this.listing.epoch;
   }
 
-  /** Of the pairs that work. */
+  /** Those by which gateways open, with some for a sudden crowd however low the load is. */
   get seats(): number {
-    const working = this.pairs.slice(0, this.working);
-    return believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
+    const load = Math.max(this.listing.load, Math.floor(fewestPairs(this.pairs.length) / 2));
+    const pairs = this.pairs.slice(0, Math.min(this.working, load));
+    return believed(pairs.map(([a, b]) => Math.min(a.capacity, b.capacity)));
   }
 
   private get working(): number {
