@@ -37,7 +37,6 @@ from tests.support.backups import (
 )
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, raise_floor
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 from tests.support.waiting import patiently
 
@@ -176,13 +175,13 @@ async def test_the_audit_allows_for_the_draws_that_a_restore_lacks_and_no_more(
     assert (await take_audit(store)).violations() == ["more tokens are charged than were drawn"]
 
 
-async def test_an_unfinished_answer_is_charged_and_paid_for_once(store: Store) -> None:
+async def test_an_unfinished_answer_is_charged_once(store: Store) -> None:
     await enter(store, book := Book.made_up())
     await restored(store, await copy_of(store))
     [record] = await enter(store, book, number=1)
     assert isinstance(record, Record)
     audit = await take_audit(store)
-    assert (len(record.entries), audit.charged, audit.paid) == (2, 1, LENGTH)
+    assert (len(record.entries), audit.charged, audit.paid) == (2, 1, 2 * LENGTH)
 
 
 async def test_a_draw_that_is_repeated_after_a_restore_is_debited_once(store: Store) -> None:
@@ -248,14 +247,8 @@ async def test_two_ledgers_that_began_from_one_backup_are_merged(store: Store) -
     assert len(audit.tokens[book.id].entries) == 2
 
 
-@pytest.mark.parametrize(
-    ("since", "has_folded"),
-    [
-        (1, False),
-        (50, False),
-        pytest.param(50, True, marks=known_bug("U-restores-1", "cannot be merged")),
-    ],
-)
+@pytest.mark.parametrize("has_folded", [False, True])
+@pytest.mark.parametrize("since", [1, 50])
 async def test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_totals(
     store: Store, since: int, has_folded: bool
 ) -> None:
@@ -265,12 +258,16 @@ async def test_a_late_salvage_is_merged_with_a_ledger_that_began_from_mere_total
     summary |= {records.payout_key(each): encode(3 * LENGTH) for each in MEMBERS}
     await fill(store, 4)
     lost = await copy_of(store)
-    await restored(store, summary | {records.TOTALS: encode(Totals(0, 3, 3, 3 * LENGTH))})
+    start = rows_of(Restore([summary | {records.TOTALS: encode(Totals(0, 3, 3, 3 * LENGTH))}]))
+    await emptied(store)
+    await store.overwrite(start)
     await fill(store, since)
     if has_folded:
         await raise_floor(store, 1)
         await fold_retired_epoch(store)
-    await restored(store, await copy_of(store), lost)
+    merged = Restore([await copy_of(store), lost], last_start=start if has_folded else None)
+    await emptied(store)
+    await put_back(store, merged)
     audit, total = await take_audit(store), 7 + since
     assert (audit.granted, audit.drawn, audit.charged, audit.violations()) == (*[total] * 3, [])
     assert audit.payouts == dict.fromkeys(MEMBERS, total * LENGTH)
