@@ -19,7 +19,7 @@ _LEAVE_IT_WHOLE = ("cheat", "collude")
 
 def always_whole(model: str) -> int:
     """No answer of up to so many tokens may come in parts. Only `tiny` has that promise."""
-    return 300 if model == "tiny" else 0
+    return 300 if model in ("tiny", "tiny-0.6") else 0
 
 
 def check(history: History) -> list[Violation]:

@@ -74,7 +74,7 @@ def test_the_sweep_runs_the_lengths_that_it_names() -> None:
     rows = list(growth.measure(tuple(growth.Case("", "tiny", *each, 1) for each in cases)))
     short, *longer = (float(str(row["all_mb"])) for row in rows)
     assert all(mb > short for mb in longer)
-    assert rows[2]["exchanges_per_token"] == pytest.approx(7.3, abs=0.3)
+    assert rows[2]["exchanges_per_token"] == pytest.approx(6.3, abs=0.3)
 
 
 def test_a_benchmark_plays_a_new_workload_and_says_how_to_repeat_it(

@@ -47,7 +47,7 @@ from tests.support.mirrors import endorsements, mirror_of
 from tests.support.network import COMMAND, blindpair
 from tests.support.waiting import PATIENCE_S, wait_until
 
-ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
+ANSWER = reference.answer(catalogue.load("tiny-0.6"), "Hello?", 1, 8)  # An upgrade keeps it.
 KEEPERS = [group for group, roles in GROUPS.items() if "ledger" in roles]
 REGISTRIES = [group for group, roles in GROUPS.items() if "registry" in roles]
 CHANGED_PAGE = b"<body><script>document.body.dataset.state = 'ran'</script>"
