@@ -285,7 +285,7 @@ def _upgrade() -> Schedule:
     ]
     amendments = [
         Amendment(5, ("min_operators=5",)),
-        Amendment(45, ("page=", "model=dictionary")),  # seven times as dear, so this is overload too
+        Amendment(45, ("page=", "model=dictionary")),  # six times as dear, so this is overload too
         Amendment(115, ("model=tiny",)),  # or the next act would meet few answers
     ]
     return Schedule(140, [*amendments, *restarts, Span(0, "bearable", 120), Span(110, "search", 0)])
