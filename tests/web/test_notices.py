@@ -25,7 +25,7 @@ from tests.web.stage import Stage, enter, outcome, prepare_to_ask, press, skip_w
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
-DICTIONARY = catalogue.load("dictionary")
+DICTIONARY = catalogue.load("dictionary-0.6")  # Its answer to `SEED` ends after 100 tokens.
 
 # Each time that the page says that it has finished, how far the answer had come.
 _RECORD_FINISHES = """() => {
