@@ -122,7 +122,7 @@ class Request:
         self._attempt: Attempt | None = None  # the last that was saved, until its part ends
         self._last_failed: Attempt | None = None
         self._longest = query.length  # of a part
-        self._attempts = 0
+        self._attempts, self._in_parts = 0, False
 
     @property
     def text(self) -> str:
@@ -146,10 +146,12 @@ class Request:
     def begin(self, now_s: float, in_parts: bool = True, most_parts: int = 0) -> None:
         """Ask for the rest of the answer. Without `in_parts`, one that is too long is refused.
 
-        An asker who agreed to `most_parts` is given no more without being asked again.
+        One that is paid for is paused instead, unless an earlier try chose parts. An asker who
+        agreed to `most_parts` is given no more without being asked again.
         """
         self.error, self.has_left = None, False
-        self._in_parts, self._most_parts, self._draft = in_parts, most_parts, None
+        self._in_parts = in_parts or (self._in_parts and not self.book.is_free)
+        self._most_parts, self._draft = most_parts, None
         self._began_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
@@ -341,8 +343,6 @@ class Request:
         # A gateway holds a later part back, and the ledger a ticket that has yet to open.
         is_held_back = self._parts_done or self.book.wait_s(now_s)
         ticket = self.book.sign(self._query.length - have, committee.members, now_s)
-        if not self.book.may_take:  # The ticket says how much was taken from that attempt.
-            self._attempt = None
         self._change(_Change.OFFERED)
         self._submission = _Submission(attempt, ticket, offer.booking, draft)
         self._place, self.has_left = choice.place, True
@@ -372,7 +372,6 @@ class Request:
                 self._accept_part(attempt, now_s)
                 self._change(_Change.DECIDED)  # Any other submission may be for another length.
             self.output += text
-            self.book.note_taken(len(text))
         if attempt.is_spoilt:
             self._note_failure(attempt, now_s)
             self._change(_Change.DECIDED)  # so that the objection leaves before another attempt
@@ -449,8 +448,9 @@ class Request:
         if parts and self._in_parts and not 0 < self._most_parts < parts:
             self._longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
-        elif parts and self._most_parts and not self.book.is_free:
-            self.stop(f"the network has slowed, so the answer would come in {parts} parts", 1)
+        elif parts and not self.book.is_free:
+            slowed = f"the network has slowed, so the answer would come in {parts} parts"
+            self.stop(*(slowed, 1) if self._in_parts else (f"{slowed} if you allow parts", 60))
         elif parts:
             self._find_no_room(error_for(refusal, parts))
         else:  # It is too long for this committee, but the next may be faster.
