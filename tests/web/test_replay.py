@@ -194,10 +194,11 @@ async def test_on_a_slow_phone_a_relay_cannot_tell_asking_from_idling(
     """
     stage.holds_s, stage.lists_both_gateways = holds_s, True
     await tab.emulate_media(reduced_motion="no-preference")
-    stage.set_model(DICTIONARY)
+    model = catalogue.load("dictionary-0.6")  # It is the slower to replay, and its answer ends.
+    stage.set_model(model)
     stage.set_rules(poll_period_s=1.0, deadline_s=90.0)
     prompt = ("My landlord says that he will change the locks tomorrow. " * 11)[:600]
-    due = stage.honest.rehearse(DICTIONARY, prompt, SEED, 300)
+    due = stage.honest.rehearse(model, prompt, SEED, 300)
     await tab.add_init_script(_SLOW_WORKER)
     await tab.add_init_script(_NO_DRIFT)
     await enter(tab, stage.launcher())
