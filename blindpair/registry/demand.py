@@ -1,4 +1,4 @@
-"""How many pairs should work, and how many gateways open, as one registry sees it. There is no I/O here.
+"""How many pairs should work, and gateways open, as one registry sees it. There is no I/O here.
 
 A host runs all its answers in one batch, so a full pair spends less on each than two that are half
 full. So an epoch begins with only as many pairs as the last hour needed, and all of them work as
