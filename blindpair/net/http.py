@@ -520,8 +520,8 @@ class _Server:
     def enqueue(self, connection: _Connection, route: Route, request: Request) -> None:
         if not self._queue:
             self._loop.call_soon(self._take_turn)
-        waiting = (connection, route, request)
-        self._queue.add(connection.source.key, waiting, len(request.body), connection.asked_at_s)
+        waiting, at_s = (connection, route, request), connection.asked_at_s
+        self._queue.add(connection.source.key, waiting, len(request.body), at_s, connection.wait_s)
 
     def _take_turn(self) -> None:
         started, refused = self._queue.take_turn(now_s := time.monotonic())

@@ -23,6 +23,7 @@ LONGEST_PACE_S = 6  # A booking outlasts that, and an answer's output can still 
 _FULL_SHARE = 0.95  # of a server's time
 _SLOT_S = 0.125  # Its callers may all come at its start, so it is half of the longest wait.
 _WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
+_LONGEST_SPAN_S = 0.3  # No span counts for more. A client leaves a relay that slows it for a pause.
 _LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
 _RANKS = 4
 
@@ -42,12 +43,17 @@ class FairQueue(Generic[T]):
     def is_behind(self) -> bool:
         return bool(self._lines) and self._standing_s > BEHIND_AFTER_S
 
-    def add(self, source: int, request: T, size: int, now_s: float) -> None:
+    def add(self, source: int, request: T, size: int, now_s: float, pace_s: int = 1) -> None:
+        """A caller that polls only every `pace_s` can wait so many times as long.
+
+        That evens out a starved core's fits and starts, for which it would otherwise be refused.
+        """
         if not self._lines:
             self._turned_at_s, self._standing_s = now_s, 0.0
         if source not in self._lines:
             self._lines[source] = deque()
-        self._lines[source].append((self._standing_s, max(size, LEAST_BYTES), request))
+        until_s = self._standing_s + pace_s * LONGEST_WAIT_S
+        self._lines[source].append((until_s, max(size, LEAST_BYTES), request))
 
     def take_turn(self, now_s: float) -> tuple[list[T], list[T]]:
         """The requests to start now, and those that have waited too long."""
@@ -58,7 +64,7 @@ class FairQueue(Generic[T]):
         room = TURN_BYTES
         while self._lines and room > 0:
             source, line = self._lines.popitem(last=False)
-            while line and self._standing_s - line[0][0] > LONGEST_WAIT_S:
+            while line and self._standing_s > line[0][0]:
                 refused.append(line.popleft()[2])
             if line:
                 _, size, request = line.popleft()
@@ -82,7 +88,7 @@ class Pace:
     def __init__(self) -> None:
         self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
         self._room = math.inf  # of a slot
-        self._weighed_at_s = self._busy_s = 0.0
+        self._weighed_at_s = self._busy_s = self._paced_until_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
 
     def book(self, connections: int, size: int, at_s: float, *, is_served: bool) -> int:
@@ -94,17 +100,21 @@ class Pace:
             if sum(booked[: rank + 1]) < self._room:
                 break
         booked[rank] += size
+        if wait_s > 1:
+            self._paced_until_s = max(self._paced_until_s, at_s + wait_s)
         return wait_s
 
     def weigh(self, now_s: float, busy_s: float) -> None:
         """`busy_s` is a clock that runs while the server works."""
         if (passed_s := now_s - self._weighed_at_s) < _WEIGHED_EVERY_S:
             return
-        worked_s = self._recent_busy_s + min(passed_s, busy_s - self._busy_s, _MEMORY_S)
+        passed_s = min(passed_s, _LONGEST_SPAN_S)
+        worked_s = self._recent_busy_s + min(passed_s, busy_s - self._busy_s)
         rate = max(self._served / max(worked_s, _SLOT_S), _LEAST_RATE)
         # Polls come unevenly. The more time there is to spare, the fuller a slot may be.
         fullness = min(1.0, max(worked_s, _SLOT_S) / _MEMORY_S / _FULL_SHARE)
-        self._room = _FULL_SHARE * _SLOT_S * rate / fullness**2
+        is_pacing = fullness == 1 or now_s < self._paced_until_s
+        self._room = _FULL_SHARE * _SLOT_S * rate / fullness**2 if is_pacing else math.inf
         kept = math.exp(-passed_s / _MEMORY_S)
         self._served, self._recent_busy_s = kept * self._served, kept * worked_s
         self._weighed_at_s, self._busy_s = now_s, busy_s
