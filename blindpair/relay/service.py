@@ -142,7 +142,7 @@ class Relay:
         return Reply.error(HTTPStatus.NOT_FOUND, "no client replays such a model")
 
     async def _relay(self, request: Request) -> Reply:
-        gateway = _named_gateway(roster := self._roster(), request.path)
+        gateway = _named_gateway(self._roster(), request.path)
         if gateway is None:
             return Reply.error(HTTPStatus.NOT_FOUND, "the roster has no such gateway")
         is_curbed = gateway.url in self._curbs and self._is_curbed(gateway.url, request.crowd)
@@ -150,9 +150,7 @@ class Relay:
             raise Refused("the gateway is not keeping up", _BUSY_RETRY_S)
         self._in_flight[gateway.key] += 1
         try:
-            reply = await self._forward(
-                gateway, request.body, roster.config.rules.poll_request_bytes
-            )
+            reply = await self._forward(gateway, request.body)
         finally:
             self._in_flight[gateway.key] -= 1
             if not self._in_flight[gateway.key]:
@@ -169,11 +167,11 @@ class Relay:
         doublings = (time.monotonic() - self._curbed_at_s[url]) / _DOUBLED_EVERY_S
         return crowd * math.exp2(-doublings) > self._curbs[url]
 
-    def _forward(self, gateway: Machine, sealed: bytes, size: int) -> Awaitable[Reply]:
+    async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
         is_busy = self._in_flight[gateway.key] >= BATCHES_FROM_IN_FLIGHT
-        if is_busy and len(sealed) == size:
-            return self._forward_in_batch(gateway.url, sealed)
-        return self._forward_alone(gateway, sealed)
+        if is_busy and len(sealed) == self._roster().config.rules.poll_request_bytes:
+            return await self._forward_in_batch(gateway.url, sealed)
+        return await self._forward_alone(gateway, sealed)
 
     async def _forward_in_batch(self, url: str, sealed: bytes) -> Reply:
         if url not in self._batcher:
