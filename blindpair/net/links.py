@@ -110,6 +110,7 @@ class Link:
         self._max_bytes = 0  # of the frame that is waited for
         self._on_frame: Callable[[], None] = _nothing
         self._answer: Answerer | None = None
+        self._take: Callable[[bytes], object] | None = None  # for a frame that is one whole record
         self._low_water_bytes = 1
         self._may_be_amid_record = False
         self._arrival: asyncio.Future[None] | None = None
@@ -183,10 +184,10 @@ class Link:
             return await self._hand_over_in_task(take, max_bytes)
         pause: asyncio.Future[float] = self._loop.create_future()
 
-        def take_frames() -> None:
+        def take_frames(whole: bytes | None = None) -> None:
             try:
-                for _ in range(_FRAMES_A_TURN):
-                    if pause_s := take(self._take_frame()):
+                for _ in range(_FRAMES_A_TURN):  # After a `whole` one, nothing is held.
+                    if pause_s := take(self._take_frame() if whole is None else whole):
                         break
                     if not self._held or self._missing_bytes() > 0:
                         return
@@ -200,7 +201,7 @@ class Link:
         if self._missing_bytes() <= 0:
             take_frames()
         if not pause.done():
-            await self._listen(take_frames, _QUIET_S, answer)
+            await self._listen(take_frames, _QUIET_S, answer, take_frames)
         if not pause.done() and self._is_closing:
             raise self._fail(Unavailable("the peer left"))
         return pause.result() if pause.done() else 0.0
@@ -287,12 +288,17 @@ class Link:
         return frame
 
     async def _listen(
-        self, on_frame: Callable[[], None], timeout_s: float, answer: Answerer | None = None
+        self,
+        on_frame: Callable[[], None],
+        timeout_s: float,
+        answer: Answerer | None = None,
+        take: Callable[[bytes], object] | None = None,
     ) -> None:
         """Reads until somebody wakes us. `on_frame` is called whenever a whole one is held."""
         if self._is_closing:
             return
         self._on_frame, self._answer, self._arrival = on_frame, answer, self._loop.create_future()
+        self._take = take
         self._expect_the_rest()
         self._when_readable(self._read)
         alarm = self._loop.call_later(timeout_s, self._wake)
@@ -300,7 +306,7 @@ class Link:
             await self._arrival
         finally:
             alarm.cancel()
-            self._on_frame = _nothing
+            self._on_frame, self._take = _nothing, None
 
     def _wake(self) -> None:
         if self._arrival and not self._arrival.done():
@@ -332,7 +338,11 @@ class Link:
                     raise ConnectionError
                 self.read_bytes += len(record)
                 self._may_be_amid_record = False
-                if self._answer and not self._held and self._answers(record, self._answer):
+                if (
+                    self._take
+                    and not self._held
+                    and self._hands_over(record, self._take, started_s)
+                ):
                     return
                 self._held += record
                 is_whole = self._missing_bytes() <= 0
@@ -348,12 +358,17 @@ class Link:
         if self._held or self._low_water_bytes > 1:
             self._expect_the_rest()
 
-    def _answers(self, record: bytes, answer: Answerer) -> bool:
+    def _hands_over(self, record: bytes, take: Callable[[bytes], object], since_s: float) -> bool:
+        """Most small frames are one record, and need not be gathered."""
         size = len(record) - _HEADER_BYTES
         if int.from_bytes(record[:_HEADER_BYTES]) != size or size > self._max_bytes:
             return False
-        if (reply := answer(record[_HEADER_BYTES:])) is None:
-            return False
+        frame = record[_HEADER_BYTES:]
+        if self._answer is None or (reply := self._answer(frame)) is None:
+            self.reading_s += time.monotonic() - since_s
+            traffic.count(size)
+            take(frame)
+            return True
         self.answered_bytes += size
         self.answers_bytes += len(reply)
         try:  # noqa: SIM105 (`suppress` is three calls more)

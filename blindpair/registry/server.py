@@ -37,7 +37,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.patches import last_step, make_patch
 from blindpair.protocol.progress import Extent
-from blindpair.protocol.roster import Machine, Roster
+from blindpair.protocol.roster import Certificate, Machine, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.locating import Locator, note_summons
@@ -86,19 +86,16 @@ class Feed:
         self._reads_log = machine is None or machine.role in LOG_READERS
         self._words: dict[bytes, Word] = {}  # by the entry's name
         self._whole_at: int | None = None  # the log's count of changes when all had been told
-        self._versions: dict[int, int] = {}
+        self._certificates: list[Certificate] = []  # newest first
         self._told: set[bytes] = set()
         self._hearings: dict[bytes, Terms] = {}  # of the conflicts that it was told, by manifest
         self._chain: Chain | None = None
 
     def take(self, *, gives_rosters: bool = True) -> heartbeat.Update | None:
         rosters = self._directory.rosters if gives_rosters else {}
-        certificates = tuple(
-            roster.signed.certificate
-            for epoch, roster in reversed(rosters.items())
-            if self._versions.get(epoch) != roster.version
-        )
-        self._versions = {epoch: roster.version for epoch, roster in rosters.items()}
+        told = self._certificates
+        self._certificates = now = [each.signed.certificate for each in reversed(rosters.values())]
+        certificates = () if now == told else tuple(it for it in now if it not in told)
         notices = self._take_notices()
         chain = None if self._chain is self._directory.chain else self._directory.chain
         self._chain = self._directory.chain
@@ -143,7 +140,9 @@ class Feed:
         )
 
     def _take_notices(self) -> tuple[Notice, ...]:
-        relevant = {notice.name: notice for notice in self._relevant_notices()}
+        if not ((notices := self._relevant_notices()) or self._told):
+            return ()
+        relevant = {notice.name: notice for notice in notices}
         fresh = [name for name in relevant if name not in self._told]
         fresh = fresh[: heartbeat.MAX_NOTICES_PER_REPLY]
         self._told = (self._told & relevant.keys()).union(fresh)

@@ -52,6 +52,7 @@ from blindpair_lab.local.processes import die_with
 CROWDS = 15  # processes of stand-ins. One of 2,000 has no time left for their heartbeats.
 STEADY_S = 20
 PEAK_S = 5
+GOAL_S = 90
 PATIENCE_S = 300
 MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
 _CALLERS_PER_PROCESS = 8000
@@ -105,6 +106,9 @@ class _Bench:
         await self._time(lambda: self._directory.rosters)
         for number in range(CROWDS):
             self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
+        asyncio.get_running_loop().call_later(
+            GOAL_S, lambda: self._note(listed_at_90_s=self._serving())
+        )
         await self._time(lambda: self._serving() >= 0.99 * machines, "all_listed_s")
         download = encode(self._directory.newest.signed)
         self._note(roster_kb=len(download) / 1e3, roster_gzip_kb=len(gzip.compress(download)) / 1e3)
