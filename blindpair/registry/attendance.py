@@ -38,7 +38,7 @@ JUDGE_SILENCE_S = 10.0  # clients cannot see it for themselves, and should name 
 MAX_STEP_S = 1.0
 REDIAL_S = 5.0  # the longest that a machine waits before it dials again, and then its handshake
 QUIET_S = 8.0
-# While a federation starts up, every newcomer is worth a new epoch.
+# While a federation starts up, newcomers are worth a new epoch.
 STARTUP_S = 60.0
 _GATHERED_IN_STARTUP = 5000  # More than that make it last longer.
 _RECALLED_SHARE = 0.99  # of the listed. It takes two more votes to leave one of the rest out.

@@ -23,6 +23,7 @@ from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
 
 UPHEAVAL_SHARE = 0.25
+_STRAGGLERS_SHARE = 0.005  # Among thousands, a few newcomers are always waiting.
 # The ledger carries each vote, so the larger a listing is, the longer it must stand.
 LISTED_PER_SECOND = 500
 # Machines keep only so many rosters, so after this many in quick succession they are spaced out.
@@ -117,7 +118,8 @@ class Timetable:
         )
 
     def _is_draw_due(self) -> bool:
-        if has_run_out(self._newest, self._now_s) or (self._is_starting and self._waiting):
+        are_many_waiting = len(self._waiting) > _STRAGGLERS_SHARE * len(self._fit)
+        if has_run_out(self._newest, self._now_s) or (self._is_starting and are_many_waiting):
             return True
         return self._needs_draw_for_committee() or self._has_lost_judges() or self._is_upheaval()
 

@@ -31,6 +31,7 @@ from blindpair.model import catalogue
 from blindpair.net.bursts import collect_seldom
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, background, belong, make_member
+from blindpair.protocol.assignment import FEWEST_JUDGES
 from blindpair.protocol.config import (
     FEWEST_SEATS,
     Config,
@@ -55,6 +56,7 @@ PEAK_S = 5
 GOAL_S = 90
 PATIENCE_S = 300
 MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
+_JUDGING = [f"court{at}" for at in range(FEWEST_JUDGES)]  # With no committee, draws come early.
 _CALLERS_PER_PROCESS = 8000
 _STARTS_PER_S = 1000  # in all, which is more than a door admits
 
@@ -89,7 +91,7 @@ class _Bench:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
-        self._groups = {name: Signer.generate() for name in LENDING_GROUPS}
+        self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING)}
         self._config = self._write_config()
         self._settings = self._describe_registries(self._start_ledger())
         self._registries = [self._start(registry.run, each) for each in self._settings]
@@ -103,7 +105,8 @@ class _Bench:
     async def gather(self, machines: int, operators: int) -> None:
         invited = [self._invite(volunteer_operator(index), machines) for index in range(operators)]
         credentials = [invited[index % operators] for index in range(machines - 1)]
-        await self._time(lambda: self._directory.rosters)
+        self._start(court, self._config, [self._invite(group, 1) for group in _JUDGING])
+        await self._time(lambda: self._directory.rosters and self._directory.newest.judges_by_group)
         for number in range(CROWDS):
             self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
         asyncio.get_running_loop().call_later(
@@ -222,10 +225,14 @@ class _Bench:
 
     def _write_config(self) -> Config:
         keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(4)]
+        roles = (Role.GATEWAY,), (Role.JUDGE,)
         config = Config(
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
-            tuple(Group(name, key.public, (Role.GATEWAY,)) for name, key in self._groups.items()),
+            tuple(
+                Group(name, key.public, roles[name in _JUDGING])
+                for name, key in self._groups.items()
+            ),
             with_model(Rules("", bytes(32), epoch_s=2.25 * STEADY_S), catalogue.load("tiny")),
         )
         (self._folder / "config").write_bytes(encode(config))
@@ -282,6 +289,11 @@ async def crowd(config: Config, credentials: list[Credential]) -> None:
         for credential in credentials:
             tasks.create_task(_come_and_go(many, credential))
             await asyncio.sleep(CROWDS / _STARTS_PER_S)
+
+
+async def court(config: Config, credentials: list[Credential]) -> None:
+    judges = Crowd(config)
+    await asyncio.gather(*(judges.stand_in(each, Role.JUDGE) for each in credentials))
 
 
 async def _come_and_go(many: Crowd, credential: Credential) -> None:

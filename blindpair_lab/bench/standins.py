@@ -25,10 +25,11 @@ class Crowd:
         self._config, self._shared = config, Directory(config)
         self._present: set[_Skimmer] = set()
 
-    async def stand_in(self, credential: Credential) -> None:
+    async def stand_in(self, credential: Credential, role: Role = Role.VOLUNTEER) -> None:
         links = Links(Signer.generate())
         async with links.serve(f"{LOOPBACK}:0", _hang_up) as port:
-            self._present.add(follower := self._enrol(links, credential, f"{LOOPBACK}:{port}"))
+            follower = self._enrol(links, credential, role, f"{LOOPBACK}:{port}")
+            self._present.add(follower)
             try:
                 await follower.run()
             finally:
@@ -37,7 +38,7 @@ class Crowd:
 
     async def caller(self, credential: Credential) -> None:
         """One that listens nowhere, and calls only the first registry, as a volunteer would."""
-        follower = self._enrol(Links(Signer.generate()), credential, "")
+        follower = self._enrol(Links(Signer.generate()), credential, Role.VOLUNTEER, "")
         await follower._follow_forever(self._config.registries[0])
 
     def drop_links(self) -> None:
@@ -45,10 +46,10 @@ class Crowd:
             for session in follower._sessions.values():
                 session.link.close()
 
-    def _enrol(self, links: Links, credential: Credential, address: str) -> "_Skimmer":
+    def _enrol(self, links: Links, credential: Credential, role: Role, address: str) -> "_Skimmer":
         signer, operator = links.signer, credential.invitation.terms.operator
         sealing_key = Signer.generate().public
-        machine = Machine(signer.public, sealing_key, operator, Role.VOLUNTEER, address)
+        machine = Machine(signer.public, sealing_key, operator, role, address)
         return _Skimmer(self._shared, links, enrol(credential, signer, machine))
 
 
@@ -91,7 +92,7 @@ class _Skimmer(Follower):
         while True:
             await self.changed()
             roster, is_first = self._roster, self.rank(session) == 0
-            if is_first and roster and roster.machine(self.enrolment.machine.key):
+            if is_first and roster and roster.is_seated(self.enrolment.machine.key):
                 for request in _requests(self._located, roster):
                     await session.ask(request)
                 self._located = roster
