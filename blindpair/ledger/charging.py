@@ -2,7 +2,7 @@
 
 import asyncio
 import enum
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -10,7 +10,8 @@ from blindpair.ledger import records, stubs
 from blindpair.ledger.calls import Full
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import ABSENT, Change, Entry, Overtaken, Store
-from blindpair.protocol.tickets import Record, Stub, Use, decode_record, propose
+from blindpair.protocol.counts import filed
+from blindpair.protocol.tickets import FinalCount, Record, Stub, Use, decode_record, propose
 
 
 class Void(enum.Enum):
@@ -22,6 +23,7 @@ class Void(enum.Enum):
 
 
 Found = Record | Stub | Void | None
+_Wish = Use | Iterable[FinalCount]
 
 
 async def write_batch(
@@ -29,6 +31,7 @@ async def write_batch(
     uses: Mapping[TokenId, Use],
     now_s: int,
     on_reading: Callable[[dict[TokenId, Found]], None] = lambda _: None,
+    counts: Mapping[TokenId, Iterable[FinalCount]] | None = None,
 ) -> dict[TokenId, Found]:
     """What a majority holds of each token afterwards.
 
@@ -36,12 +39,13 @@ async def write_batch(
     the record's last. If it is not, and `propose` would allow it, try again at the next boundary.
     After `Unavailable`, any of the uses may have been saved, or may yet be: repeat them.
     `on_reading` is told what it held before. That takes one round trip to any five seats, and
-    waits for no vote or sync.
+    waits for no vote or sync. `counts` are filed too, and must be for other tokens.
 
     Each token is a transaction of its own, so none can hold up another. The store sends them
     together, in the order of their hashes, which says nothing of who came first.
     """
-    keys = {token: _keys(token) for token in sorted(uses)}
+    wishes: dict[TokenId, _Wish] = {**(counts or {}), **uses}
+    keys = {token: _keys(token) for token in sorted(wishes)}
     glanced = await store.glance(sorted({records.FLOOR}.union(*keys.values())))
     seen = {token: {key: glanced[key] for key in its} for token, its in keys.items()}
     before = {token: _read(token, *its.values()) for token, its in seen.items()}
@@ -50,7 +54,7 @@ async def write_batch(
     # would see when a quiet network has a question.
     _, *found = await asyncio.gather(
         store.put(records.BATCHES + store.name, b""),
-        *(_write(store, it, _after(before[it], uses[it], now_s), seen[it]) for it in keys),
+        *(_write(store, it, _after(before[it], wishes[it], now_s), seen[it]) for it in keys),
     )
     return dict(zip(keys, found, strict=True))
 
@@ -61,8 +65,11 @@ def _keys(token: TokenId) -> list[str]:
     return [records.FLOOR, records.token_key(token), stubs.sheet_key(token)]
 
 
-def _after(old: Found, use: Use, now_s: int) -> Record | None:
-    new = None if isinstance(old, Void) else propose(old, use, now_s)
+def _after(old: Found, wish: _Wish, now_s: int) -> Record | None:
+    if isinstance(wish, Use):
+        new = None if isinstance(old, Void) else propose(old, wish, now_s)
+    else:
+        new = filed(old, wish) if isinstance(old, Record) else None
     return new if isinstance(new, Record) and new != old else None
 
 

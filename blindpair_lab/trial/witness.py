@@ -17,6 +17,7 @@ from blindpair_lab.cheating.colluders import Ring
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.timing import Timings
 from blindpair_lab.trial.history import (
     Attempt,
     Blow,
@@ -28,7 +29,7 @@ from blindpair_lab.trial.history import (
     Ticket,
     Wait,
 )
-from blindpair_lab.trial.rests import Rests
+from blindpair_lab.trial.rests import Line, Rests
 
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
@@ -37,7 +38,9 @@ _LAST_WRITE_S = 10.0  # several batches, in which a gateway might charge an aske
 
 
 class Witness:
-    def __init__(self, network: Network, store: Store, origin_unix_s: float) -> None:
+    """Without a `store` it cannot read the books."""
+
+    def __init__(self, network: Network, store: Store | None, origin_unix_s: float) -> None:
         self._network, self._store, self._origin_unix_s = network, store, origin_unix_s
         self._reading = asyncio.Lock()
         self.books: list[Books] = []
@@ -62,6 +65,7 @@ class Witness:
         return await self._read_books() is not None
 
     async def _read_books(self) -> Books | None:
+        assert self._store
         async with self._reading:
             with contextlib.suppress(Unavailable):
                 from_at = self._now()
@@ -87,13 +91,19 @@ class Witness:
             if "evicted" in (line.get("removal"), line.get("event", "").lower())
         ]
 
-    def conduct(self, stopped_at: Mapping[str, float], blows: Sequence[Blow] = ()) -> list[Conduct]:
-        lines = [
+    def registries_lines(self) -> list[Line]:
+        return [
             (line["at"] - self._origin_unix_s, registry.name, line)
             for registry in self._network.of_role("registry")
             for line in self._log(registry)
         ]
-        evictions, rests = self.evictions(), Rests(lines, blows)
+
+    def timings(self) -> Timings:
+        notes = {node.name: Notes(self._network.layout, node.name) for node in self._network.nodes}
+        return Timings.of(notes, self._origin_unix_s)
+
+    def conduct(self, stopped_at: Mapping[str, float], blows: Sequence[Blow] = ()) -> list[Conduct]:
+        evictions, rests = self.evictions(), Rests(self.registries_lines(), blows)
         return [
             self._conduct(node, evictions, rests, stopped_at.get(node.name))
             for node in self._network.of_role("volunteer")
@@ -202,10 +212,9 @@ def add_reading(readings: list[Books], books: Books) -> Books:
 
 def _charge(record: tickets.Record, origin_unix_s: float) -> Charge:
     def ticket(entry: tickets.Entry) -> Ticket:
-        signed, said = entry.ticket, entry.ticket.receipt
+        signed, counts = entry.ticket, tuple(tokens for _, tokens, _ in entry.counts or ())
         committee = tuple(key.hex() for key in signed.members)
-        receipt = (said.turn, said.taken) if said else None
-        return Ticket(signed.number, signed.length, committee, entry.nonce.hex(), receipt)
+        return Ticket(signed.number, signed.length, committee, entry.nonce.hex(), counts)
 
     return Charge(record.charged_at_s - origin_unix_s, tuple(map(ticket, record.entries)))
 

@@ -12,7 +12,7 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
-from blindpair.ledger import backup, records
+from blindpair.ledger import backup, layout, records
 from blindpair.ledger.etcd import exports, replica, wal
 from blindpair.ledger.etcd.exports import Export, vouched
 from blindpair.ledger.etcd.replica import Extent, Write, rows_at
@@ -141,6 +141,7 @@ def test_a_replica_is_salvaged_though_its_log_never_heard_that_its_last_write_wa
     assert salvage(root, None, found, tmp_path / "salvaging")
     kept = {key: it for key, it in VALUES.items() if key.startswith(backup.RESTORED)}
     assert found.items() >= (kept | {"codes/hash/the-last": b"alder"}).items()
+    assert layout.UNCHECKED in found
 
     segment.write_bytes(log.replace(b"accounts/group/alder", b"accounts/group/elder"))
     with pytest.raises(BadInput, match="log is damaged"):
@@ -276,6 +277,26 @@ def test_a_replica_that_stopped_long_before_is_not_taken_for_a_liar(signed):
     assert start_of([*given, signed("e", 12, forged_from=11, first=8)], 5) == 10
     with pytest.raises(BadInput, match="must agree"):
         vouched(given, 5)
+
+
+def test_no_export_that_one_group_can_sign_changes_the_ledger(signed, tmp_path):
+    honest = [signed(group, last) for group, last in zip("abcd", (4, 6, 10, 10), strict=True)]
+    draws, numbers, taken = random.Random(1), [*range(14), 2**62], 0
+    for _ in range(400):
+        writes = sorted(history(draws.randrange(14)))
+        for at in draws.sample(range(len(writes)), min(len(writes), draws.randrange(3))):
+            change = {"key": "al", "revision": draws.choice(numbers), "stored": None}
+            field = draws.choice(list(change))
+            writes[at] = writes[at]._replace(**{field: change[field]})
+        extent = Extent(*draws.choices(numbers, k=4))
+        exports.write(tmp_path / "lie", CONFIG, "e", SIGNERS["e"], extent, iter(writes))
+        try:
+            lie = Export(tmp_path / "lie", CONFIG)
+        except BadInput:
+            continue
+        assert start_of([*honest, lie], 5) == 10
+        taken += 1
+    assert taken > 100
 
 
 def test_only_a_replicas_group_can_sign_an_export(signed):

@@ -16,7 +16,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.committee_messages import Preprocessing
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import AdvertisedCapacity, Tell, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, Counted, Tell, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice, Logged
 from blindpair.volunteer.capacity import Capacity
@@ -142,6 +142,7 @@ class Rig:
         self.roster = self.directory.newest
         self.machines = {key: Machine(self, key, Engine()) for key in self.sealing_secrets}
         self.adverts: dict[tuple[bytes, bytes], AdvertisedCapacity] = {}  # by gateway and volunteer
+        self.counts: list[tuple[bytes, Counted]] = []  # with the gateway that got each
         self._gateway_ends: dict[tuple[bytes, bytes], End] = {}
         self._askings: dict[bytes, Asking] = {}
         self.wait(TICK_S)
@@ -154,8 +155,14 @@ class Rig:
         """Of the default committee."""
         return self.machines[self.committee().members[seat]]
 
-    def seal(self, committee: Committee | None = None, length: int = 8, **question: Any) -> Asking:
-        nonces = {volunteer: advert.nonce for (_, volunteer), advert in self.adverts.items()}
+    def nonces(self, gateway: int = 0) -> dict[bytes, bytes]:
+        adverts = self.adverts.items()
+        return {key: it.nonce for (to, key), it in adverts if to == self.gateways[gateway]}
+
+    def seal(
+        self, committee: Committee | None = None, length: int = 8, gateway: int = 0, **question: Any
+    ) -> Asking:
+        nonces = question.pop("nonces", None) or self.nonces(gateway)
         asking = Asking(self.roster, committee or self.committee(), nonces, length, **question)
         self._askings[asking.id] = asking
         return asking
@@ -252,6 +259,8 @@ class Rig:
                 for message in decode_from_volunteer(data):
                     if isinstance(message, AdvertisedCapacity):
                         self.adverts[gateway, volunteer] = message
+                    elif isinstance(message, Counted):
+                        self.counts.append((gateway, message))
                     elif isinstance(message, Tell):
                         continue
                     elif asking := self._askings.get(message.manifest):
