@@ -31,7 +31,7 @@ from blindpair.protocol.roster import (
 
 # Gathers the polls for one gateway into batches. Only their times of arrival decide how.
 
-EVERY_S = 0.025
+EVERY_S = 0.05
 """Batches leave at multiples of this. It divides a poll's period, so that a client's polls are
 all held up alike, and a gateway can still tell when the next will come."""
 
