@@ -2,8 +2,10 @@
 
 An answer costs most of its time after it has been accepted. A process that took all who came would
 soon answer no poll in time, and so finish nothing. So newcomers are paid for with time in which the
-process had nothing to do. While any poll queues there is none, and accepted answers have it all
-(journal/overload-at-the-front.md).
+process had nothing to do. While any poll queues there is none, and accepted answers have it all.
+
+Each offer uses up as much idle time as it took to make. That is about a fifth of an answer's cost,
+so a sixth of the time stays free for the rush at each boundary (journal/overload-at-the-front.md).
 """
 
 from collections.abc import Callable
@@ -11,9 +13,6 @@ from collections.abc import Callable
 from blindpair.gateway.core import Core
 from blindpair.protocol.polls import Offer, Poll, Reply
 
-# Times what its offer took. A whole answer takes ten times that, so a third of the time stays free
-# for the rush of work at each boundary.
-_PRICE = 4
 _MOST_SAVED_S = 0.25  # Arrivals are uneven, so spare time keeps for a while.
 _FEW_ATTEMPTS = 100  # So few are never why a process is busy.
 
@@ -39,5 +38,5 @@ class Intake:
         reply = say()
         if isinstance(reply.decision, Offer):
             self._spent_until_s = max(self._spent_until_s, spare_s - _MOST_SAVED_S)
-            self._spent_until_s += _PRICE * (self._now_s() - began_s)
+            self._spent_until_s += self._now_s() - began_s
         return reply

@@ -45,7 +45,7 @@ _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other
 _HEADERS_MAX = 48
 _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
 _UNAVAILABLE_RETRY_S = 2.0
-_LEEWAY_S = 0.75  # A caller counts its wait from its request, and not from our refusal.
+_LEEWAY_S = 1.5  # A caller counts its wait from sending a request, which we may have read late.
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
 _ADDRESSES_PER_TURN = 64
@@ -532,8 +532,8 @@ class _Server:
                 self._spawn(self._handle(connection, route, request))
         for connection, _, request in refused:
             wait_s = self._book(connection, request, is_served=False)
-            has_not_waited = now_s < connection.refused_until_s
-            connection.refused_until_s = now_s + wait_s - _LEEWAY_S
+            has_not_waited = connection.asked_at_s < connection.refused_until_s
+            connection.refused_until_s = connection.asked_at_s + wait_s - _LEEWAY_S
             self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
             connection.send(Reply.busy("the server is overloaded", wait_s), is_last=has_not_waited)
         if self._queue:

@@ -18,7 +18,7 @@ import numpy as np
 import typer
 from scipy.sparse import coo_array, csr_array
 
-from blindpair.client.agent import LEAVES_EVERY_S, STAYS_S
+from blindpair.client.agent import LEAVES_EVERY_S, STAYS_ON_A_BUSY_DAY_S, STAYS_S
 from blindpair.client.poller import HIDES_AFTER_S
 from blindpair.client.session import Session
 from blindpair.protocol.config import Rules
@@ -82,6 +82,7 @@ class Day:
     # With a span, each run of `ask` starts an agent, which is the worst case, and waits so long.
     agent_waits_s: tuple[float, float] | None = None
     agent_leaves_every_s: float = LEAVES_EVERY_S
+    agent_stays_s: float = STAYS_S
 
 
 class Story:
@@ -196,7 +197,7 @@ class Story:
         crowd = (day.rate / day.gateways * self._rules.batch_s) + day.cover_floor
         session.place(self._roster, coarse_size(int(crowd)))
         if waits_s:
-            needed_s = at_s - opened_s + max(_ANSWER_S) + STAYS_S
+            needed_s = at_s - opened_s + max(_ANSWER_S) + day.agent_stays_s
             session.ends_at_s = opened_s + next_multiple(needed_s, day.agent_leaves_every_s)
         polls_s = np.arange(opened_s, session.ends_at_s, self._rules.poll_period_s)
         passed_s = self._tag(polls_s, own.randrange(day.tag.lanes))
@@ -299,6 +300,7 @@ DAYS = {
     "agent-short-wait": replace(NOW, agent_waits_s=(10, 40)),
     **{f"agent-waits-{s}": replace(NOW, agent_waits_s=(20, s)) for s in (120, 240)},
     "agent-leaves-on-the-hour": replace(NOW, agent_waits_s=HIDES_AFTER_S, agent_leaves_every_s=1),
+    "agent-short-stay": replace(TODAY, agent_stays_s=STAYS_ON_A_BUSY_DAY_S),
     "night": replace(NOW, rate=0.1, seconds=9 * 3600),
     "busy": replace(NOW, rate=1, seconds=5400),
 }

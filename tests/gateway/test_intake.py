@@ -58,7 +58,7 @@ def test_newcomers_come_in_as_fast_as_time_is_spared_and_a_quiet_hour_saves_litt
     desk: Desk,
 ) -> None:
     desk.spend(3600, 0)
-    assert 50 < desk.count_offers(1000) < 100
+    assert 200 < desk.count_offers(1000) < 300
     offers = []
     for busy_share in (0.8, 0.9):
         desk.spend(1, busy_share)
