@@ -17,8 +17,8 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, returning, stubs
 from blindpair.ledger.audit import Audit, read_audit
-from blindpair.ledger.records import Returns, Totals
-from blindpair.ledger.store import Transaction
+from blindpair.ledger.records import TOTALS, Returns, Totals
+from blindpair.ledger.returning import Values
 from blindpair.protocol.tickets import MARK_BYTES, TICKETS, Stub, decode_record
 
 CROWDED_SHARE = 0.5  # of the quota. The rest is for the writes that come while records are folded.
@@ -43,53 +43,35 @@ def is_settled(record: bytes, written_at_s: int, now_s: int) -> bool:
     return is_counted and now_s - stub.charged_at_s >= SETTLED_AFTER_S
 
 
-async def fold_slice(
-    epoch: int, keys: list[str], transaction: Transaction, *, following: int = 0
-) -> bool:
+def fold_slice(epoch: int, keys: list[str], rows: Values, *, following: int = 0) -> bool:
     """Give it the epoch's keys in the order of `records.BY_EPOCH`. When none is left, give it the
-    number of the `following` epoch.
-
-    False if it is no longer due: a fold takes long, and must not outlive its floor.
-    """
-    floor, stored_totals, *_ = await transaction.read(records.FLOOR, records.TOTALS, *keys)
-    totals = records.totals(stored_totals)
-    is_due = max(epoch + 1, following) <= records.number(floor) and totals.folded_below == epoch
-    if not is_due or totals.lacks_pools:
+    number of the `following` epoch. False if that epoch is not the next to be folded."""
+    totals, floor = records.totals(rows.value(TOTALS)), records.number(rows.value(records.FLOOR))
+    if max(epoch + 1, following) > floor or totals.folded_below != epoch or totals.lacks_pools:
         return False
-
-    async def take(some: list[str]) -> Audit:
-        found = zip(some, await transaction.read(*some), strict=True)
-        return _taken({key: value for key, value in found if value is not None}, transaction)
-
-    part = await take([key for key in keys if not key.startswith(records.SHARES)])
-    totals = await _added(totals, epoch, part, transaction)
-    shares = (await take([key for key in keys if key.startswith(records.SHARES)])).shares
-    returns = await returning.shared(totals.returns or Returns(), epoch, shares, transaction)
+    part = _taken([key for key in keys if not key.startswith(records.SHARES)], rows)
+    totals = _added(totals, epoch, part, rows)
+    shares = _taken([key for key in keys if key.startswith(records.SHARES)], rows).shares
+    returns = returning.shared(totals.returns or Returns(), epoch, shares, rows)
     returns = returning.closed_below(returns, following)
-    totals = replace(totals, folded_below=following or epoch, returns=returns)
-    transaction.write[records.TOTALS] = encode(totals)
+    rows.put({TOTALS: encode(replace(totals, folded_below=following or epoch, returns=returns))})
     return True
 
 
-async def leave_stubs(epoch: int, keys: list[str], transaction: Transaction) -> bool:
-    """False if the epoch has been folded meanwhile, since a new sheet would stay for good."""
-    tokens = {key: records.TokenId.from_key(key) for key in keys}
-    sheets = sorted(set(map(stubs.sheet_key, tokens.values())))
-    stored_totals, *_ = await transaction.read(records.TOTALS, *keys, *sheets)
-    totals = records.totals(stored_totals)
+def leave_stubs(epoch: int, keys: list[str], rows: Values) -> None:
+    """Not if the epoch has been folded, since a new sheet would stay for good."""
+    totals, stubbed = records.totals(rows.value(TOTALS)), []
     if epoch < totals.folded_below or totals.lacks_pools:
-        return False
-    found = {}
-    for key, token in tokens.items():
-        value, sheet = await transaction.read(key, stubs.sheet_key(token))
-        if value is not None:
-            sheet = stubs.added(sheet, token, _stub_of(value))
+        return
+    for key in keys:
+        place = stubs.sheet_key(token := records.TokenId.from_key(key))
+        if (value := rows.value(key)) is not None:
+            sheet = stubs.added(rows.value(place), token, _stub_of(value))
             if len(sheet) <= stubs.SHEET_BYTES:
-                transaction.write[stubs.sheet_key(token)], found[key] = sheet, value
-    if found:
-        totals = await _added(totals, epoch, _taken(found, transaction), transaction)
-        transaction.write[records.TOTALS] = encode(totals)
-    return True
+                rows.put({place: sheet})
+                stubbed.append(key)
+    if stubbed:
+        rows.put({TOTALS: encode(_added(totals, epoch, _taken(stubbed, rows), rows))})
 
 
 def _stub_of(stored: bytes) -> Stub:
@@ -99,34 +81,33 @@ def _stub_of(stored: bytes) -> Stub:
         return _SPENT
 
 
-def _taken(found: dict[str, bytes], transaction: Transaction) -> Audit:
-    transaction.write |= dict.fromkeys(found)
+def _taken(keys: list[str], rows: Values) -> Audit:
+    found = {key: value for key in keys if (value := rows.value(key)) is not None}
+    rows.put(dict.fromkeys(found))
     return read_audit(0, found)
 
 
-async def _added(totals: Totals, epoch: int, part: Audit, transaction: Transaction) -> Totals:
-    await _pay(part, transaction)
+def _added(totals: Totals, epoch: int, part: Audit, rows: Values) -> Totals:
+    _pay(part, rows)
     return Totals(
         folded_below=totals.folded_below,
         drawn=totals.drawn + sum(draw.count for draw in part.draws),
         charged=totals.charged + part.charged,
         paid=totals.paid + part.paid,
-        returns=await returning.pooled(totals.returns or Returns(), epoch, part, transaction),
+        returns=returning.pooled(totals.returns or Returns(), epoch, part, rows),
     )
 
 
-async def _pay(part: Audit, transaction: Transaction) -> None:
+def _pay(part: Audit, rows: Values) -> None:
     """Those whose payouts a roster has opened. All the others' shares go into one sum."""
-    due = part.payouts
-    stored, *payouts = await transaction.read(records.UNLISTED, *map(records.payout_key, due))
-    held = dict(zip(due, payouts, strict=True))
-    if stored is not None and None in payouts:
+    due, stored = part.payouts, rows.value(records.UNLISTED)
+    held = {machine: rows.value(records.payout_key(machine)) for machine in due}
+    if stored is not None and None in held.values():
         unlisted = records.decode_unlisted(stored)
         early = {name: it for name, it in part.tokens.items() if it.charged_at_s < unlisted.since_s}
         excused = dataclasses.replace(part, tokens=early).payouts
         made_up = [each for each in held if held[each] is None and each not in excused]
         shares = unlisted.shares + sum(map(due.pop, made_up))
-        transaction.write[records.UNLISTED] = encode(replace(unlisted, shares=shares))
+        rows.put({records.UNLISTED: encode(replace(unlisted, shares=shares))})
     for machine, earned in due.items():
-        total = records.number(held[machine]) + earned
-        transaction.write[records.payout_key(machine)] = encode(total)
+        rows.put({records.payout_key(machine): encode(records.number(held[machine]) + earned)})

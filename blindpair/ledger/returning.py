@@ -15,6 +15,7 @@ the transaction that deletes what it has counted, so none can happen twice.
 import contextlib
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -23,10 +24,17 @@ from blindpair.ledger import records, stubs
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.records import Group, Pool, Returns, Transfer
-from blindpair.ledger.store import Transaction
 
 _MOST_KEYS_ALIVE = 3
 _ACCOUNTS = (records.GROUPS, records.FLOOR, records.TOTALS)
+
+
+class Values(Protocol):
+    """The books' rows, with what has been put so far."""
+
+    def value(self, key: str) -> bytes | None: ...
+
+    def put(self, values: Mapping[str, bytes | None]) -> None: ...
 
 
 def part_of(pool: Pool, drawn: int) -> int:
@@ -50,31 +58,29 @@ def _after(pool: Pool, share: Transfer) -> tuple[Pool, int]:
     return replace(pool, shared=pool.shared + share.count, returned=pool.returned + count), count
 
 
-async def pooled(returns: Returns, epoch: int, part: Audit, transaction: Transaction) -> Returns:
+def pooled(returns: Returns, epoch: int, part: Audit, rows: Values) -> Returns:
     """With the draws and the charges of `part`, which are being folded."""
     epoch = max(epoch, returns.pooled_until)
     drawn = _by_group(part.draws)
-    keys = [share_key(group, epoch) for group in drawn]
-    for group, key, stored in zip(drawn, keys, await transaction.read(*keys), strict=True):
+    for group, count in drawn.items():
+        stored = rows.value(key := share_key(group, epoch))
         earlier = records.decode_transfer(stored).count if stored else 0
-        transaction.write[key] = encode(Transfer(group, earlier + drawn[group]))
+        rows.put({key: encode(Transfer(group, earlier + count))})
     pool = returns.pools.get(epoch, Pool())
     charged = pool.charged + part.charged - part.cut_short
     pool = replace(pool, drawn=pool.drawn + drawn.total(), charged=charged)
     return replace(with_pool(returns, epoch, pool), cancelled=returns.cancelled + part.cut_short)
 
 
-async def shared(
-    returns: Returns, epoch: int, shares: Iterable[Transfer], transaction: Transaction
-) -> Returns:
+def shared(returns: Returns, epoch: int, shares: Iterable[Transfer], rows: Values) -> Returns:
     """Gives each of those groups its return. The pool must have all its draws and charges."""
     pool = returns.pools.get(epoch, Pool())
     for share in shares:
         pool, count = _after(pool, share)
         if count:
-            (stored,) = await transaction.read(key := records.GROUPS + share.group)
+            stored = rows.value(key := records.GROUPS + share.group)
             group = records.decode_group(stored) if stored else Group()
-            transaction.write[key] = encode(replace(group, returned=group.returned + count))
+            rows.put({key: encode(replace(group, returned=group.returned + count))})
     return with_pool(returns, epoch, pool)
 
 

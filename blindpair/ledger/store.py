@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import NamedTuple, Protocol, Self, TypeVar
+from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -124,15 +124,14 @@ class Store:
 
     async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]:
         outcome, _ = await self._batcher.submit(Part(reads=[*keys]))
-        return [entry_of(row) if row else None for row in outcome.rows]
+        return _entries(outcome)
 
     async def glance(self, keys: Sequence[str]) -> dict[str, Entry | None]:
         """See `Glance`. The keys must differ."""
 
         async def at(some: Sequence[str]) -> Sequence[Entry | None]:
             reply, _ = await _ask(self.line, Glance([Part(reads=[*some])]), Outcomes)
-            rows = reply.parts[0].rows  # See `Outcome`.
-            return [entry_of(it) if it else None for it in rows] or await self.get_together(some)
+            return _entries(reply.parts[0]) or await self.get_together(some)  # See `Outcome`.
 
         parts = (keys[first:][:MAX_PART_KEYS] for first in range(0, len(keys), MAX_PART_KEYS))
         return dict(zip(keys, chain(*await asyncio.gather(*map(at, parts))), strict=True))
@@ -173,7 +172,7 @@ class Store:
         """Every key under `prefix`, as of one recent revision (by default, now)."""
         listing = Listing(*span_of(prefix), revision or 0, _PAGE_KEYS, least_version)
         pages = await self._pages(listing, page_timeout_s)
-        return {key: entry_of(row) for page in pages for key, row in page.rows.items()}
+        return {key: _entry(row) for page in pages for key, row in page.rows.items()}
 
     async def count(self, prefix: str, revision: int) -> int:
         pages = await self._pages(Listing(*span_of(prefix), revision, is_count=True), PATIENCE_S)
@@ -237,14 +236,10 @@ class Store:
             await self.transact(body)
 
 
-class Reader(Protocol):
-    async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]: ...
-
-
 class Transaction:
     """Put what is to be written in `write`. It commits only if all that was read is unchanged."""
 
-    def __init__(self, store: Reader) -> None:
+    def __init__(self, store: Store) -> None:
         self._store = store
         self._seen: dict[str, Entry | None] = {}
         self.expect: dict[str, int] = {}
@@ -408,5 +403,9 @@ def _bears(outcome: Outcome, attempt_id: bytes) -> bool:
     return any(row and row.stored.startswith(attempt_id) for row in outcome.rows)
 
 
-def entry_of(row: Row) -> Entry:
+def _entry(row: Row) -> Entry:
     return Entry(payload(row.stored), row.version, row.stored)
+
+
+def _entries(outcome: Outcome) -> list[Entry | None]:
+    return [_entry(row) if row else None for row in outcome.rows]

@@ -6,6 +6,7 @@ import dataclasses
 import itertools
 from collections import Counter
 from fractions import Fraction
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -26,7 +27,7 @@ from blindpair_lab.bench.books import LENGTH, Book
 from tests.support import folds
 from tests.support.backups import add_up, copy_of, put_back, rows_of
 from tests.support.charges import enter
-from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor
+from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor, through
 from tests.support.known_bugs import known_bug
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
@@ -144,7 +145,7 @@ async def test_the_slices_may_be_of_any_size_and_of_several_kinds(size):
     store = await used(PaperStore(), 0, (30, 10, 20), 30)
     await raise_floor(store, 1)
     while keys := [key for it in records.BY_EPOCH for key in await store.list(it)][:size]:
-        assert await store.transact(lambda it, keys=keys: folding.fold_slice(0, keys, it))
+        assert await store.transact(partial(through, partial(folding.fold_slice, 0, keys)))
     assert returns_in(await retire(store, 1)) == (15, 5, 10)
 
 
@@ -425,7 +426,9 @@ async def test_covers_late_draws_take_no_charge_that_a_group_has_borne():
     transaction = Transaction(PaperStore())
     late = records.Returns({0: Pool(drawn=15, charged=8, shared=5, returned=1)})
     shares = [records.Transfer(COVER_ACCOUNT, 5), records.Transfer("alder", 5)]
-    assert (await returning.shared(late, 0, shares, transaction)).pools[0].unspent == 0
+    assert (await through(partial(returning.shared, late, 0, shares), transaction)).pools[
+        0
+    ].unspent == 0
     assert read_audit(0, transaction.write).groups == {
         COVER_ACCOUNT: Group(returned=1),
         "alder": Group(returned=5),

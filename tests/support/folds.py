@@ -6,6 +6,7 @@ write anything. The books' way of finding the keys is tested in tests/ledger/boo
 
 import contextlib
 from functools import partial
+from types import SimpleNamespace
 
 from blindpair.base.codec import encode
 from blindpair.ledger import folding, layout, records, returning
@@ -53,11 +54,29 @@ async def fold_settled_records(store, now_s: float) -> None:
             await _transact(store, partial(folding.leave_stubs, epoch, some))
 
 
-async def _transact(store, body):
+async def _transact(store, fold):
     """The books may be folding the same records, a slice with each block."""
     while True:
         with contextlib.suppress(Contested):
-            return await store.transact(body, tries=2)
+            return await store.transact(partial(through, fold), tries=2)
+
+
+async def through(fold, transaction):
+    """Runs a fold, which cannot wait for a read, again and again until it has all that it reads."""
+    known = {}
+
+    def value(key):
+        if key not in known and key not in written:
+            missed.add(key)
+        return written.get(key, known.get(key))
+
+    while True:
+        missed, written = set(), {}
+        result = fold(SimpleNamespace(value=value, put=written.update))
+        if not missed:
+            transaction.write |= written
+            return result
+        known.update(zip(keys := sorted(missed), await transaction.read(*keys), strict=True))
 
 
 def _slices(keys, most):

@@ -1,10 +1,6 @@
 """The folds of `folding.py`, a slice with each block. Nobody asks for them, so nobody has a say."""
 
-import contextlib
-from collections.abc import Callable, Coroutine
-from functools import partial
 from itertools import groupby
-from typing import Any
 
 from blindpair.base.codec import encode
 from blindpair.ledger import folding, layout, records
@@ -12,7 +8,6 @@ from blindpair.ledger.books import members
 from blindpair.ledger.books.table import OWN, Draft
 from blindpair.ledger.calls import payload
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import Transaction
 
 _LAST_CHARGE = OWN + "charged/"  # for each epoch
 _SWEPT = OWN + "swept"  # the last record that was looked at for a stub
@@ -38,10 +33,10 @@ def fold(most: int, draft: Draft) -> None:
         return
     for prefix in (f"{each}{epoch}/" for each in records.BY_EPOCH):
         if keys := draft.keys(prefix, prefix + _END, most):
-            _run(draft, partial(folding.fold_slice, epoch, keys))
+            folding.fold_slice(epoch, keys, draft)
             return
     following = min(each for each in (floor, *_epochs(draft)) if each > epoch)
-    if _run(draft, partial(folding.fold_slice, epoch, [], following=following)):
+    if folding.fold_slice(epoch, [], draft, following=following):
         draft.put({last: None})
 
 
@@ -61,7 +56,7 @@ def make_room(most: int, draft: Draft) -> None:
         )
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
-        _run(draft, partial(folding.leave_stubs, epoch, list(some)))
+        folding.leave_stubs(epoch, list(some), draft)
 
 
 def _epochs(draft: Draft) -> list[int]:
@@ -74,15 +69,3 @@ def _epochs(draft: Draft) -> list[int]:
             found += [int(name)] if name.isdigit() else []
             first = f"{prefix}{name}/{_END}" if slash else keys[0] + "\0"
     return found
-
-
-def _run(draft: Draft, body: Callable[[Transaction], Coroutine[Any, Any, bool]]) -> bool:
-    """`body` was written for a store that is far away. Here it never has to wait."""
-    transaction = Transaction(draft)
-    with contextlib.closing(body(transaction)) as steps:
-        try:
-            steps.send(None)
-        except StopIteration as end:
-            draft.put(transaction.write)
-            return bool(end.value)
-    raise RuntimeError("a fold has waited for something")

@@ -17,9 +17,8 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.ledger.books import checkpoint
 from blindpair.ledger.books.checkpoint import Kept
-from blindpair.ledger.calls import ATTEMPT_ID_BYTES, Denied, Head, Reason, Row, payload
+from blindpair.ledger.calls import ATTEMPT_ID_BYTES, Denied, Head, Reason, payload
 from blindpair.ledger.database import Damaged, open_database, verdicts
-from blindpair.ledger.store import Entry, entry_of
 
 OWN = "\xfe"
 """It begins the keys of the books' own rows. No call can name one, since it is not ASCII."""
@@ -242,10 +241,6 @@ class Draft:
         page = self._table.page(*span, self.revision, most, _PAGE_BYTES)
         self._loaded |= (found := {row.key.decode("latin-1"): row for row in page})
         return list(found)
-
-    async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]:
-        """So a `Transaction` can read it."""
-        return [row and entry_of(Row(row.version, row.stored)) for row in map(self.row, keys)]
 
     def store(self, key: str, stored: bytes | None) -> None:
         self.row(key)
