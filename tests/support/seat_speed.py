@@ -27,7 +27,7 @@ import psutil
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.ledger import records
-from blindpair.ledger.backup import tally
+from blindpair.ledger.backup import fetch_rows, tally
 from blindpair.ledger.calls import ATTEMPT_ID_BYTES
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.records import TokenId
@@ -56,6 +56,7 @@ from tests.support.waiting import patiently
 _USUAL: dict[str, Any] = {"checkpoint_bytes": 64 << 20}
 _BATCH_S = 1.5
 _MOST_LOADED_S = 300
+_MOST_BACKED_UP_MIB = 512  # Seats would put a larger checkpoint off until the load had run out.
 
 
 def _say(text: str) -> None:
@@ -250,6 +251,11 @@ async def large(folder: Path, mebibytes: str = "2048", per_s: str = "1000") -> N
                 await until_all(serves)
             await asyncio.sleep(10)
             tell("through that restart")
+            if int(mebibytes) <= _MOST_BACKED_UP_MIB:
+                async with Store(ledger.settings_of("office")) as office:
+                    with timed("a checkpoint written, signed and fetched for a backup"):
+                        await fetch_rows(office, folder / "backup")
+                tell("meanwhile")
 
 
 def _seats_in(folder: Path) -> list[Process]:
