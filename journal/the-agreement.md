@@ -20,7 +20,7 @@ The paper's proof of agreement needs three things of a sound seat. It votes for 
 | A seat that catches up takes the latest prevotes that it has seen as its lock, and goes on in a later round | Once a block is decided, every later quorum of prevotes is for it. So a later lock never frees a seat from it |
 | A vote names the ledger, and the block before | Votes from two chains never add up, and a certificate proves a fork one height back |
 | The seats change only between heights, one at a time | Each height is the paper's algorithm with fixed seats. A seat that is no member signs nothing, and a new one starts as an empty disk |
-| Round 0 waits for work, a proposal, or three seats that are in it. Some timeouts are zero | Only progress depends on time |
+| Round 0 waits for work, a proposal, or three seats that are in it, and its proposer waits for work of its own. Some timeouts are zero | Only progress depends on time |
 
 **Reads.** A seat answers once its books reach its head, or the block after if it holds a lock. A confirmed block had five precommits, each after a synced lock. Any five who answer include a sound one of them, so no five agree on an older answer.
 

@@ -1,5 +1,7 @@
 # The switch that waits
 
+**This entry is history.** [The switch](the-switch.md) has since been merged, and the product runs on the seats. Nothing below describes today's tree.
+
 The new ledger's [books](the-books.md), [agreement](the-agreement.md) and [seats](the-seat.md) are in the tree, but **the product still runs on etcd.** The switch was built beside them. It was not merged, because the whole suite has never run on it and nobody independent has tested its upgrade or its restore. A fault in either would lose the accounts.
 
 Three lines of work are in the history by `git merge -s ours`, so merging them again does nothing.

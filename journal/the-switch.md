@@ -84,7 +84,7 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 
 ## What is left
 
-[The upgrade and restores](the-upgrade-and-restores-on-seats.md) and [the receipts](working-on-trust.md) have entries of their own, with their own tests and gaps.
+[The upgrade and restores](the-upgrade-and-restores-on-seats.md) and [the receipts](working-on-trust.md) have entries of their own, with their own tests and gaps. [A later entry](the-ledger-under-load.md) takes up items 2, 4, 5, 6, 8 and 9.
 
 1. **Run the whole suite,** which has never run on the seats, and record its costs. The table below says what has. One test fails: `base/test_every_decoder.py` makes no input of the shape of `ledger.etcd.exports._decode_head`.
 2. **`blindpair/ledger/` has about 8,900 lines, where the goal was under 6,800.** The seats, the books, the agreement and their callers take about 5,000, where the earlier study expected 2,000. No dead code was found.

@@ -33,7 +33,7 @@ async def write_batch(
     on_reading: Callable[[dict[TokenId, Found]], None] = lambda _: None,
     counts: Mapping[TokenId, Iterable[FinalCount]] | None = None,
 ) -> dict[TokenId, Found]:
-    """What a majority holds of each token afterwards.
+    """What a quorum holds of each token afterwards.
 
     Call it on every batch boundary, whose Unix time is `now_s`. A use was entered if its entry is
     the record's last. If it is not, and `propose` would allow it, try again at the next boundary.

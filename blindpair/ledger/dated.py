@@ -1,6 +1,6 @@
 """Values that their writer cannot take back for a while. Each begins with the time of its writing.
 
-Only a replica may delete, so a key that could be written just once would stay for good. These are
+Only folds delete, so a key that could be written just once would stay for good. These are
 used again instead, once every reader has had time to see them. `rights.py` enforces that.
 """
 

@@ -42,7 +42,7 @@ _MB = 1 << 20
 _DIGEST = "[0-9a-f]{64}"
 _NUMBER = "(0|[1-9][0-9]{0,9})"
 _NAME = "[a-z0-9][a-z0-9./_-]{0,63}"
-_OTHER_BYTES = _KB  # Only a replica or a restore writes any other key.
+_OTHER_BYTES = _KB  # Only the books or a restore write any other key.
 
 
 class Owner(Enum):

@@ -137,7 +137,7 @@ class Totals(Message):
 
 
 class Unlisted(Message):
-    """What folded tickets gave to machines that no roster seated. See payroll.py."""
+    """What folded tickets gave to machines that no roster seated."""
 
     since_s: Amount  # Unix time. Nobody knows who was seated before, so earlier charges pay all.
     shares: Amount = 0

@@ -250,3 +250,10 @@ async def test_a_seat_that_is_alone_says_why_it_does_not_serve_and_stops_when_to
                 await eventually(lambda: (it := read_status(folder)) and it.state == "catching_up")
         status = read_status(folder)
         assert [*status.seats.values()][1:] == ["away"] * 6
+
+
+async def test_a_worker_that_has_closed_does_no_work_and_raises_nothing():
+    done, worker = [], Worker(pytest.fail, Part.BOOKS)
+    await worker.close()
+    assert not worker.begin(done.append, 1).done()
+    assert done == []

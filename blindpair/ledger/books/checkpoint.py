@@ -34,7 +34,7 @@ _decode_head: Decoder[Head] = Decoder(Head, Damaged)
 _decode_page: Decoder[list[Kept]] = Decoder(list[Kept], Damaged)
 
 
-def write(path: Path, head: Head, pages: Iterable[list[Kept]]) -> bytes:
+def write(path: Path, head: object, pages: Iterable[object]) -> bytes:
     """Returns its name, once it is on the disk."""
     hashed, unsynced_bytes = hashlib.sha256(), 0
     with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:

@@ -12,13 +12,14 @@ import hashlib
 import heapq
 import os
 from collections.abc import Iterator, Sequence
-from itertools import chain, combinations, groupby, islice, zip_longest
+from itertools import combinations, groupby, islice, zip_longest
 from operator import itemgetter
 from pathlib import Path
 
-from blindpair.base.codec import Bytes32, Decoder, Message, encode
+from blindpair.base.codec import Bytes32, Decoder, Message
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer, is_signed
+from blindpair.ledger.books import checkpoint
 from blindpair.ledger.calls import MAX_KEY_BYTES
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd import replica
@@ -65,12 +66,9 @@ def write(
     path: Path, config: Config, group: str, signer: Signer, extent: Extent, writes: Iterator[Write]
 ) -> None:
     pages = iter(lambda: list(islice(writes, _WRITES_IN_A_PAGE)), [])
-    hashed = hashlib.sha256()
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        for content in map(encode, chain([_Head(lineage(config)[0], group, extent)], pages, [()])):
-            hashed.update(frame := len(content).to_bytes(4) + content)
-            file.write(frame)
-        file.write(signer.sign(_PURPOSE, hashed.digest()))
+    name = checkpoint.write(path, _Head(lineage(config)[0], group, extent), pages)
+    with path.open("ab") as file:
+        file.write(signer.sign(_PURPOSE, name))
         file.flush()
         os.fsync(file.fileno())
 

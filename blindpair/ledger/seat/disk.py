@@ -138,7 +138,8 @@ class Worker:
             except Exception as error:
                 loop.call_soon_threadsafe(settle, done.set_exception, error)
 
-        self._thread.submit(run)
+        if not self._is_over:  # A caller may still be saying hello to a seat that has closed.
+            self._thread.submit(run)
         return done
 
     async def close(self) -> None:
