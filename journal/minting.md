@@ -6,7 +6,7 @@
 
 ## What an issuer can take today
 
-A minted token comes out of what its key would have returned to the groups. So **an issuer takes unseen as many answers as are drawn and never spent under each key.** No group's balance falls, and no member loses a token. In [the credit drill](returning-unspent-credit.md#the-record), whose members lose tokens on purpose, that was most of all draws.
+A minted token comes out of what its key would have returned to the groups. So **an issuer takes unseen as many answers as are drawn and never spent under each key.** No group's balance falls, and no member loses a token. In [the credit drill](returning-unspent-credit.md#the-record), whose members lose tokens on purpose, that was 452 of the 576 that were drawn under three keys. A real federation's share is not known.
 
 Beyond that, `office payouts` shows it. It used to compare all charges with all draws until a key was folded, so the wallets that were full under the newer key hid minting under the older, for up to three months. It now compares key by key (`test_tokens_that_lie_unspent_under_one_key_hide_none_under_another`). It cannot say which issuer it was.
 

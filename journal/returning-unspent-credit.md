@@ -71,6 +71,19 @@ Of 167 questions, 98 were answered. 30 agents were killed, 24 could write nothin
 
 The 13 charges without an answer are questions that were given up after their charge, such as by `stop` (N-credit-3). A full disk was a limit of 0 on the size of the agent's files, and no real file system. The drill runs no cover.
 
+### On the seven seats
+
+The same drill ran once on 01db67f1, with [pay by final counts](pay-by-the-hosts-counts.md), and passed at the first try. It took 544 s on five cores that tests shared. The ledger was lost after the first fold, and restored from the backup and four salvages.
+
+Of 273 questions, 164 were answered. 49 agents were killed, 44 could write nothing, 36 wallets were put back, and 27 pages were closed.
+
+| Key | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| Drawn | 184 | 190 | 202 | 206 | 206 | 32 |
+| Charged | 50 | 28 | 46 | 32 | 27 | 1 |
+
+**5,000 granted = 4,432 in balances + 184 charged + 384 drawn and uncharged under keys 3 to 5.** The three folds returned 452, and nothing was unpaid. The drill does not check pay.
+
 **Earlier releases.** The real folds of 0.4.0, 0.5.0 and 0.6.0 were each run on a store in memory, through one key, and then stopped after each write of the next. From all 18 states this release returned the 310 credits that were due.
 
 ## What remains

@@ -75,7 +75,7 @@ Each once, on crowded cores, while the code still changed. No file was run again
 | `lab/test_restart.py`, its upgrade of 0.4.0 with three kills | Passed, in 167 s. Local networks of 0.5.0 and 0.6.0 were each upgraded once by hand, kept their balances and answered; no test does that |
 | `ledger/test_{office,backup,salvage,exports,old_accounts,restore_of_doubtful_copies,returns,gate,rights}.py`, `ledger/books/` | Every test passed, in several runs, but for the known bugs |
 | `ops/test_old_files.py`, the founding that a full disk cuts short | **Failed.** It failed every second sync, taking those for the files', and the first checkpoint's one sync seems to have shifted that. It now fails each file's sync, and was **not run again** |
-| `support/{restore_drill,credit_drill,backup_at_size}.py` | Ported, and **not run** |
+| `support/{restore_drill,credit_drill,backup_at_size}.py` | Ported, and **not run** for this entry. The credit drill [has since passed](returning-unspent-credit.md#on-the-seven-seats) |
 
 The tests found three faults of the first version. Killed commands left copies of the accounts behind. A second try at a restore hid the lost ledger from a salvage, since seats now accept each restore's last bundle: earlier disks are now passed over only if the last one is lost. The first mend of that hid it again after a kill, which the test of kills caught. And `new-ledger` dropped the applications of groups that an amendment was about to seat.
 
