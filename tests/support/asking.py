@@ -19,7 +19,7 @@ from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import Entry, Ticket
 
 MODEL = catalogue.load("tiny")
-TOKEN = (0, bytes(32))
+TOKEN = bytes(32)
 KEEPERS = [Signer(bytes([200 + at]) * 32) for at in range(7)]
 
 
@@ -37,11 +37,12 @@ def receipt_for(members, length, nonce, signers=KEEPERS[:5], age_s=0, mark=b""):
 
 
 def paid_run(part: Part, gateway: bytes, **receipt: Any) -> Run:
-    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), b"")
+    salt = receipt.pop("salt", b"")
+    terms, nonce = part.manifest.terms, receipts.nonce_for(gateway, part.manifest.id(), salt)
     length = receipt.pop("length", terms.job.answer_length)
     return Run(
         part,
-        Voucher(TOKEN, b"", length),
+        Voucher(TOKEN, salt, length),
         receipt_for(terms.committee.members, length, nonce, **receipt),
     )
 
