@@ -63,6 +63,13 @@ So claims err towards too little, and final counts towards too much. A share too
 
 `turn` and `taken` in both clients and in what a killed agent keeps, the rule that a client reads nothing after it has signed, and the gateway's check of receipts. With them went U-receipts-1 and U-receipts-2.
 
+## What was run
+
+- **The simulator's seeds 1 to 200** broke no promise. One in ten runs until every count is filed. Both planted faults of pay were found.
+- **The outside check, small:** the act `unfetched` on b3e5d539, with 7 volunteers and 0.4 asks a second, on five cores. Both gateways were killed in turn. No promise broke. Of 114 attempts, 18 got counts, which took the pay from 26,258 tokens to 22,010, and the payouts were exactly four times that. The attempts of askers paid for 7,790 tokens, of which 6,250 were read: the rest ran on after their client had left, or was cut off.
+- Its last step is new. A replica used to retire the token keys, and now an amendment does, which adds 200 s. The whole schedule was not played.
+- No cost was timed. An answer that finishes has no further write, signature or message.
+
 ## Tests that changed, for another to check
 
 | Test | Change |

@@ -88,7 +88,7 @@ Two gateways make 1.33 blocks a second even when nobody asks, since an empty bat
 
 1. **Run the whole suite,** which has never run on the seats, and record its costs. The table below says what has. One test fails: `base/test_every_decoder.py` makes no input of the shape of `ledger.etcd.exports._decode_head`.
 2. **`blindpair/ledger/` has about 8,900 lines, where the goal was under 6,800.** The seats, the books, the agreement and their callers take about 5,000, where the earlier study expected 2,000. No dead code was found.
-3. **The outside check has not run.** Its schedule now has 20 machines, and no act has a lying replica. It has lost its last step, in which a replica retired the token keys so that the payouts could be checked: a replica can no longer write. That needs an amendment of `token_key_floor` and `token_key_s`.
+3. **The outside check has not run.** Its schedule now has 20 machines, and no act has a lying replica. It has lost its last step, in which a replica retired the token keys so that the payouts could be checked: a replica can no longer write. An amendment [now does that](pay-by-the-hosts-counts.md#what-was-run), and one small act has passed.
 4. **No bench was run:** `registry`, `upgrade`, `federation` and `ledger` were only made to fit. Nor was the baseline, so "no start waits over 2 s" is not shown for a federation. RESULTS has etcd's figures outside its section on the ledger.
 5. **Two disk faults have no test:** a journal that gives read errors, and a ledger that takes over a minute to load.
 6. **Any caller can count blocks,** and a large batch may take one more. Nobody has measured what an issuer learns by that. The linking attacker watches only what a caller may list.

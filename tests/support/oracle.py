@@ -5,6 +5,7 @@ import itertools
 from unittest.mock import Mock
 
 from blindpair.client.events import Piece, Waiting
+from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.unanswered import Unanswered
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.protocol.config import Rules, with_model
@@ -17,7 +18,7 @@ class Oracle:
 
     def __init__(self):
         self.mirror, self.wallet, self.unanswered = Mock(), Mock(), Unanswered()
-        self.agent, self.hides_in_s, self.keepsakes = None, 0, Mock()
+        self.agent, self.hides_in_s, self.keepsakes = None, 0, Keepsakes()
         self.widen = Mock()
         self.waiting, self.taken_back, self.charged = [], [], []
         self.may_leave, self.goes_on = asyncio.Event(), asyncio.Event()
