@@ -6,7 +6,7 @@ then pays the higher of those. So:
 
 - an answer that finishes needs no second write;
 - no client, gateway, crash or single member can take pay away;
-- no two members can keep the pay up, if the other two are heard.
+- no two members can keep the pay above the work of the other two, if those are heard.
 
 Anyone may file a count, in any order and again. See journal/pay-by-the-hosts-counts.md.
 """
