@@ -100,30 +100,33 @@ class Store:
     def __init__(self, settings: StoreSettings, line: Line | None = None) -> None:
         line = line or Quorum(settings.credentials)
         self.name = line.name  # It ends the keys that are this machine's alone.
-        self.line, self._batcher = line, _Batcher(line)
+        # A batch that writes waits for a block, so no reading travels in one, or queues behind it.
+        self.line, self._reads, self._writes = line, _Batcher(line), _Batcher(line)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self._batcher.close()
+        self._reads.close()
+        self._writes.close()
         await self.line.close()
 
     @contextlib.contextmanager
     def lane(self, timeout_s: float = CALL_TIMEOUT_S) -> Iterator[Self]:
         """The same store, for calls that must not queue behind any others, or need longer tries."""
         lane = copy.copy(self)
-        lane._batcher = _Batcher(self.line, timeout_s)
+        lane._reads, lane._writes = _Batcher(self.line, timeout_s), _Batcher(self.line, timeout_s)
         try:
             yield lane
         finally:
-            lane._batcher.close()
+            lane._reads.close()
+            lane._writes.close()
 
     async def get(self, key: str) -> Entry | None:
         return (await self.get_together([key]))[0]
 
     async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]:
-        outcome, _ = await self._batcher.submit(Part(reads=[*keys]))
+        outcome, _ = await self._reads.submit(Part(reads=[*keys]))
         return [entry_of(row) if row else None for row in outcome.rows]
 
     async def glance(self, keys: Sequence[str]) -> dict[str, Entry | None]:
@@ -198,7 +201,7 @@ class Store:
     async def commit(self, change: Change) -> bool:
         """True if the change was applied, False if it certainly was not."""
         attempt_id = os.urandom(ATTEMPT_ID_BYTES)
-        outcome, repeated = await self._batcher.submit(part_of(change, attempt_id))
+        outcome, repeated = await self._writes.submit(part_of(change, attempt_id))
         if outcome.holds or _bears(outcome, attempt_id):
             return True
         if repeated:

@@ -300,6 +300,27 @@ async def test_a_burst_of_one_groups_draws_shares_its_writes(store: Store) -> No
     assert await store.revision() - before < 50
 
 
+async def test_a_reading_does_not_wait_for_a_write_that_is_under_way(
+    store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    order, has_left, may_land = Quorum._order, asyncio.Event(), asyncio.Event()
+
+    async def held(line: Quorum, request: Any) -> Any:
+        if needs_block(request):
+            has_left.set()
+            await may_land.wait()
+        return await order(line, request)
+
+    monkeypatch.setattr(Quorum, "_order", held)
+    accounts = Accounts(store)
+    drawing = asyncio.create_task(accounts.draw("opening", 1, b"held", 0))
+    await has_left.wait()
+    assert await accounts.balance("opening") == 5000
+    may_land.set()
+    await drawing
+    assert await accounts.balance("opening") == 4999
+
+
 class DistantStore(Store):
     delay_s = 0.02
 
