@@ -110,6 +110,22 @@ From a cold start, all 2,500 were listed at once, after 55 to 65 s. Registries w
 
 **Wrong guesses.** That a rehearsal with stand-ins covers the servers: it had the same nodes, but a third of the machines. And that dealers hold hosts up.
 
+## Draws, afterwards
+
+A draw reads twice and writes once, and an issuer's store had one queue for all three. A batch with any write in it waits for a block, so each step took one or two.
+We ran the real store and accounts on a made-up clock, against a ledger that only delays and compares, with 300 draws a second for 30 s. It is slower than the real run, where the first case took 1.4 s.
+
+| Seconds for a draw: typical, slowest 1% | Reading 0.09 s, write 0.27 s | 0.28 s and 0.76 s | The first, with four issuers |
+|---|---|---|---|
+| One queue | 2.7, 5.5 | 7.4, 15.6; **17% refused** | 3.9, 14.9 |
+| **Readings in a queue of their own** | 1.5, 2.9 | 4.5, 13.1; 0.1% | 2.0, 5.9 |
+| And a rest of one or two tries after each write | 1.5, 3.0 | 4.9, 13.8; 0% | 2.2, 6.4 |
+| And no rest | 1.4, 6.0 | 5.4, 14.5; 1.9% | 2.5, 12.4 |
+
+Every store now has both queues, and the rests are as they were. **Issuers still race for a group's row, so more of them are slower:** with four, two writes in five are lost. A debit that the books apply themselves would end that. It is not built.
+
+The change shifted a simulated schedule, which showed an older gap. A ticket that its gateway had expected to be refused waited for the write, even after the reading had shown that it was good. It now starts with the others.
+
 ## How it is measured
 
 The lab's taps in gateways and hosts note when each attempt reaches each stage, and only in a fleet or a timed trial. A real node keeps no such record. Processes and machines are read from outside every 5 s.

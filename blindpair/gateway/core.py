@@ -516,11 +516,13 @@ class Core:
         self._rests.update(now_s)
         for token, use in save.uses.items():
             attempt = self._pending.get(use.holder)
-            if attempt is None or attempt.use != use or attempt not in self.in_flight:
+            if attempt is None or attempt.use != use or attempt.state is not State.WRITING:
                 continue
             is_good = not submissions.ledger_refusal(found[token], use, save.at_s)
             if is_good:
                 attempt.note_write()
+            if is_good and attempt not in self.in_flight:  # We had expected a refusal.
+                self._seat(attempt)
             if is_good and not attempt.is_sent and self._is_whole(attempt):
                 self._send(attempt, None, now_s)
 

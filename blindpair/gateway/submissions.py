@@ -109,7 +109,7 @@ class RefusingRecords:
     so each further turn in the queue costs it one.
 
     But another gateway may have written since, and our clock may be slow. So a ticket that the
-    ledger could yet take gets a *look*: it goes there all the same, and has seats only once saved.
+    ledger could yet take gets a *look*: it goes there all the same, and has seats only once read.
     """
 
     def __init__(self) -> None:

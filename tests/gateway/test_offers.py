@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
 from blindpair.gateway import submissions
+from blindpair.protocol.dispatch import Run
 from blindpair.protocol.polls import Acceptance, Offer, Poll, Reason, Reply, Submit
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
@@ -288,6 +289,20 @@ def test_a_gateway_does_not_remember_for_good_that_a_token_had_no_record():
     send(world, submission(world, credit, 1), first)
     world.run(10)
     assert world.ledger.writes == 2, "it goes by what it remembers"
+
+
+def test_a_look_that_the_ledger_would_take_starts_without_waiting_for_the_write():
+    world, credit = Rehearsal(gateways=2), mint(issuer_key())
+    first, second = world.cores.values()
+    for number, core in ((1, first), (0, second)):
+        send(world, submission(world, credit, number), core)
+        world.run(30)
+    world._save = world.read  # and the write never ends
+    world.sent.clear()
+    send(world, submission(world, credit, 1), first)
+    world.run(3)
+    runs = [sent for _, sent in world.sent if isinstance(sent.message, Run)]
+    assert (len(runs), world.ledger.writes) == (4, 1)
 
 
 def test_second_looks_take_no_seats_and_little_of_a_batch(monkeypatch):
