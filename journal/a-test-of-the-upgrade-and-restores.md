@@ -25,6 +25,8 @@ The tests are in `tests/ops/test_upgrade_with_new_groups.py`, `tests/ledger/test
 |---|---|
 | `restore_drill.py`, plain and with all four options | Passed both times, with 15 and 24 answers |
 | The real 0.6.0, upgraded by a restore from its backup and five salvages, as the guide's last resort has it | The same balances and payouts, and an old wallet was answered |
+| The real 0.6.0 with changed keys in two replicas' databases, and a third stopped early | Upgraded, with the same balances and payouts |
+| `backup_at_size.py` with 200,000 records, on four crowded cores | Copied in 13 s under load, and restored to accounts that add up. One batch took 4.9 s as a seat restarted, which was not tried on quiet cores |
 | Five exports of 200,000 records from a real etcd, 132 MiB each | In processor time: 7.9 s to export, 14 s to check and compare, 6.4 s for the checkpoint, in 205 MB. So a ledger of 2 GiB should take about 5 minutes at the office, and again at each seat |
 | 400 exports that one of five groups signed, with random extents and writes | None changed the ledger |
 | Stale reads, forged refusals and forged lists of seats from two liars; receipts replayed across gateways, attempts and restores | Read, beside their tests. No way was found |
@@ -49,6 +51,8 @@ It read the difference between cb6f1a1d and 582f2c84 for the lab's checkers, the
 | An office on a home line had a line to each seat | Weaker, while it listed from all seven. A backup now fetches each piece once |
 | A log that gives read errors had no test | It has one again, in `seats/test_disks.py` |
 | `test_restart.py` sorts the old release's evictions; `test_probing.py` starts its own ledger | As strict |
+| The outside check no longer retires the keys at its end | **Weaker** at 582f2c84: no fold was checked from outside. An amendment now does it, which this check did not run |
+| `test_gaps_on_paper.py` lost six on certificates and diverted calls | Compared by name only. `test_membership.py` has a case for each kind |
 | The rest that it read | Each went with its code, or asserts the same of seven seats |
 
 **Can a caller tell an empty batch by counting blocks?** An issuer read the revision around each of 280 batches, in random order, on crowded cores.

@@ -81,6 +81,8 @@ The tests found three faults of the first version. Killed commands left copies o
 
 ## What is left
 
+[An independent test](a-test-of-the-upgrade-and-restores.md) has since run the drills, tried the alarm and a large ledger, and mended eight faults.
+
 - **U-restores-1 is narrowed, and still open:** see [its entry](bug-u-restores-1-a-late-salvage-drops-live-pay.md).
 - `office backup` still lists the ledger range by range, with a quorum for each page, and holds no block. To fetch a signed checkpoint would delete `spans.py` and half of `backup.py`, and needs seats to serve pieces to the office.
 - The reader passes over etcd's alarm for a full disk, under which 0.4.0 and 0.5.0 refused logged writes. It would apply those that are not in the database yet. It was run against etcd 3.4.23 only.
