@@ -12,7 +12,7 @@ from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.roster import Listing, Machine, Roster
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.demand import Demand
-from blindpair.registry.timetable import Haste, Timetable
+from blindpair.registry.timetable import Haste, Timetable, has_run_out
 from blindpair.registry.votes import Vote
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
@@ -44,9 +44,15 @@ class Outlook:
 
     def wants_new_epoch(self, now_s: float) -> bool:
         """`now_s` is Unix time."""
+        if self.attendance.is_starting and self.attendance.is_crowded and self._newest():
+            return has_run_out(
+                self._directory.newest, now_s
+            )  # A listing would only delay the rest.
         fit = self.fit()
         timetable = self._timetable(fit, now_s)
-        return timetable.is_listing_due() if timetable else bool(fit)
+        if not timetable:
+            return bool(fit)
+        return timetable.is_listing_due(self._demand.wants_a_gateway(self._directory.newest))
 
     def vote(self, now_s: float) -> Vote:
         fit, newest = list(filter(self.attendance.is_admitted, self.fit())), self._newest()
@@ -67,6 +73,7 @@ class Outlook:
             working=(newest.working if newest and renewal else self._demand.pairs,),
             mapped=tuple((it.enrolment.machine.key, it.mapped) for it in fit if it.mapped),
             outside=tuple((it.enrolment.machine.key, it.outside) for it in fit if it.outside),
+            load=(self._demand.peak_load,),
         )
 
     def changes(self, listing: Listing) -> Changes:
@@ -102,10 +109,10 @@ class Outlook:
         version = self.attendance.config.version  # Without its model, one would only decline work.
         fit = [
             presence
-            for key, presence in self.attendance.presences.items()
+            for presence in self.attendance.expected()
             if presence.reachable is not None
             and not self._removal(machine := presence.enrolment.machine)
-            and (machine.operator not in watched or self._directory.machine(key))
+            and (machine.operator not in watched or self._directory.machine(machine.key))
             and (presence.config_version >= version or machine.role is not Role.VOLUNTEER)
         ]
         surplus = self._surplus(fit)

@@ -5,7 +5,7 @@ ends early only for a committee that nothing else can give, or for a cause that 
 bring about.
 
 For a lesser cause there is a *renewal*: a listing with the same draw, which takes in the services
-and the seated volunteers that have come back.
+and the seated volunteers that have come back, and opens the gateways that the load now needs.
 """
 
 import math
@@ -23,8 +23,9 @@ from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
 
 UPHEAVAL_SHARE = 0.25
-# Every machine downloads each listing, so the larger it is, the longer it must stand.
-LISTED_PER_SECOND = 250
+_STRAGGLERS_SHARE = 0.005  # Among thousands, a few newcomers are always waiting.
+# The ledger carries each vote, so the larger a listing is, the longer it must stand.
+LISTED_PER_SECOND = 500
 # Machines keep only so many rosters, so after this many in quick succession they are spaced out.
 _HASTY_EPOCHS = MAX_EPOCHS - 8
 _SPACED_EPOCHS = 6
@@ -47,8 +48,7 @@ class _Supposed(Roster):
         vars(self).update(vars(real))
         self.removals = dict.fromkeys(self._by_key.keys() - present, Removal.GONE)
         self.separated = separated
-        self._whole_pairs = list(filter(self.allows, self.pairs))
-        self.dealers_by_kind = self.topology.by_kind(filter(self.is_serving, self.dealers))
+        self._leave_out_the_removed()
 
 
 class Timetable:
@@ -81,13 +81,13 @@ class Timetable:
         self._prompt = [each for each in self._services if had[each] < _PROMPT_RENEWALS]
         self.hastes.update(Haste(self._newest.epoch, each) for each in self._prompt)
 
-    def is_listing_due(self) -> bool:
+    def is_listing_due(self, wants_a_gateway: bool = False) -> bool:
         if has_run_out(self._newest, self._now_s):
             return True
         listed = max(len(self._newest.listing.machines), len(self._fit))
         if self._age_s < max(1 + listed / LISTED_PER_SECOND, self._spacing_s()):
             return False
-        is_due = self._is_draw_due() or self._is_renewal_due()
+        is_due = wants_a_gateway or self._is_draw_due() or self._is_renewal_due()
         # Those that return while a listing is being agreed must wait for that, and for another.
         return is_due and not self._is_futile()
 
@@ -118,7 +118,8 @@ class Timetable:
         )
 
     def _is_draw_due(self) -> bool:
-        if has_run_out(self._newest, self._now_s) or (self._is_starting and self._waiting):
+        are_many_waiting = len(self._waiting) > _STRAGGLERS_SHARE * len(self._fit)
+        if has_run_out(self._newest, self._now_s) or (self._is_starting and are_many_waiting):
             return True
         return self._needs_draw_for_committee() or self._has_lost_judges() or self._is_upheaval()
 
