@@ -62,6 +62,7 @@ export const Listing = message({
   groupCap: count,
   outside: list(tuple(count, Address)), // each punchable volunteer's, veiled
   forwarders: list(tuple(count, list(count))), // a host's, and then its spares
+  load: count, // the pairs that the last hour's peak would half fill
 });
 export type Listing = Of<typeof Listing>;
 
@@ -132,6 +133,7 @@ export class Lottery {
 export class Roster {
   readonly config: Config;
   readonly listing: Listing;
+  readonly encodedListing: Bytes;
   readonly pairs: readonly Pair<Machine>[];
   readonly isThin: boolean;
   readonly pairLottery: Lottery;
@@ -159,6 +161,7 @@ export class Roster {
     const at = (position: number) => item(listing.machines, position);
     this.config = config;
     this.listing = listing;
+    this.encodedListing = signed.listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
     this.dealers = dealers;
@@ -183,10 +186,11 @@ export class Roster {
     return this.listing.epoch;
   }
 
-  /** Of the pairs that work. */
+  /** Those by which gateways open, with some for a sudden crowd however low the load is. */
   get seats(): number {
-    const working = this.pairs.slice(0, this.working);
-    return believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
+    const load = Math.max(this.listing.load, Math.floor(fewestPairs(this.pairs.length) / 2));
+    const pairs = this.pairs.slice(0, Math.min(this.working, load));
+    return believed(pairs.map(([a, b]) => Math.min(a.capacity, b.capacity)));
   }
 
   private get working(): number {
@@ -347,12 +351,17 @@ function checkListing(config: Config, listing: Listing): void {
 
 /** Whoever can keep honest machines from the registries would be left with its friends. */
 function isThin(rules: Rules, hosts: readonly Machine[], workers: readonly Machine[]): boolean {
-  return (
-    new Set(workers.map(({ operator }) => operator)).size < rules.minOperators ||
-    new Set(workers.map(groupOf)).size < rules.minGroups ||
+  return !(
+    hasSoMany(workers, ({ operator }) => operator, rules.minOperators) &&
+    hasSoMany(workers, groupOf, rules.minGroups) &&
     // Hosts have half of the seats. They are also the easiest machines to flood.
-    2 * new Set(hosts.map(groupOf)).size < rules.minGroups
+    hasSoMany(hosts, groupOf, rules.minGroups / 2)
   );
+}
+
+function hasSoMany(machines: readonly Machine[], name: (it: Machine) => string, least: number) {
+  const names = new Set<string>();
+  return least <= 0 || machines.some((each) => names.add(name(each)).size >= least);
 }
 
 /** The configuration counts too: a group keeps its side while its server is off the roster. */
