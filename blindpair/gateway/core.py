@@ -714,7 +714,9 @@ class Core:
         self.totals.endings[ending] += 1
         at_work = attempt.end(ending, now_s)
         if attempt.may_be_saved and not attempt.is_sent:  # or it would be paid in full
-            return _to_members(attempt, Forgone(attempt.question.manifest, attempt.voucher))
+            forgone = Forgone(attempt.question.manifest, attempt.voucher)
+            members = filter(self._directory.is_serving, attempt.committee.members)
+            return [Send(member, forgone) for member in members]
         return [Send(member, Cancel(attempt.manifest)) for member in at_work]
 
     def _forget(self, now_s: float) -> None:
@@ -740,5 +742,5 @@ def _manifest_of(submit: Submit) -> bytes:
     return submit.question.manifest.id()
 
 
-def _to_members(attempt: Attempt, message: Dispute | Forgone | None) -> list[Effect]:
+def _to_members(attempt: Attempt, message: Dispute | None) -> list[Effect]:
     return [Send(member, message) for member in attempt.committee.members] if message else []
