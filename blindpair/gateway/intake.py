@@ -13,7 +13,7 @@ from collections.abc import Callable
 from blindpair.gateway.core import Core
 from blindpair.protocol.polls import Offer, Poll, Reply
 
-_MOST_SAVED_S = 0.25  # Arrivals are uneven, so spare time keeps for a while.
+_MOST_SAVED_S = 0.5  # Spare time keeps for a while, so that a burst of about 500 gets in.
 _FEW_ATTEMPTS = 100  # So few are never why a process is busy.
 
 

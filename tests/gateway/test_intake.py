@@ -44,12 +44,12 @@ def desk(monkeypatch: pytest.MonkeyPatch) -> Desk:
 
 
 def test_a_process_with_no_time_refuses_newcomers_with_a_hint_and_nobody_else(desk: Desk) -> None:
-    desk.count_offers(1000)
+    refused = 1000 - desk.count_offers(1000)
     desk.spend(60)
     refusal = desk.answer(Poll(step=desk.ask)).decision
     assert isinstance(refusal, Refusal)
     assert (refusal.reason, refusal.retry_after_s > 0) == (Reason.BUSY, True)
-    assert desk.core.totals.refusals[Reason.BUSY] > 900
+    assert desk.core.totals.refusals[Reason.BUSY] == refused + 1
     assert desk.answer(Poll(step=replace(desk.ask, number=1))) is OFFERED
     assert desk.answer(Poll(Fetch(bytes(32), 0), desk.ask)) is OFFERED
 
@@ -58,7 +58,7 @@ def test_newcomers_come_in_as_fast_as_time_is_spared_and_a_quiet_hour_saves_litt
     desk: Desk,
 ) -> None:
     desk.spend(3600, 0)
-    assert 200 < desk.count_offers(1000) < 300
+    assert 450 < desk.count_offers(1000) < 550
     offers = []
     for busy_share in (0.8, 0.9):
         desk.spend(1, busy_share)
