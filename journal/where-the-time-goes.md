@@ -103,7 +103,7 @@ From a cold start, all 2,500 were listed at once, after 55 to 65 s. Registries w
    On one machine, 60 idle links cost a seat 0.3% of a core, and 68 cost 9%. The stand-ins' run had 59 machines, which is why it showed nothing. Now only the machine that reads the books dials. But anybody who can reach a seat's port can cause the same.
 2. **Draws collapsed long before charges.** With a write taking a second, gateways charged all that came, and two issuers sold about 140 tokens a second. Small groups waited as long as large ones, and 99% of the refusals were for want of a token. Of the failures, 291 were asks that came before the lab's opening grant had got through.
 3. **A seat on a starved machine fell behind at 450 a second,** in the stand-ins' run, and refilled for 40 s. The others took 45 to 70% of a core, so the seats are the first servers to fill.
-4. **The default rules opened all eight gateways.** They open by the seats at work, which rose from 7,500 to 37,500 at once. So none stood by, and a batch held 60 to 90 questions, where [130 are needed](linking-at-the-peak.md).
+4. **The default rules opened all eight gateways.** They open by the seats at work, which rose from 7,500 to 37,500 at once. So none stood by, and a batch held 60 to 90 questions, where [130 are needed](linking-at-the-peak.md). They now [open by the load](gateways-open-by-load.md).
 5. **The first 45 s had only two open gateways,** and one of them lost 38% of its time. First tokens took up to 54 s at the p99, and 29 of the run's 30 missed deadlines were of asks in its first minute.
 
 **The joint deaths,** at 300 s, failed no accepted ask. The gateway's added 7.5 s to its answers at the median, and 21 s at most, and a host's 6.3 and 27 s. With five seats, reading and write took 3.4 s for the next 15 s, and then about a second again.

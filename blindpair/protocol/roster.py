@@ -85,7 +85,7 @@ class Listing(Message):
     group_cap: Count = UNLIMITED  # the seats that any one group could have, if nobody rested
     outside: tuple[tuple[Count, Address], ...] = ()  # each punchable volunteer's, veiled
     forwarders: tuple[tuple[Count, tuple[Count, ...]], ...] = ()  # a host's, and then its spares
-    load: Count = UNLIMITED  # the pairs that the last hour's peak would half fill
+    load: Count = UNLIMITED  # in pairs, for gateways to open by; if unstated, those that work
 
 
 class RosterVersion(Message):
@@ -254,7 +254,7 @@ class Roster:
 
     def seats_for(self, load: int) -> int:
         """Those by which gateways open, with some for a sudden crowd however low the load is."""
-        count = min(self.working, max(load, fewest_pairs(len(self.pairs)) // 2))
+        count = self.working if load == UNLIMITED else max(load, fewest_pairs(len(self.pairs)) // 2)
         return self.seats_at(self.pairs[:count])
 
     def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:

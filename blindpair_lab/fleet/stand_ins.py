@@ -37,8 +37,8 @@ from blindpair_lab.workloads.workload import Ask
 
 # So that an answer takes as long as a real one at 20 ms under load, and leaves as long a
 # transcript.
-_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.28
-_CATCH_UP_S = 0.28
+_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 3, 0.24
+_CATCH_UP_S = 0.24
 _ROUND_HASHES = bytes(EXCHANGES_PER_TOKEN * 2 * ROUND_HASH_BYTES)
 _TOKENS_PER_CHUNK = 9
 _PATHS = ("dir", "config", "credential")  # of the settings, which start at the node's folder

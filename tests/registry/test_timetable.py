@@ -23,7 +23,7 @@ from blindpair.protocol.roster import (
 )
 from blindpair.registry.agenda import Agenda, Call, Opening, Signed
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.demand import CROWDED_FULLNESS, MEMORY_S
+from blindpair.registry.demand import MEMORY_S
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import Vote, derive_listing
 from tests.registry.test_agreement import Chamber
@@ -281,10 +281,10 @@ def test_all_pairs_work_once_most_are_crowded_and_go_on_through_the_next_draw() 
 
 
 def _with_five_gateways() -> Town:
-    """Its 1,000 pairs have 30 seats each, and all have just been put to work."""
+    """Its 1,000 pairs have 54 seats each."""
     federation = four(0)
     for number in range(2000):
-        federation.add(Role.VOLUNTEER, operator_of(number), address="x:1", capacity=30)
+        federation.add(Role.VOLUNTEER, operator_of(number), address="x:1", capacity=54)
     groups = [
         replace(it, roles=(Role.GATEWAY,)) if it.name in LENDERS[:5] else it
         for it in federation.config.groups
@@ -293,40 +293,45 @@ def _with_five_gateways() -> Town:
     for group in LENDERS[:5]:
         federation.add(Role.GATEWAY, group, url=f"https://{group}.example.org")
     town = Town(federation)
-    town.fill(town.roster.working_pairs(), CROWDED_FULLNESS)
-    version = replace(town.roster.signed.certificate.version, number=CROWDED)
-    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
-    town.roster.amend(Certificate(version, tuple(enumerate(signatures))))
     town.wait(10)
     return town
 
 
-def test_gateways_open_by_the_load_and_not_by_the_pairs_that_work() -> None:
+def _hold(town: Town, answers: int) -> None:
+    working = town.roster.working_pairs()
+    town.fill(working, 100 * answers // (54 * len(working)))
+
+
+def test_a_gateway_opens_for_each_2500_answers_though_no_more_pairs_work() -> None:
+    """No liar's vote counts."""
     town = _with_five_gateways()
     drawn = town.roster
-    assert (len(drawn.working_pairs()), open_count(drawn)) == (1000, 1)
-    # 7,800 answers at once, then 11,400, then none. A liar's vote changes nothing.
-    for fullness, lie, count in ((26, 0, 4), (38, UNLIMITED, 5)):
-        town.fill(town.roster.pairs, fullness)
-        town.wait(5)
-        assert town.outlook.wants_new_epoch(town.now_s)
-        town.sign_listing(partial(replace, load=(lie,)))
+    for count, lie in ((2, 0), (3, UNLIMITED), (4, 0)):
         assert (town.roster.pairs, open_count(town.roster)) == (drawn.pairs, count)
+        _hold(town, 2400 * count)
         town.wait(6)
         assert not town.outlook.wants_new_epoch(town.now_s)
-    town.fill(town.roster.pairs, 0)
-    for wait_s, count in ((300, 5), (MEMORY_S, 1)):
+        _hold(town, 2600 * count)
+        assert town.outlook.wants_new_epoch(town.now_s)
+        town.sign_listing(partial(replace, load=(lie,)))
+    _hold(town, 13_500)
+    assert (open_count(town.roster), town.run(7)) == (5, []), "nobody runs a sixth"
+
+
+def test_gateways_open_by_the_last_hours_load_and_not_by_the_pairs_that_work() -> None:
+    town = _with_five_gateways()
+    federation, before = town.federation, open_count(town.roster)
+    _hold(town, 8000)
+    version = replace(town.roster.signed.certificate.version, number=CROWDED)
+    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
+    town.roster.amend(Certificate(version, tuple(enumerate(signatures))))
+    assert (len(town.roster.working_pairs()), open_count(town.roster)) == (1000, before)
+    town.wait(1)  # The first 250 pairs are still as full, and the rest are empty.
+    _hold(town, 0)
+    for wait_s, pairs, count in ((300, 1000, 4), (MEMORY_S + 1, 250, before)):
         town.wait(wait_s)
         town.sign_listing()
-        assert open_count(town.roster) == count
-
-
-def test_no_listing_is_renewed_for_a_gateway_that_nobody_runs() -> None:
-    town = _with_five_gateways()
-    town.fill(town.roster.pairs, 38)
-    assert (town.run(12), open_count(town.roster)) == ([0], 5)
-    town.fill(town.roster.pairs, 100)
-    assert town.run(2) == []
+        assert (len(town.roster.working_pairs()), open_count(town.roster)) == (pairs, count)
 
 
 def test_it_takes_a_majority_of_registries_to_put_more_pairs_to_work() -> None:

@@ -62,7 +62,7 @@ export const Listing = message({
   groupCap: count,
   outside: list(tuple(count, Address)), // each punchable volunteer's, veiled
   forwarders: list(tuple(count, list(count))), // a host's, and then its spares
-  load: count, // the pairs that the last hour's peak would half fill
+  load: count, // in pairs, for gateways to open by; if unstated, those that work
 });
 export type Listing = Of<typeof Listing>;
 
@@ -86,6 +86,7 @@ export const SignedRoster = message({
 });
 
 const MOST_MEDIANS = 4;
+const UNLIMITED = 2 ** 32 - 1;
 const CROWDED = 1_000_000; // Versions from this number on put all pairs to work, up to `maxPairs`.
 const [FEW_PAIRS, AMPLE_PAIRS] = [8, 250];
 
@@ -189,7 +190,7 @@ export class Roster {
   /** Those by which gateways open, with some for a sudden crowd however low the load is. */
   get seats(): number {
     const load = Math.max(this.listing.load, Math.floor(fewestPairs(this.pairs.length) / 2));
-    const pairs = this.pairs.slice(0, Math.min(this.working, load));
+    const pairs = this.pairs.slice(0, this.listing.load === UNLIMITED ? this.working : load);
     return believed(pairs.map(([a, b]) => Math.min(a.capacity, b.capacity)));
   }
 
