@@ -19,7 +19,16 @@ from blindpair.base.hashing import digest
 from blindpair.base.pauses import pause
 from blindpair.mpc.kernel.native import aligned
 from blindpair.mpc.kernel.plain import OPERATIONS
-from blindpair.mpc.kernel.script import AXES, Instruction, Operation, Region, Script, View, Words
+from blindpair.mpc.kernel.script import (
+    AXES,
+    ROOT_BITS,
+    Instruction,
+    Operation,
+    Region,
+    Script,
+    View,
+    Words,
+)
 
 _LINE_WORDS = 8  # a vector that straddles two cache lines costs double
 _REDUCTIONS = (Operation.RUNNING_SUM, Operation.SUM_OF_PRODUCTS)
@@ -199,6 +208,11 @@ def _without_work(operation: Operation, x: Cells, y: Cells | None = None) -> Cel
     return y if x.is_zero and operation in (Operation.ADD, Operation.XOR) else None
 
 
+def as_words(table: np.ndarray) -> Words:
+    """Convert a large table once, so that all scripts share it."""
+    return np.ascontiguousarray(table).astype(np.uint64)
+
+
 def concatenate(parts: Sequence[Cells], axis: int) -> Cells:
     if len(parts) == 1:
         return parts[0]
@@ -293,7 +307,8 @@ class _Noted(NamedTuple):
 
 
 class Recorder:
-    def __init__(self) -> None:
+    def __init__(self, root_bits: int = ROOT_BITS) -> None:
+        self.root_bits = root_bits  # of every DPF in the script
         self._noted: list[_Noted] = []
         self._stage = 0
         self._words: Counter[Region] = Counter()
