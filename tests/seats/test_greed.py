@@ -10,6 +10,7 @@ from blindpair.ledger import layout, wire
 from blindpair.ledger.calls import Batch, Call, Part
 from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.store import Store
+from blindpair.net.member import background
 from tests.support.ledger import EVERYONE, PATIENCE_S, LocalLedger
 from tests.support.waiting import eventually, patiently
 
@@ -59,3 +60,15 @@ async def test_a_link_that_has_lost_its_place_keeps_no_frame():
     assert not any(each.done() for each in serving[3:])
     for each in serving:
         each.cancel()
+
+
+async def test_a_link_is_welcomed_once_and_only_when_its_holder_has_paid():
+    """The door paces strangers. One that it welcomed unpaid could shake hands without end."""
+    guests, links = [Guest(2, 8), Guest(2, 8)], []
+    guests[1].allowance.owe(3600)
+    for _ in guests:
+        links.append(mock.Mock(receive=mock.AsyncMock(return_value=bytes(9))))
+    pairs = zip(guests, links, strict=True)
+    async with background(*(it.serve(link, bytes, len, mock.AsyncMock()) for it, link in pairs)):
+        await eventually(lambda: links[0].receive.call_count > 3)
+    assert [link.welcome.call_count for link in links] == [1, 0]

@@ -5,6 +5,7 @@ python -m tests.support.seat_speed delays         # the slowest write beside two
 python -m tests.support.seat_speed rate 1000 600  # so many charges a second, for so long
 python -m tests.support.seat_speed large 2048     # a ledger of so many MiB, started and copied
 python -m tests.support.seat_speed federation 2   # a real one, at so many questions a second
+python -m tests.support.seat_speed strangers      # batches while strangers flood every seat's port
 """
 
 import asyncio
@@ -26,12 +27,15 @@ from unittest import mock
 import psutil
 
 from blindpair.base.codec import Decoder, encode
+from blindpair.base.errors import BlindpairError
+from blindpair.base.signing import Signer
 from blindpair.ledger import records
 from blindpair.ledger.backup import fetch_rows, tally
 from blindpair.ledger.calls import ATTEMPT_ID_BYTES
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store
+from blindpair.net.links import Links
 from blindpair.net.member import background
 from blindpair.protocol.tickets import Use
 from blindpair_lab.bench.books import Book
@@ -88,6 +92,49 @@ async def _charge(store: Store, uses, times_s: Times) -> None:
         found: Any = await patiently(lambda: write_batch(lane, uses, int(time.time()), note))
     assert all(found[token].entries == (use.entry,) for token, use in uses.items())
     times_s.append((read_at_s[0] - began_s, time.monotonic() - began_s))
+
+
+async def _knock(addresses: list[tuple[str, bytes]]) -> None:
+    """Shakes hands with each seat as often as it is let in, with no certificate."""
+
+    async def again_and_again(address: str, key: bytes) -> None:
+        while True:
+            with contextlib.suppress(BlindpairError):
+                (await links.dial(address, key)).close()
+            await asyncio.sleep(0.05)
+
+    links = Links(Signer.generate())
+    await asyncio.gather(*(again_and_again(*each) for each in addresses * 8))
+
+
+def _run_knocker(addresses: list[tuple[str, bytes]]) -> None:
+    asyncio.run(_knock(addresses))
+
+
+async def strangers(folder: Path) -> None:
+    """At 50 ms between any two, while strangers keep every seat's door busy."""
+    async with seated(folder, one_way_s=0.025, **_USUAL) as rig:
+        ledger, spawn = rig.ledger, multiprocessing.get_context("spawn")
+        doors = [
+            (it.listen, seat.key)
+            for it, seat in zip(ledger.replicas, ledger.config.replicas, strict=True)
+        ]
+        for crowd in (
+            [],
+            [spawn.Process(target=_run_knocker, args=[doors[at::2]]) for at in (0, 1)],
+        ):
+            for each in crowd:
+                each.start()
+            await asyncio.sleep(5)
+            before_s = _used_s(ledger)
+            async with _charging(ledger) as times_s:
+                await asyncio.sleep(15)
+            cores = (_used_s(ledger) - before_s) / 15 / len(doors)
+            _say(
+                f"{'with' if crowd else 'no'} strangers: {cores:.2f} cores a seat; {_spread(times_s)}"
+            )
+            for each in crowd:
+                each.kill()
 
 
 def _pile(size: int) -> bytes:
@@ -304,7 +351,9 @@ async def federation(folder: Path, per_s: str = "2", volunteers: str = "16") -> 
 
 def _main(name: str, *arguments: str) -> None:
     with tempfile.TemporaryDirectory(prefix="seats-") as folder:
-        bench = {each.__name__: each for each in (idle, delays, rate, large, federation)}[name]
+        bench = {
+            each.__name__: each for each in (idle, delays, rate, large, federation, strangers)
+        }[name]
         asyncio.run(bench(Path(folder), *arguments))
 
 

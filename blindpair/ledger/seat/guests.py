@@ -5,6 +5,7 @@ However many links it opens, it has one allowance of time, so a flood starves on
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar, cast
 
@@ -23,6 +24,7 @@ MOST_FRAME_BYTES = MAX_PACKET_BYTES + 1024
 _MOST_OPEN_BYTES = 16 << 20  # of requests, and again of replies, before more are turned away
 _SMALL_BYTES = 32 << 10
 _SEND_S = 20.0
+_HANDSHAKE_S = 0.001
 
 
 class Guest:
@@ -71,10 +73,13 @@ class Guest:
             self._links.pop(next(iter(self._links))).cancel()
         replies: set[asyncio.Task[None]] = set()
         try:
-            while True:
+            for count in itertools.count():
                 frame = await link.receive(QUIET_S, MOST_FRAME_BYTES)
                 number, size = frame[:NUMBER_BYTES], len(frame)
                 await self.allowance.pay(size)
+                if not count:  # Its handshake moves from the strangers' share to its own.
+                    self.allowance.owe(_HANDSHAKE_S)
+                    link.welcome()
                 with self.allowance.counting():
                     message = decode(memoryview(frame)[NUMBER_BYTES:])
                     if not any(number):
