@@ -42,6 +42,11 @@ About 15 ms at each seat, and a gateway makes one with each batch. At 300 questi
 - **A proposer that had heard of the round before it had the call proposed an empty block.** On crowded cores 100 writes took 145 blocks. It now waits for its call in round 0, which the paper allows any proposer, and they take 101. That is 21.3 against 16.5 ms a write. It also ends the extra block by which a large batch could be told from a small one, unless the call is over 0.25 s late.
 - **Signing and checking statuses is 22% of the rest,** although the links already prove their sender. We left it: it is what keeps a mistake in a link from letting anyone speak for a seat that is catching up.
 
+## Strangers at the door
+
+In a run at full size, 184 of the lab's machines held links under the office's one key. A seat keeps 64 of one holder, so they pushed each other out for ever, and the handshakes took most of every seat's core. Anybody could have done the same with no key at all.
+The cure is in `net/links.py`, where a handshake now costs a fifth and strangers get 100 a second. A seat tells the door of each link whose holder has paid for its first frame, and charges that holder the handshake. By `seat_speed strangers`, once, on shared cores, a door that is kept full takes 0.22 of a core, and the median write goes from 0.20 to 0.22 s. Callers do not back off, since an attacker would not.
+
 ## Watches
 
 Registries now watch the amendments, and issuers the codes and the ballots. Each reads again on a change, every 10 s, and when a caller waits for a fresh reading. So an issuer may call itself ready for 15 s after its ledger has gone, where it was 7 s. A draw still checks the codes' version itself. An idle federation's seats went from 0.27 to 0.20 cores, by this and the proposer's wait together, on different machines.

@@ -130,9 +130,7 @@ async def strangers(folder: Path) -> None:
             async with _charging(ledger) as times_s:
                 await asyncio.sleep(15)
             cores = (_used_s(ledger) - before_s) / 15 / len(doors)
-            _say(
-                f"{'with' if crowd else 'no'} strangers: {cores:.2f} cores a seat; {_spread(times_s)}"
-            )
+            _say(f"{len(crowd)} crowds: {cores:.2f} cores a seat; {_spread(times_s)}")
             for each in crowd:
                 each.kill()
 
