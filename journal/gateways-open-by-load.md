@@ -32,7 +32,7 @@ One machine cannot hold the thousands of answers that open a gateway. So with st
 
 - Gateways had just learnt to refuse newcomers when they lack spare time. Each took 75 to 130 a second, at 55 to 60% of a core, and two held about 4,700 answers: just short of the 5,000. **What is refused is no load,** so nothing told the registries.
 - They also refused most of every burst, even at 40 to 50% of a core. Before, two gateways had taken 190 a second with bursts, and refused none.
-- The seats did not shake hands beside idle machines, and a draw took 0.97 s, where it had taken 1.42.
+- No accepted ask failed, even through the deaths, and every promise held. The seats did not shake hands beside idle machines. A draw took 0.97 s, where it had taken 1.42.
 
 The gateways had priced a newcomer four times too high. Now they refuse from about 85% of a core, which should be about 170 a second, and the next opens at about 100. The count had also been capped by the seats at work, which would have held it at three. It no longer is.
 We first opened the next gateway a fifth sooner too, and took that back: five would be open at the peak, and link 1.1%.
