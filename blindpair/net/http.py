@@ -25,7 +25,7 @@ from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
 from blindpair.net.bursts import busy_s
 from blindpair.net.links import listen_on, source_of
 from blindpair.net.logs import log_bug
-from blindpair.net.queueing import FairQueue, Pace
+from blindpair.net.queueing import LONGEST_PACE_S, FairQueue, Pace
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
 _HEADERS = {
@@ -53,6 +53,7 @@ _ACCEPTS_PER_TURN = 1024  # More, so that one address cannot fill the kernel's q
 _ACCEPT_AGAIN_S = 0.1
 # A server that is behind opens its door this often, to the few callers whose addresses have the
 # fewest connections. Even with a handshake for each, the door takes about a tenth of its time.
+# While its next seconds are all booked, it lets in only one.
 _DOOR_EVERY_S = 0.05
 _LET_IN_WHEN_BEHIND = 8
 _FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
@@ -416,7 +417,8 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        is_behind = self._queue.is_behind
+        is_full = time.monotonic() < self._pace.full_until_s
+        is_behind, let_in = is_full or self._queue.is_behind, 1 if is_full else _LET_IN_WHEN_BEHIND
         # In a lull after a refusal the door keeps its rhythm, or all who wait would rush in.
         shut_s = _DOOR_EVERY_S if is_behind or time.monotonic() < self._wary_until_s else 0
         callers: list[tuple[socket.socket, int]] = []
@@ -432,7 +434,7 @@ class _Server:
             shut_s = _ACCEPT_AGAIN_S
         callers.sort(key=lambda each: self._connections_of(each[1]))
         for place, (caller, key) in enumerate(callers):
-            if (place < _LET_IN_WHEN_BEHIND or not is_behind) and self._make_room(key):
+            if (place < let_in or not is_behind) and self._make_room(key):
                 self._admit(caller, key)
             else:
                 caller.close()
@@ -528,22 +530,25 @@ class _Server:
         self._pace.weigh(now_s, busy_s())
         for connection, route, request in started:
             if connection.is_open:
-                connection.wait_s = self._book(connection, request, is_served=True)
+                connection.wait_s = (
+                    self._book(connection, request, is_served=True) or LONGEST_PACE_S
+                )
                 self._spawn(self._handle(connection, route, request))
         for connection, _, request in refused:
-            wait_s = self._book(connection, request, is_served=False)
-            has_not_waited = connection.asked_at_s < connection.refused_until_s
-            connection.refused_until_s = connection.asked_at_s + wait_s - _LEEWAY_S
             self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
-            connection.send(Reply.busy("the server is overloaded", wait_s), is_last=has_not_waited)
+            self._refuse(connection, self._book(connection, request, is_served=False))
         if self._queue:
             self._loop.call_soon(self._take_turn)
 
-    def _book(self, caller: _Connection, request: Request, *, is_served: bool) -> int:
-        connections = len(caller.source.connections)
-        return self._pace.book(
-            connections, len(request.body), caller.asked_at_s, is_served=is_served
-        )
+    def _book(self, caller: _Connection, request: Request, *, is_served: bool) -> int | None:
+        connections, size = len(caller.source.connections), len(request.body)
+        return self._pace.book(connections, size, caller.asked_at_s, is_served=is_served)
+
+    def _refuse(self, caller: _Connection, booked_s: int | None) -> None:
+        is_last = not booked_s or caller.asked_at_s < caller.refused_until_s
+        wait_s = booked_s or LONGEST_PACE_S
+        caller.refused_until_s = caller.asked_at_s + wait_s - _LEEWAY_S
+        caller.send(Reply.busy("the server is overloaded", wait_s), is_last)
 
     async def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
         under_way, path = connection.source.under_way, request.path

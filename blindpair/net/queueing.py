@@ -2,8 +2,9 @@
 
 Reading a request in order to refuse it costs half of what serving it does, and a new connection
 costs ten times as much. So a server tells its callers how long to wait, in its replies as in its
-refusals, and keeps their connections. Only a caller that does not wait loses its own, and a server
-that is behind lets few new ones in (journal/overload-at-the-front.md).
+refusals, and keeps their connections. A caller loses its own only if it does not wait, or if even
+the longest wait leaves no room. A server that is behind lets few new ones in
+(journal/overload-at-the-front.md).
 
 Nothing here looks into a request, so a real poll fares just as an idle one does.
 """
@@ -88,21 +89,27 @@ class Pace:
     def __init__(self) -> None:
         self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
         self._room = math.inf  # of a slot
+        self.full_until_s = 0.0  # even for an address with few connections
         self._weighed_at_s = self._busy_s = self._paced_until_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
 
-    def book(self, connections: int, size: int, at_s: float, *, is_served: bool) -> int:
-        """Whole seconds from `at_s`, when the request came. One is no wait, and no refusal's."""
+    def book(self, connections: int, size: int, at_s: float, *, is_served: bool) -> int | None:
+        """Whole seconds from `at_s`, when the request came, unless no second has room.
+
+        One is no wait, so a caller that was refused gets at least two.
+        """
         size, rank = max(size, LEAST_BYTES), _rank(connections)
         self._served += size * is_served
         for wait_s in range(1 if is_served else 2, LONGEST_PACE_S + 1):
             booked = self._booked[int((at_s + wait_s) / _SLOT_S)]
-            if sum(booked[: rank + 1]) < self._room:
+            if has_room := sum(booked[: rank + 1]) < self._room:
                 break
         booked[rank] += size
         if wait_s > 1:
             self._paced_until_s = max(self._paced_until_s, at_s + wait_s)
-        return wait_s
+        if not (has_room or rank):
+            self.full_until_s = at_s + _SLOT_S
+        return wait_s if has_room else None
 
     def weigh(self, now_s: float, busy_s: float) -> None:
         """`busy_s` is a clock that runs while the server works."""

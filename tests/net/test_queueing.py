@@ -10,7 +10,14 @@ from unittest import mock
 import pytest
 
 from blindpair.net import http, queueing
-from blindpair.net.queueing import LEAST_BYTES, LONGEST_WAIT_S, TURN_BYTES, FairQueue, Pace
+from blindpair.net.queueing import (
+    LEAST_BYTES,
+    LONGEST_PACE_S,
+    LONGEST_WAIT_S,
+    TURN_BYTES,
+    FairQueue,
+    Pace,
+)
 from tests.support.web import PATIENCE_S, raw_post
 
 PER_TURN, TURN_S = TURN_BYTES // LEAST_BYTES, 0.005
@@ -89,11 +96,12 @@ def play_crowd(sizes: list[int], flood: int = 0) -> list[Counter[int]]:
                 break
             left -= 1 if is_served else 0.5
             served[step // STEPS][caller] += is_served
-            due[caller] = waiting.pop(caller) + STEPS * pace.book(1, 0, now_s, is_served=is_served)
+            wait_s = pace.book(1, 0, came / STEPS, is_served=is_served) or LONGEST_PACE_S
+            due[caller] = waiting.pop(caller) + STEPS * wait_s
         for place in range(flood // STEPS):
             pace.book(flood, 0, now_s, is_served=place < left)
         busy_s += min(1, 1 if flood else 1 - left / room) / STEPS
-    assert not flood or pace.book(flood, 0, now_s, is_served=True) > 1
+    assert not flood or pace.book(flood, 0, now_s, is_served=True) != 1
     return served
 
 
@@ -113,6 +121,18 @@ def test_callers_that_a_server_has_time_for_are_never_slowed() -> None:
 def test_a_flood_from_one_address_slows_no_other() -> None:
     served = play_crowd([CAPACITY // 4] * 20, flood=CAPACITY)
     assert {each.total() for each in served} == {CAPACITY // 4}
+
+
+@pytest.mark.parametrize(("connections", "is_full"), [(1, True), (1000, False)])
+def test_a_server_is_full_once_no_wait_leaves_room_but_not_by_one_flood(
+    connections: int, is_full: bool
+) -> None:
+    pace = Pace()
+    for step in range(1, 50):
+        pace.weigh(step / 8, step / 8)
+    waits_s = [pace.book(connections, 0, 6.0, is_served=True) for _ in range(500)]
+    assert list(dict.fromkeys(waits_s)) == [*range(1, LONGEST_PACE_S + 1), None]
+    assert (pace.full_until_s > 6.0) == is_full
 
 
 def test_a_pause_slows_nobody() -> None:
