@@ -11,13 +11,14 @@ from blindpair.model import catalogue
 from blindpair.model.model import Model
 from blindpair.model.tree import levels
 from blindpair.mpc import dearer
+from blindpair.mpc.circuit import Circuit, Form
 from blindpair.mpc.dealer_gates import DealerGates
 from blindpair.mpc.job import Job
 from blindpair.mpc.kernel.plain import Kernel
 from blindpair.mpc.kernel.script import Region, Script, Words
 from blindpair.mpc.recording import Cells
 from blindpair.mpc.schedule import Engine
-from blindpair.mpc.wires import RANDOM, Masked, Party
+from blindpair.mpc.wires import RANDOM, CircuitError, Masked, Party
 from tests.mpc.fuzz_kernel import junk_rows, real_scripts
 from tests.support.engine import FLAT_TINY, TINY
 from tests.support.gates import watching_addresses
@@ -107,3 +108,14 @@ def test_a_pad_that_only_differs_from_the_rest_would_show(
     random = DealerGates.random
     monkeypatch.setattr(DealerGates, "random", flawed)
     assert not _has_uniform_pads(TINY)
+
+
+@pytest.mark.parametrize("wire", ["token", "draw"])
+def test_no_gate_may_read_more_of_the_clients_input_than_its_masks_cover(
+    wire: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(
+        Circuit, "run", lambda _, party, form, row: party.one_hot(getattr(row, wire), 9)
+    )
+    with pytest.raises(CircuitError, match="right in 8 bits"):
+        Engine(TINY).dealer_script(Form())
