@@ -21,7 +21,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import PROMISE_S, seats_for
-from blindpair.volunteer.channels import DEALER_PING_INTERVAL_S, Channel, Engine, Peer
+from blindpair.volunteer.channels import DEALER_PING_INTERVAL_S, TICK_S, Channel, Engine, Peer
 from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
 from tests.support.asking import paid_run
 from tests.support.rig import SEATS, Rig
@@ -195,6 +195,19 @@ def test_preprocessing_and_wants_take_the_place_of_pings_only_while_they_flow(ri
     before = pings()
     rig.wait(2 * DEALER_PING_INTERVAL_S)
     assert pings() == [count + 2 for count in before]
+
+
+@pytest.mark.parametrize("ticks", range(4))
+def test_a_dealer_may_pause_for_over_two_seconds_while_no_chunk_is_due(rig: Rig, ticks: int) -> None:
+    """As between the chunks of long lots, at any time since its last ping."""
+    asking = rig.ask()
+    rig.until(asking.is_answered)
+    rig.wait(ticks * TICK_S)
+    dealer, host = rig.member(Seat.DEALER_A), rig.member(Seat.HOST_A)
+    dealer.is_frozen = True
+    for _ in range(round(2.5 / TICK_S)):
+        rig.wait(TICK_S)
+        assert host.core._watch.channels(Peer.DEALER)
 
 
 def test_a_dealer_runs_no_further_ahead_than_asked(rig: Rig) -> None:
