@@ -9,6 +9,8 @@ from blindpair.volunteer.switchboard import Switchboard, encode
 chosen = os.environ["NOTE"].split("+")
 if "lots9" in chosen:
     job.LONG_LOT_TOKENS = 9
+if "lots36" in chosen:
+    job.LONG_LOT_TOKENS, job._FEWEST_LONG_LOTS = 36, 8
 if "level5" in chosen:
     schedule.Schedule.rounds = pcg.Rounds(5)
 if "roots32" in chosen:

@@ -198,7 +198,9 @@ def test_preprocessing_and_wants_take_the_place_of_pings_only_while_they_flow(ri
 
 
 @pytest.mark.parametrize("ticks", range(4))
-def test_a_dealer_may_pause_for_over_two_seconds_while_no_chunk_is_due(rig: Rig, ticks: int) -> None:
+def test_a_dealer_may_pause_for_over_two_seconds_while_no_chunk_is_due(
+    rig: Rig, ticks: int
+) -> None:
     """As between the chunks of long lots, at any time since its last ping."""
     asking = rig.ask()
     rig.until(asking.is_answered)
