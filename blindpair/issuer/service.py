@@ -1,6 +1,7 @@
 """What an issuer answers. It keeps nothing between requests, so any issuer can finish any draw."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Callable
 from http import HTTPStatus
@@ -17,8 +18,11 @@ from blindpair.protocol.drawing import read_authorization
 from blindpair.protocol.privacy_pass import IssuerKey, Keyring, keyring
 from blindpair.protocol.roster import Roster
 
-# At about a millisecond each, these are signed well within a client's patience.
 TOKENS_IN_FLIGHT_MAX = 4096
+# All draws are signed in turns, so with too many each would outlast its client's patience. A
+# starved issuer therefore takes only what it can sign in this time, by its latest signatures.
+_SIGNED_WITHIN_S = 1.5
+_LATEST, _FEWEST_IN_FLIGHT = 1000, 512
 # Repeats are free, so without this one member could keep every other group waiting.
 GROUP_IN_FLIGHT_MAX = 1024
 _BUSY_RETRY_S = 2.0
@@ -47,6 +51,7 @@ class Issuer:
         self._roster = roster
         self._copier = copier
         self._in_flight: Counter[str] = Counter()
+        self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
         self.cover_has_drawn = asyncio.Event()
 
     def routes(self) -> list[Route]:
@@ -119,7 +124,7 @@ class Issuer:
             await self._accounts.draw(
                 group, len(messages), draw_id, key_epoch, signature, is_sparing=True
             )
-            return b"".join([await _sign(key, message) for message in messages])
+            return b"".join([await self._sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)
 
@@ -128,13 +133,16 @@ class Issuer:
         return self._folder.group_of(code, (it.key for it in groups if Role.COVER in it.roles))
 
     def _room_for(self, group: str) -> int:
-        in_all = TOKENS_IN_FLIGHT_MAX - self._in_flight.total()
-        return min(in_all, GROUP_IN_FLIGHT_MAX - self._in_flight[group])
+        each_s = max(self._signature_s, _SIGNED_WITHIN_S / TOKENS_IN_FLIGHT_MAX)
+        most = max(round(_SIGNED_WITHIN_S / each_s), _FEWEST_IN_FLIGHT)
+        in_all = min(most, TOKENS_IN_FLIGHT_MAX) - self._in_flight.total()
+        return min(in_all, min(most // 2, GROUP_IN_FLIGHT_MAX) - self._in_flight[group])
+
+    async def _sign(self, key: IssuerKey, message: bytes) -> bytes:
+        await asyncio.sleep(0)  # a large batch must not hold up everyone else
+        began_s, signature = time.monotonic(), key.sign(message)
+        self._signature_s += (time.monotonic() - began_s - self._signature_s) / _LATEST
+        return signature
 
     def _keyring(self) -> Keyring:
         return keyring(self._roster().listing.publication)
-
-
-async def _sign(key: IssuerKey, message: bytes) -> bytes:
-    await asyncio.sleep(0)  # a large batch must not hold up everyone else
-    return key.sign(message)

@@ -73,6 +73,8 @@ SCENARIOS = {
     "120": Scenario(120),
     "120-harsh": Scenario(120, harshness=2),
     "300": _PEAK,
+    # By eye, to the passes of journal/where-the-time-goes.md: 25, 30, 38 and 49 s as more is lost.
+    "six-exchanges": Scenario(120, fit=(0.077, 0.0012, 0.07, 0.03, 0.2), colluders=0.1),
     "homes": Scenario(120, wire=2.5, tokens=200),
     "colluders": Scenario(120, colluders=0.1),
     "colluders-fast": Scenario(120, harshness=2, colluders=0.1, haste=1.3),
