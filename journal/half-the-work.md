@@ -28,7 +28,14 @@ Each figure is the ratio of the volunteers' core-seconds, with the change and wi
 | Left out: the partner's socket in C | 0.99, 0.97, 0.97 |
 | Left out: two batches interleaved | 1.09, 1.10, 1.07 |
 
-A fuller pair is cheaper too. Against ee594123 at batch 8, the new `tiny` at batch 14 gave 0.49 and 0.52. `tiny-0.6` at batch 16 gave 0.73, 0.69 and 0.72.
+Those runs count a window of 30 s, which flatters whatever deals further ahead: it made lots of 36 seem to gain 13%, and `tiny-0.6` to reach 0.72. So these count whole answers, from the first envelope to the last token.
+
+| Whole answers, at batch 14 | Ratio |
+|---|---|
+| Lots of 18, against 9 | 0.86, 0.86, 0.86 |
+| Left out: lots of 36, against 18 | 0.95, 0.95, 0.92 |
+| **`tiny-0.6`, against ee594123 at batch 7** | **0.76, 0.76, 0.78** |
+| **The new `tiny`, against the same** | **0.49, 0.49, 0.51** |
 
 ## One call, and no second path
 
@@ -52,7 +59,7 @@ We began to raise each. The rule that replaced them is that **a lot of more than
 In our run only dealers' links were cut, all at once. Chunks had stood in for pings, 0.65 s apart. With longer lots the pings were 1 s apart again, and so a pause of 2 s could pass the 3 s of silence. They are now 0.75 s apart.
 That is an inference, since the run did not repeat. Eight volunteers on one core then finished 80 answers of 80 with `tiny`, and 56 of 56 with `tiny-0.6`.
 
-Lots gained more than we had expected: each costs a committee about 8 ms. Lots of 36 might save 8% more. We left them, since a failover would redo twice as much, and a home's text would come every 5 s.
+Lots gained more than we had expected: each costs a committee about 8 ms. We left lots of 36, since a failover would redo twice as much, and a home's text would come every 5 s.
 
 ## Seats
 

@@ -3,6 +3,7 @@
     python volunteers_only.py BATCH SECONDS [VOLUNTEERS [MODEL]]     (from the root of any release)
 
 Each pair always holds BATCH answers of 600 + 300 tokens, so no admission rule can change the load.
+With SECONDS 0 it asks each seat once, and counts all the work, whenever that is done.
 It is light enough for several variants to run at once, which is how to compare them.
 """
 
@@ -154,6 +155,8 @@ async def play(pids):
                 await asyncio.sleep(0.25)
             counts["exact" if asking.is_answered() else "failed"] += 1
             times.append(time.monotonic() - began_s)
+            if not SECONDS:
+                return
 
     def reading():
         used_s = sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)  # each process's own clock
@@ -163,11 +166,11 @@ async def play(pids):
     async with Links(federation.signers[gateway.key]).serve(gateway_socket, hear):
         while len(nonces) < len(volunteers):
             await asyncio.sleep(0.1)
-        seats = [asyncio.create_task(seat(pair, 25 * n / BATCH)) for pair in roster.pairs[: int(os.environ.get("PAIRS", 99))] for n in range(BATCH)]
-        await asyncio.sleep(FILLING_S)
-        first, _ = reading(), await asyncio.sleep(SECONDS)
+        seats = [asyncio.create_task(seat(pair, (25 if SECONDS else 3) * n / BATCH)) for pair in roster.pairs[: int(os.environ.get("PAIRS", 99))] for n in range(BATCH)]
+        await asyncio.sleep(FILLING_S * bool(SECONDS))
+        first, _ = reading(), await (asyncio.sleep(SECONDS) if SECONDS else asyncio.gather(*seats))
         used_s, answers = (late - early for late, early in zip(reading(), first))
-        print(os.path.basename(os.getcwd()), sys.version[:4], os.environ.get("NOTE", ""), NAME, BATCH, f"{used_s / answers:.3f} core-seconds an answer, {answers / SECONDS:.2f} a second, {max(times, default=0):.0f} s at most,", dict(counts))
+        print(os.path.basename(os.getcwd()), sys.version[:4], os.environ.get("NOTE", ""), NAME, BATCH, f"{used_s / answers:.3f} core-seconds an answer, {answers / (SECONDS or max(times)):.2f} a second, {max(times, default=0):.0f} s at most,", dict(counts))
         for task in seats:
             task.cancel()
 
