@@ -126,6 +126,13 @@ Every store now has both queues, and the rests are as they were. **Issuers still
 
 The change shifted a simulated schedule, which showed an older gap. A ticket that its gateway had expected to be refused waited for the write, even after the reading had shown that it was good. It now starts with the others.
 
+## The second run
+
+**The question.** Since the first run, the engine's cost has halved, gateways have an intake and open by the load, newcomers pass over slow pairs, and draws are quicker.
+Does the network now carry 300 answers a second on 2,500 real volunteers, on the default rules and through the joint deaths? Where does the time go now?
+
+First, with 1,120 stand-ins on a fifth of the cores: does a third gateway open for the load, and does the intake let the bursts in?
+
 ## How it is measured
 
 The lab's taps in gateways and hosts note when each attempt reaches each stage, and only in a fleet or a timed trial. A real node keeps no such record. Processes and machines are read from outside every 5 s.
