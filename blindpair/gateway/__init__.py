@@ -10,7 +10,7 @@ batch.py        what leaves on a batch boundary: new attempts, and their tickets
 output.py       the output on which an attempt's hosts agree
 admission.py    whether a committee may have an attempt, and when an answer should leave one
 intake.py       whether the gateway's own process has time for a newcomer
-stragglers.py   the slowest pairs, which a newcomer passes over
+stragglers.py   the slowest pairs, which a newcomer may be made to pass over
 waiting.py      retries that found no room, and the memory that is kept for them
 forecast.py     how long a committee would take over a job
 blame.py        whose circuits a failed attempt counts against

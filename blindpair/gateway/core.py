@@ -114,7 +114,8 @@ class Core:
         self._signer = signer
         self._started_at_unix_s = started_at_unix_s
         self.health = Health()
-        self._waiting, self._stragglers = Waiting(), Stragglers()
+        self._waiting = Waiting()
+        self.stragglers: Stragglers | None = None  # Set it, and newcomers pass over slow pairs.
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
@@ -239,7 +240,8 @@ class Core:
             return members
         if current in self.in_flight and not self._is_better(ask, members, current, now_s):
             return self._refusal(Reason.UNAVAILABLE)
-        if not goes_first and self._stragglers.passes(holder, ask.committee.hosts, members):
+        stragglers = None if goes_first else self.stragglers
+        if stragglers and stragglers.passes(holder, ask.committee.hosts, members):
             return Refusal(Reason.UNAVAILABLE)  # With no hint, its client may come round again.
         self._waiting.end(holder)
         return self._offer(holder, ask, members, now_s)
@@ -505,7 +507,8 @@ class Core:
     def _weigh_load(self, now_s: float) -> None:
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
-        self._stragglers.weigh(pairs)
+        if self.stragglers:
+            self.stragglers.weigh(pairs)
         seats = sum(admission.seats_of(pair, self._rules) for pair in pairs)
         self.load = Load(len(self.in_flight), seats)
         is_busy = 2 * len(self.in_flight) >= seats

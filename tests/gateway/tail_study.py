@@ -11,7 +11,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -27,6 +27,7 @@ from blindpair.gateway import admission, submissions
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Delivery
+from blindpair.gateway.stragglers import Stragglers
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job
 from blindpair.protocol import tickets
@@ -64,17 +65,20 @@ class Scenario:
     dawdling: float = (
         1.0  # a colluder slows a committee by so much, unless they can read its question
     )
+    passes: bool = False  # over slow pairs
     haste: float = 1.0  # a pair with a colluder in it is so much faster
 
 
 _PEAK = Scenario(300, "300", (0.1448, 0.00136, 0.1807, 0.1947, -0.0977), 0.05, 0.005)
+# By eye, to the passes of journal/where-the-time-goes.md: 25, 30, 38 and 49 s as more is lost.
+_SIX = Scenario(120, fit=(0.077, 0.0012, 0.07, 0.03, 0.2), colluders=0.1)
 SCENARIOS = {
     "165": Scenario(),
     "120": Scenario(120),
     "120-harsh": Scenario(120, harshness=2),
     "300": _PEAK,
-    # By eye, to the passes of journal/where-the-time-goes.md: 25, 30, 38 and 49 s as more is lost.
-    "six-exchanges": Scenario(120, fit=(0.077, 0.0012, 0.07, 0.03, 0.2), colluders=0.1),
+    "six-exchanges": _SIX,
+    "six-exchanges-passing": replace(_SIX, passes=True),
     "homes": Scenario(120, wire=2.5, tokens=200),
     "colluders": Scenario(120, colluders=0.1),
     "colluders-fast": Scenario(120, harshness=2, colluders=0.1, haste=1.3),
@@ -115,6 +119,7 @@ class Model:
         self._scenario, self._random = scenario, Random(seed)
         self._world = world = Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65)
         self.core, world.deliver = world.core, self._take
+        self.core.stragglers = Stragglers() if scenario.passes else None
         self._token = mint(issuer_key()).token
         self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
         colluders = round(scenario.colluders * len(world.volunteers))

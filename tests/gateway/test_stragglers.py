@@ -1,5 +1,7 @@
 """A few pairs are far slower than the rest, though they would meet the deadline."""
 
+import pytest
+
 from blindpair.gateway.health import Pair, Volunteer
 from blindpair.gateway.stragglers import Stragglers
 from blindpair.protocol.dispatch import AdvertisedCapacity
@@ -38,8 +40,11 @@ def test_a_question_passes_each_pair_once_and_never_its_last() -> None:
     assert passes == [True, False, True, False, False]
 
 
-def test_an_asker_who_draws_a_slow_pair_is_answered_by_another_and_shows_it_nothing() -> None:
+@pytest.mark.parametrize("is_on", [True, False])
+def test_an_asker_passes_over_a_slow_pair_but_not_by_default(is_on: bool) -> None:
     world = Rehearsal(volunteers=100)
+    if is_on:
+        world.core.stragglers = Stragglers()
     world.set_pace(0.05)
     person = world.ask()
     first = person.request._shortlist.choose(0, world.now_s)
@@ -52,4 +57,4 @@ def test_an_asker_who_draws_a_slow_pair_is_answered_by_another_and_shows_it_noth
     world.finish()
     assert person.is_answered
     [attempt] = person.attempts
-    assert world.core.attempts[attempt.manifest].committee.hosts != first.committee.hosts
+    assert (attempt.committee.hosts != first.committee.hosts) == is_on
