@@ -53,7 +53,6 @@ _ACCEPTS_PER_TURN = 1024  # More, so that one address cannot fill the kernel's q
 _ACCEPT_AGAIN_S = 0.1
 # A server that is behind opens its door this often, to the few callers whose addresses have the
 # fewest connections. Even with a handshake for each, the door takes about a tenth of its time.
-# While its next seconds are all booked, it lets in only one.
 _DOOR_EVERY_S = 0.05
 _LET_IN_WHEN_BEHIND = 8
 _FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
@@ -417,8 +416,9 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        is_full = time.monotonic() < self._pace.full_until_s
-        is_behind, let_in = is_full or self._queue.is_behind, 1 if is_full else _LET_IN_WHEN_BEHIND
+        let_in = self._pace.newcomers(time.monotonic()) * _DOOR_EVERY_S
+        let_in = min(let_in, _LET_IN_WHEN_BEHIND) if self._queue.is_behind else let_in
+        is_behind = let_in < math.inf
         # In a lull after a refusal the door keeps its rhythm, or all who wait would rush in.
         shut_s = _DOOR_EVERY_S if is_behind or time.monotonic() < self._wary_until_s else 0
         callers: list[tuple[socket.socket, int]] = []
@@ -434,7 +434,7 @@ class _Server:
             shut_s = _ACCEPT_AGAIN_S
         callers.sort(key=lambda each: self._connections_of(each[1]))
         for place, (caller, key) in enumerate(callers):
-            if (place < let_in or not is_behind) and self._make_room(key):
+            if place < let_in and self._make_room(key):
                 self._admit(caller, key)
             else:
                 caller.close()

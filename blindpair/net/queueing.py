@@ -26,6 +26,7 @@ _SLOT_S = 0.125  # Its callers may all come at its start, so it is half of the l
 _WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
 _LONGEST_SPAN_S = 0.3  # No span counts for more. A client leaves a relay that slows it for a pause.
 _LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
+_NEWCOMERS_A_POLL = 1 / 50  # while there is no time to spare; that takes about a sixth of it
 _RANKS = 4
 
 
@@ -89,7 +90,7 @@ class Pace:
     def __init__(self) -> None:
         self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
         self._room = math.inf  # of a slot
-        self.full_until_s = 0.0  # even for an address with few connections
+        self._newcomers = 0.0  # a second
         self._weighed_at_s = self._busy_s = self._paced_until_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
 
@@ -107,9 +108,11 @@ class Pace:
         booked[rank] += size
         if wait_s > 1:
             self._paced_until_s = max(self._paced_until_s, at_s + wait_s)
-        if not (has_room or rank):
-            self.full_until_s = at_s + _SLOT_S
         return wait_s if has_room else None
+
+    def newcomers(self, now_s: float) -> float:
+        """How many a second may connect. Unchecked, their handshakes would take all of the time."""
+        return self._newcomers if now_s < self._paced_until_s else math.inf
 
     def weigh(self, now_s: float, busy_s: float) -> None:
         """`busy_s` is a clock that runs while the server works."""
@@ -122,6 +125,7 @@ class Pace:
         fullness = min(1.0, max(worked_s, _SLOT_S) / _MEMORY_S / _FULL_SHARE)
         is_pacing = fullness == 1 or now_s < self._paced_until_s
         self._room = _FULL_SHARE * _SLOT_S * rate / fullness**2 if is_pacing else math.inf
+        self._newcomers = rate / LEAST_BYTES * (_NEWCOMERS_A_POLL + (1 - fullness) ** 2 / 2)
         kept = math.exp(-passed_s / _MEMORY_S)
         self._served, self._recent_busy_s = kept * self._served, kept * worked_s
         self._weighed_at_s, self._busy_s = now_s, busy_s

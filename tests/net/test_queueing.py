@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 from collections import Counter
 from random import Random
@@ -123,16 +124,15 @@ def test_a_flood_from_one_address_slows_no_other() -> None:
     assert {each.total() for each in served} == {CAPACITY // 4}
 
 
-@pytest.mark.parametrize(("connections", "is_full"), [(1, True), (1000, False)])
-def test_a_server_is_full_once_no_wait_leaves_room_but_not_by_one_flood(
-    connections: int, is_full: bool
-) -> None:
+def test_a_full_server_books_each_second_in_turn_and_lets_few_connect() -> None:
     pace = Pace()
     for step in range(1, 50):
         pace.weigh(step / 8, step / 8)
-    waits_s = [pace.book(connections, 0, 6.0, is_served=True) for _ in range(500)]
+    assert pace.newcomers(6.0) == math.inf
+    waits_s = [pace.book(1, 0, 6.0, is_served=True) for _ in range(500)]
     assert list(dict.fromkeys(waits_s)) == [*range(1, LONGEST_PACE_S + 1), None]
-    assert (pace.full_until_s > 6.0) == is_full
+    assert 0 < pace.newcomers(6.0) < 20
+    assert pace.newcomers(6.0 + LONGEST_PACE_S) == math.inf
 
 
 def test_a_pause_slows_nobody() -> None:
