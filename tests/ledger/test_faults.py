@@ -9,7 +9,7 @@ import pytest
 
 from blindpair.ledger.audit import Audit
 from blindpair.ledger.records import Group, Totals, Transfer
-from blindpair_lab.bench.books import MEMBERS, Book
+from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from blindpair_lab.bench.ledger_load import History, check, loaded
 from tests.support.ledger import SEATS
 from tests.support.ledger_faults import FAULTS, PERIOD_S, endure, progress, seated
@@ -79,7 +79,7 @@ def test_the_check_catches(told: dict[str, Any], saved: dict[str, Any], complain
     history = History(
         Counter(group=1), {TOKEN}, {TOKEN: [CHARGE.entry, RETRY.entry]}, {TOKEN: MEMBERS}
     )
-    history.earned.update(dict.fromkeys(MEMBERS, 300))
+    history.earned.update(dict.fromkeys(MEMBERS, 2 * LENGTH))  # No member counted less.
     one = [Transfer("group", 1)]
     audit = Audit(
         1, 0, {"group": Group(1, 1)}, one, one, {TOKEN: BOOK.record(CHARGE, RETRY)}, Totals(), {}
