@@ -27,6 +27,7 @@ NOT_FUZZED = {
         "ledger.books",
         "ledger.etcd",
         "mpc.replay.Evidence",
+        "mpc.sizes._Ending",
         "mpc.sizes._LongJob",
         "protocol.enrolment.Credential",
         "protocol.envelopes.HostSecrets",
@@ -35,6 +36,7 @@ NOT_FUZZED = {
         "protocol.privacy_pass.Draw",
         "protocol.tickets.Use",
         "registry.agreement.Memory",
+        "registry.attendance.Finding",
     ),
     "is a file that people carry": ("ledger.credentials.Admission", "ops"),
     "is read only under the signatures of a majority": (

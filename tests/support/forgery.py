@@ -83,6 +83,7 @@ class Forger:
             type(roster.signed.certificate): roster.signed.certificate,
             type(roster.signed.certificate.version): roster.signed.certificate.version,
         }
+        self._sought: set[type] = set()
         self.ask(is_sound=True)
 
     def ask(self, *, is_sound: bool) -> Question:
@@ -126,7 +127,8 @@ class Forger:
         """A few frames that fit `kind`, and hold between them every type that it can."""
         wanted, frames = census.declared_in(type_of(kind)), []
         for _ in range(_MOST_TRIES):
-            data = self.encoded(self.make(kind), kind)
+            self._sought = wanted  # By chance alone, some would come once in thousands of tries.
+            data, self._sought = self.encoded(self.make(kind), kind), set()
             found = self.contents[data]
             if wanted <= found or (wanted & found and not in_one):
                 frames.append(data)
@@ -139,7 +141,8 @@ class Forger:
             case inspect.StructType():
                 return self._message(kind)
             case inspect.UnionType(types=kinds):
-                return self._value(self.rng.choice(kinds), name)
+                sought = self._sought and [k for k in kinds if census.declared_in(k) & self._sought]
+                return self._value(self.rng.choice(sought or kinds), name)
             case inspect.TupleType(item_types=kinds):
                 return tuple(self._value(each, name) for each in kinds)
             case inspect.NamedTupleType(fields=fields):
