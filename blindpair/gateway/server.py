@@ -104,6 +104,7 @@ class Server:
                 async with asyncio.timeout(_VOLUNTEER_SILENCE_S):
                     await visit.is_decided.wait()
             if visit.is_admitted:
+                link.welcome()
                 await self._listen(number, link)
         finally:
             del self._visits[number]
