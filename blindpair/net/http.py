@@ -25,7 +25,7 @@ from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
 from blindpair.net.bursts import busy_s
 from blindpair.net.links import listen_on, source_of
 from blindpair.net.logs import log_bug
-from blindpair.net.queueing import FairQueue, Pace
+from blindpair.net.queueing import LONGEST_PACE_S, FairQueue, Pace
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
 _HEADERS = {
@@ -45,7 +45,7 @@ _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other
 _HEADERS_MAX = 48
 _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
 _UNAVAILABLE_RETRY_S = 2.0
-_LEEWAY_S = 0.75  # A caller counts its wait from its request, and not from our refusal.
+_LEEWAY_S = 1.5  # A caller counts its wait from sending a request, which we may have read late.
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
 _ADDRESSES_PER_TURN = 64
@@ -53,6 +53,7 @@ _ACCEPTS_PER_TURN = 1024  # More, so that one address cannot fill the kernel's q
 _ACCEPT_AGAIN_S = 0.1
 # A server that is behind opens its door this often, to the few callers whose addresses have the
 # fewest connections. Even with a handshake for each, the door takes about a tenth of its time.
+# While its next seconds are all booked, it lets in only one.
 _DOOR_EVERY_S = 0.05
 _LET_IN_WHEN_BEHIND = 8
 _FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
@@ -229,7 +230,8 @@ class _Connection(asyncio.Protocol):
         self.deadline_s = time.monotonic() + server.limits.step_s
         self.held_bytes = 0
         self.is_open = True
-        self.wait_s, self.refused_until_s = 1, 0.0  # as it was told, after its last request
+        self.asked_at_s = 0.0
+        self.wait_s, self.refused_until_s = 1, 0.0  # as it was told, after that request
         self.transport: asyncio.Transport | None = None  # until the handshake is done
         self._parser: httptools.HttpRequestParser | None = None  # while we listen to the caller
         self._has_request = self._is_blocked = self._is_last = False
@@ -314,7 +316,8 @@ class _Connection(asyncio.Protocol):
         accepts_gzip = b"gzip" in self._headers.get(b"accept-encoding", b"")
         request = Request(self._path, bytes(self._body), authorization, accepts_gzip)
         self._has_request, self._is_last = True, not self._parser.should_keep_alive()
-        self.deadline_s = time.monotonic() + self._server.limits.step_s
+        self.asked_at_s = time.monotonic()
+        self.deadline_s = self.asked_at_s + self._server.limits.step_s
         self._forget_request()
         self._server.enqueue(self, self._route, request)
 
@@ -414,7 +417,8 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        is_behind = self._queue.is_behind
+        is_full = time.monotonic() < self._pace.full_until_s
+        is_behind, let_in = is_full or self._queue.is_behind, 1 if is_full else _LET_IN_WHEN_BEHIND
         # In a lull after a refusal the door keeps its rhythm, or all who wait would rush in.
         shut_s = _DOOR_EVERY_S if is_behind or time.monotonic() < self._wary_until_s else 0
         callers: list[tuple[socket.socket, int]] = []
@@ -430,7 +434,7 @@ class _Server:
             shut_s = _ACCEPT_AGAIN_S
         callers.sort(key=lambda each: self._connections_of(each[1]))
         for place, (caller, key) in enumerate(callers):
-            if (place < _LET_IN_WHEN_BEHIND or not is_behind) and self._make_room(key):
+            if (place < let_in or not is_behind) and self._make_room(key):
                 self._admit(caller, key)
             else:
                 caller.close()
@@ -518,28 +522,33 @@ class _Server:
     def enqueue(self, connection: _Connection, route: Route, request: Request) -> None:
         if not self._queue:
             self._loop.call_soon(self._take_turn)
-        waiting = (connection, route, request)
-        self._queue.add(connection.source.key, waiting, len(request.body), time.monotonic())
+        waiting, at_s = (connection, route, request), connection.asked_at_s
+        self._queue.add(connection.source.key, waiting, len(request.body), at_s, connection.wait_s)
 
     def _take_turn(self) -> None:
         started, refused = self._queue.take_turn(now_s := time.monotonic())
         self._pace.weigh(now_s, busy_s())
         for connection, route, request in started:
             if connection.is_open:
-                connection.wait_s = self._book(connection, request, now_s, is_served=True)
+                connection.wait_s = (
+                    self._book(connection, request, is_served=True) or LONGEST_PACE_S
+                )
                 self._spawn(self._handle(connection, route, request))
         for connection, _, request in refused:
-            wait_s = self._book(connection, request, now_s, is_served=False)
-            has_not_waited = now_s < connection.refused_until_s
-            connection.refused_until_s = now_s + wait_s - _LEEWAY_S
             self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
-            connection.send(Reply.busy("the server is overloaded", wait_s), is_last=has_not_waited)
+            self._refuse(connection, self._book(connection, request, is_served=False))
         if self._queue:
             self._loop.call_soon(self._take_turn)
 
-    def _book(self, caller: _Connection, request: Request, now_s: float, is_served: bool) -> int:
-        connections = len(caller.source.connections)
-        return self._pace.book(connections, len(request.body), now_s, is_served=is_served)
+    def _book(self, caller: _Connection, request: Request, *, is_served: bool) -> int | None:
+        connections, size = len(caller.source.connections), len(request.body)
+        return self._pace.book(connections, size, caller.asked_at_s, is_served=is_served)
+
+    def _refuse(self, caller: _Connection, booked_s: int | None) -> None:
+        is_last = not booked_s or caller.asked_at_s < caller.refused_until_s
+        wait_s = booked_s or LONGEST_PACE_S
+        caller.refused_until_s = caller.asked_at_s + wait_s - _LEEWAY_S
+        caller.send(Reply.busy("the server is overloaded", wait_s), is_last)
 
     async def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
         under_way, path = connection.source.under_way, request.path
