@@ -574,7 +574,7 @@ class _Door:
     ) -> None:
         self._context, self._handle, self._slots = context, handle, slots
         self._on_turned_away = on_turned_away
-        self._welcomed: dict[int | bytes, float] = {}  # when, by source and by key; oldest first
+        self._welcomed: dict[int, None] = {}  # the last so many sources, oldest first
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
@@ -627,16 +627,12 @@ class _Door:
         finally:
             self._waiting -= 1
 
-    def _welcome(self, source: int, peer: bytes) -> None:
-        """So a crowd of our own comes in as fast as we get through it. One that keeps calling pays
-        as a stranger does, or it could have all our time."""
-        now_s = self._loop.time()
-        if now_s - self._welcomed.get(peer, -math.inf) > HANDSHAKE_TIMEOUT_S:
-            self._booked_until_s -= 1 / HANDSHAKES_PER_S
-        for name in (source, peer):
-            self._welcomed.pop(name, None)
-            self._welcomed[name] = now_s
-        while len(self._welcomed) > 2 * MAX_LINKS:
+    def _welcome(self, source: int) -> None:
+        """So a crowd of our own comes in as fast as we get through it."""
+        self._booked_until_s -= 1 / HANDSHAKES_PER_S
+        self._welcomed.pop(source, None)
+        self._welcomed[source] = None
+        if len(self._welcomed) > MAX_LINKS:
             del self._welcomed[next(iter(self._welcomed))]
 
     async def _serve(self, caller: socket.socket, source: int) -> None:
@@ -648,7 +644,7 @@ class _Door:
                     link = await _secure(caller, self._context, self._slots)
         except (OSError, PeerFault):
             return None
-        link.source, link.welcome = source, partial(self._welcome, source, link.peer)
+        link.source, link.welcome = source, partial(self._welcome, source)
         # The peer's fault, or the network's, costs only this link.
         try:
             with link, contextlib.suppress(BlindpairError):

@@ -101,28 +101,15 @@ def test_a_welcome_caller_gives_its_turn_back_and_later_passes_a_crowd_of_strang
     async def play():
         door, ours = links._Door(mock.Mock(), mock.AsyncMock(), None), mock.Mock()
         door._serve = lambda *_: asyncio.sleep(0)
-        for number in range(10 * links.HANDSHAKE_BURST):
+        for _ in range(10 * links.HANDSHAKE_BURST):
             door._admit(ours, 0)
-            door._welcome(0, number.to_bytes(32))
+            door._welcome(0)
         stranger = mock.Mock()
         for source in range(1, 10 * links.HANDSHAKE_BURST):
             door._admit(stranger, source)
         door._admit(ours, 0)
         assert stranger.close.call_count > 7 * links.HANDSHAKE_BURST
         assert not ours.close.called
-        await door.dismiss_all()
-
-    on_paper(play())
-
-
-def test_one_machine_that_keeps_calling_is_paced_as_a_stranger_is() -> None:
-    async def play():
-        door, caller = links._Door(mock.Mock(), mock.AsyncMock(), None), mock.Mock()
-        door._serve = lambda *_: asyncio.sleep(0)
-        for _ in range(2 * links.HANDSHAKE_BURST):
-            door._admit(caller, 0)
-            door._welcome(0, bytes(32))
-        assert caller.close.call_count >= links.HANDSHAKE_BURST - 3
         await door.dismiss_all()
 
     on_paper(play())
