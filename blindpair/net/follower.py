@@ -54,7 +54,7 @@ LAST_RETRY_S = 4.0
 REFUSED_RETRY_S = 30.0
 # How long one registry has for a download before we ask the next. It grows with the roster.
 TURN_S = 0.5
-TURN_S_PER_BYTE = 4e-6
+TURN_S_PER_BYTE = 15e-6
 MAX_LETTERS = 64
 _LETTERS_REMEMBERED = 1024  # of each partner: more than it can write while their epoch is kept
 _MOST_SHOWN = 2**16  # since a liar could go on for ever

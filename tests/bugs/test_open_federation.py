@@ -3,8 +3,12 @@
 import asyncio
 from unittest import mock
 
+from blindpair.base.codec import encode
 from blindpair.net import links
 from blindpair.protocol.config import PROTOCOLS
+from blindpair.protocol.directory import Directory
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
 from tests.issuer import test_rotation
 from tests.support.federation import Federation
 from tests.support.known_bugs import known_bug
@@ -41,3 +45,15 @@ def test_a_machine_gets_a_link_while_hundreds_of_addresses_call_that_port():
 
     on_paper(play())
     assert not all(call.close.called for call in own), "it was turned away every time"
+
+
+@known_bug("K-25", "the vote repeats every enrolment")
+def test_a_vote_for_machines_that_are_all_listed_is_no_larger_than_their_listing():
+    federation = Federation().populate(100)
+    directory = Directory(federation.config)
+    directory.add_roster(signed := federation.roster().signed)
+    attendance = Attendance(directory, 0)
+    for machine in federation.machines:
+        attendance.join(machine.key, federation.enrolment(machine)).reachable = True
+    vote = encode(Outlook(attendance).vote(0))
+    assert len(vote) <= len(signed.listing), "the vote repeats every enrolment"
