@@ -29,6 +29,7 @@ from blindpair.net import logs, tls
 from blindpair.net.slots import SlotScheduler, watcher, when_allowed
 from blindpair.net.sockets import Place, at_instant, connect
 
+K = TypeVar("K")
 T = TypeVar("T")
 
 MAX_FRAME_BYTES = 4 * 2**20
@@ -46,6 +47,7 @@ _HEADER_BYTES = 4
 _LINGER_S = 2.0
 _STARTS_AT_ONCE = 4  # of handshakes, in two turns of the loop
 _LONGEST_WAIT_S = 2.0  # for that
+_WELCOMED_EVERY_S = 60.0
 _QUIET_S = 3600.0
 _RECORD_BYTES = 2**14  # the most that TLS puts in one
 _WRAPPING_BYTES = 22  # the least that TLS adds to a record
@@ -562,6 +564,13 @@ class Links:
         self.turned_away += 1
 
 
+def _remember(latest: dict[K, T], name: K, value: T) -> None:
+    latest.pop(name, None)
+    latest[name] = value
+    if len(latest) > MAX_LINKS:
+        del latest[next(iter(latest))]
+
+
 class _Door:
     """Turns away, before any handshake, the callers that it has no time or room for."""
 
@@ -575,6 +584,7 @@ class _Door:
         self._context, self._handle, self._slots = context, handle, slots
         self._on_turned_away = on_turned_away
         self._welcomed: dict[int, None] = {}  # the last so many sources, oldest first
+        self._welcomed_at_s: dict[bytes, float] = {}  # likewise, by key
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
@@ -627,13 +637,17 @@ class _Door:
         finally:
             self._waiting -= 1
 
+    def _greet(self, peer: bytes, source: int) -> None:
+        """A key that keeps calling is paced like a stranger, or it could take all of our time."""
+        now_s, last_s = self._loop.time(), self._welcomed_at_s.get(peer)
+        if last_s is None or now_s - last_s >= _WELCOMED_EVERY_S:
+            _remember(self._welcomed_at_s, peer, now_s)
+            self._welcome(source)
+
     def _welcome(self, source: int) -> None:
         """So a crowd of our own comes in as fast as we get through it."""
         self._booked_until_s -= 1 / HANDSHAKES_PER_S
-        self._welcomed.pop(source, None)
-        self._welcomed[source] = None
-        if len(self._welcomed) > MAX_LINKS:
-            del self._welcomed[next(iter(self._welcomed))]
+        _remember(self._welcomed, source, None)
 
     async def _serve(self, caller: socket.socket, source: int) -> None:
         try:
@@ -644,7 +658,7 @@ class _Door:
                     link = await _secure(caller, self._context, self._slots)
         except (OSError, PeerFault):
             return None
-        link.source, link.welcome = source, partial(self._welcome, source)
+        link.source, link.welcome = source, partial(self._greet, link.peer, source)
         # The peer's fault, or the network's, costs only this link.
         try:
             with link, contextlib.suppress(BlindpairError):

@@ -5,6 +5,9 @@ A patch is trusted with nothing: what it yields must be the listing that a major
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
+from typing import Annotated
+
+from msgspec import Meta
 
 from blindpair.base.codec import Count, Decoder, encode
 from blindpair.base.errors import PeerFault
@@ -19,11 +22,13 @@ from blindpair.protocol.roster import (
 PATCH_PATH = "/patch"
 """On every relay. It names no listing, so all clients ask alike and get the same bytes."""
 
+MAX_STEPS = 2**15  # Most machines take one or none. Each costs its reader time, even if empty.
+
 # An entry begins with the machine's key, and then its sealing key, which changes every hour.
 _KEY_END, _SEALING_KEY_END = 35, 69
 # New bytes, and then the start and the length of what to copy from the old listing.
 _Step = tuple[bytes, Count, Count]
-_decode_patch: Decoder[list[_Step]] = Decoder(list[_Step])
+_decode_patch: Decoder[list[_Step]] = Decoder(Annotated[list[_Step], Meta(max_length=MAX_STEPS)])
 
 
 def last_step(rosters: Sequence[Roster]) -> tuple[Roster, Roster] | None:
@@ -45,8 +50,10 @@ def make_patch(old: Roster, new: Roster) -> bytes:
             fresh, last_source, last_length = steps[-1]
             if (start + first, source + first) == (done, last_source + last_length):
                 steps[-1] = fresh, last_source, last_length + end - first
-            else:
+            elif len(steps) < MAX_STEPS - 1:
                 steps.append((whole[done : start + first], source + first, end - first))
+            else:
+                continue
             done = start + end
     return encode([*steps, (whole[done:], 0, 0)])
 

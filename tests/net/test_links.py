@@ -228,6 +228,28 @@ async def test_one_address_that_floods_the_door_shuts_out_no_other(
             assert await link.receive() == CLIENT.public
 
 
+async def test_one_of_our_own_cannot_shake_hands_without_end_but_a_crowd_of_them_gets_in(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Or one listed volunteer could take all of a gateway's time, and have newcomers refused."""
+    monkeypatch.setattr(links_module, "HANDSHAKES_PER_S", 0.001)
+    monkeypatch.setattr(links_module, "HANDSHAKE_BURST", 3)
+
+    async def welcome(link: Link) -> None:
+        link.welcome()
+        await echo(link)
+
+    async def gets_in(caller: Signer) -> bool:
+        with contextlib.suppress(Unavailable):
+            with await Links(caller).dial(address, SERVER.public) as link:
+                return await link.receive() == caller.public
+        return False
+
+    async with serving(welcome) as address:
+        assert all([await gets_in(Signer.generate()) for _ in range(12)])
+        assert sum([await gets_in(CLIENT) for _ in range(12)]) <= 5
+
+
 def test_links_work_on_the_loop_that_nodes_use() -> None:
     uvloop.run(test_each_end_learns_the_others_key_and_frames_arrive_whole())
     uvloop.run(test_frames_keep_their_order_past_a_slow_reader_and_a_cancelled_receive())

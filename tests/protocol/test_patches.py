@@ -1,5 +1,6 @@
 """A patch gives exactly the next listing, in few bytes, and a false one gives nothing."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -34,3 +35,22 @@ def test_a_false_patch_neither_passes_nor_fills_the_memory(steps: object) -> Non
     old, new = federation.roster(1).signed, federation.roster(2).signed
     with pytest.raises(PeerFault):
         patched(old, encode(steps), new.certificate)
+
+
+def test_a_patch_of_very_many_steps_is_refused_unread_though_it_is_true() -> None:
+    """A relay's 6 kB could otherwise hold a client's polls up, at a time of its choosing."""
+    signed = Federation().populate(200).roster(1).signed
+    steps = [(signed.listing, 0, 0), *[(b"", 0, 0)] * 2**15]
+    assert patched(signed, encode(steps[:-1]), signed.certificate) == signed
+    with pytest.raises(PeerFault):
+        patched(signed, encode(steps), signed.certificate)
+
+
+def test_an_honest_patch_never_has_too_many_steps(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("blindpair.protocol.patches.MAX_STEPS", 5)
+    federation = Federation().populate(200)
+    old, machines = federation.roster(1), federation.machines
+    machines[20:] = [replace(it, sealing_key=Signer.generate().public) for it in machines[20:]]
+    patch = make_patch(old, new := federation.roster(2))
+    assert len(msgspec.msgpack.decode(patch)) <= 5
+    assert patched(old.signed, patch, new.signed.certificate) == new.signed

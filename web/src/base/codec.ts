@@ -111,10 +111,10 @@ export function optional<T>(codec: Codec<T>): Codec<T | null> {
   };
 }
 
-export function list<T>(codec: Codec<T>): Codec<readonly T[]> {
+export function list<T>(codec: Codec<T>, most = Infinity): Codec<readonly T[]> {
   return {
     read(raw) {
-      check(Array.isArray(raw));
+      check(Array.isArray(raw) && raw.length <= most);
       return raw.map((each) => codec.read(each));
     },
     write: (values) => values.map((each) => codec.write(each)),

@@ -9,8 +9,10 @@ import { type Certificate, MAX_ROSTER_BYTES } from "./roster.ts";
 /** It names no listing, so all clients ask alike and get the same bytes. */
 export const PATCH_PATH = "/patch";
 
+const MAX_STEPS = 2 ** 15; // Each costs us time and memory, even if empty.
+
 // Each step has new bytes, and then the start and the length of what to copy from the old listing.
-const Patch = list(tuple(bytes(), count, count));
+const Patch = list(tuple(bytes(), count, count), MAX_STEPS);
 
 /** The listing of that certificate, whose signatures are still unchecked. Or `PeerFault`. */
 export function patched(old: Bytes, patch: Bytes, certificate: Certificate): Bytes {
