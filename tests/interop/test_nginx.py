@@ -12,6 +12,7 @@ import pytest
 from blindpair.net.calls import Caller
 from blindpair.net.http import Limits, Reply, Request, Route, serve
 from blindpair.protocol import ohttp
+from blindpair.protocol.patches import PATCH_PATH
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, MIRROR_PATH
 from tests.support import relays
 from tests.support.peers import nginx, nginx_before
@@ -109,10 +110,11 @@ async def test_unfinished_requests_count_against_their_address(tmp_path, is_tls)
     assert other[0] == 200
 
 
-async def test_slow_readers_behind_nginx_hold_none_of_the_relays_connections(home) -> None:
+@pytest.mark.parametrize("path", [MIRROR_PATH, PATCH_PATH])
+async def test_slow_readers_behind_nginx_hold_none_of_the_relays_connections(home, path) -> None:
     """To the relay they are all one address. Its limit is lowered only to make the test quick, and
     each further worker would keep an idle connection of its own."""
-    routes, limits = [Route("GET", MIRROR_PATH, serve_roster)], Limits(per_source=4)
+    routes, limits = [Route("GET", path, serve_roster)], Limits(per_source=4)
     async with (
         serve("127.0.0.1", 0, routes, None, limits) as relay_port,
         nginx_before(home / "relay", relay_port, workers=1) as (port, _),
@@ -124,6 +126,6 @@ async def test_slow_readers_behind_nginx_hold_none_of_the_relays_connections(hom
                 reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
                 reader.connect(("127.0.0.1", port))
                 reader.setblocking(False)
-                reader.send(b"GET /roster HTTP/1.1\r\nHost: x\r\n\r\n")
+                reader.send(f"GET {path} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
                 assert b" 200 " in await asyncio.get_running_loop().sock_recv(reader, 100)
                 await asyncio.sleep(0.5)
