@@ -156,7 +156,8 @@ class Poller:
                     await self._sleep_until(at_s - _PREPARE_S)
                     route, probe = self._session.depart(self._mirror.roster, self._now_s())
                     self._session.next_at_s += drift.after_s(at_s, self._rules.poll_period_s)
-                    exchanges.create_task(self._exchange(route, self._next_aboard(), at_s))
+                    aboard = self._next_aboard(is_skipped=self._session.is_resting(route, at_s))
+                    exchanges.create_task(self._exchange(route, aboard, at_s))
                     if self._aboard and self._session.is_over:
                         self.prolong()  # for an answer in parts, as if another question were asked
                     if probe:
@@ -166,7 +167,8 @@ class Poller:
                 request.stop("the client hung up")
                 on_change()
 
-    def _next_aboard(self) -> _Aboard | None:
+    def _next_aboard(self, *, is_skipped: bool) -> _Aboard | None:
+        """A poll that stays here is nobody's turn, or at an even pace one of two would get none."""
         for each in self._aboard:
             each.check_time(now_s := clock.now_s())
             if now_s < (at_s := each.request.gives_up_at_s) < now_s + self._rules.poll_period_s:
@@ -176,7 +178,7 @@ class Poller:
             self._boarding.clear()
         self._boarding &= {each.request for each in self._aboard}
         ready = [each for each in self._aboard if each.request not in self._boarding]
-        if not (ready and self._session.is_placed):
+        if is_skipped or not (ready and self._session.is_placed):
             return None
         self._aboard.remove(ready[-1])
         self._aboard.appendleft(ready[-1])

@@ -155,9 +155,12 @@ class Session:
             self._resting_until_s[route.relay.key] = at_s + pace_s - self._rules.poll_period_s / 4
             self.slowed(roster, route)
 
+    def is_resting(self, route: Route, at_s: float) -> bool:
+        return at_s < self._resting_until_s.get(route.relay.key, 0)
+
     def skips(self, route: Route, at_s: float) -> bool:
         """Whether that poll stays here, whatever it holds. Then its silence is nobody's fault."""
-        is_skipped = at_s < self._resting_until_s.get(route.relay.key, 0)
+        is_skipped = self.is_resting(route, at_s)
         if is_skipped and route.gateway.key == self.route.gateway.key:
             self._unanswered = max(0, self._unanswered - 1)
         return is_skipped

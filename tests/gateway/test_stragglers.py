@@ -1,8 +1,13 @@
 """A few pairs are far slower than the rest, though they would meet the deadline."""
 
+import operator
+from collections import Counter
+from itertools import permutations
+
 from blindpair.gateway.health import Pair, Volunteer
 from blindpair.gateway.stragglers import Stragglers
 from blindpair.protocol.dispatch import AdvertisedCapacity
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
 
 HOLDER = bytes(32)
@@ -53,3 +58,17 @@ def test_an_asker_who_draws_a_slow_pair_is_answered_by_another_and_shows_it_noth
     assert person.is_answered
     [attempt] = person.attempts
     assert world.core.attempts[attempt.manifest].committee.hosts != first.committee.hosts
+
+
+@known_bug("U-servers-1", "more than its share")
+def test_a_pair_gets_no_more_questions_than_the_lottery_gives_it() -> None:
+    """It may be the colluders', and the published odds go by the lottery."""
+    pairs, stragglers = [pair(0.1)] * 18 + [pair(0.2)] * 2, Stragglers()
+    stragglers.weigh(pairs)
+    shortlists, won = list(permutations(range(len(pairs)), 3)), Counter[int]()
+    for shortlist in shortlists:
+        holder = bytes(shortlist)
+        passes = (stragglers.passes(holder, (bytes(at), b""), pairs[at]) for at in shortlist)
+        won[shortlist[operator.indexOf(passes, False)]] += 1
+    times = won[0] * len(pairs) / len(shortlists)
+    assert times <= 1, f"it got more than its share: {times:.2f} times"

@@ -166,6 +166,9 @@ export class Poller {
     const taken = await this.#swapIn(route, sent?.poll ?? null, sent ? [slot, next] : [slot]);
     this.#isLoading = false;
     const reply = await taken?.reply;
+    // It keeps its turn, or at an even pace one of two would get no poll that leaves.
+    if (taken?.booking.tempo() === "skipped")
+      this.#aboard.sort((a, b) => Number(b === aboard) - Number(a === aboard));
     if (!aboard || !sent || !taken || !reply) return;
     await this.#keepClearOfPolls(taken.atS);
     aboard.onChange(); // so that a question that was stopped meanwhile signs nothing
