@@ -9,7 +9,7 @@ An independent test of [pacing](overload-at-the-front.md), [patches and the door
 | **Passing over slow pairs raises colluders' share of questions by up to 1.11 times, by default** | None: [U-servers-1](bug-u-servers-1-passing-over-favours-colluders.md) |
 | Every welcome gave its turn at the door back. So one listed volunteer could shake hands with a gateway or a registry without end, where it had got 100 a second. A gateway with no idle time refuses all newcomers | A key is welcomed once a minute, and is otherwise paced like a stranger |
 | Behind nginx, a slow reader of `/patch` held one of the relay's connections. All callers share those, so a stranger could have everyone refused | nginx buffers a patch as it does the roster |
-| A relay's patch of 6 kB, compressed, held the Python client's loop for 0.35 s and took 60 MB. The relay chose when, so it could make one client's polls late. On the page, under Node, a patch took 0.59 s and 190 MB more than another false reply | A patch has at most 32,768 steps. Python refuses more at once, and the page at the cost of any false reply, which is 0.2 s and 60 MB |
+| A relay's patch of 6 kB, compressed, held the Python client's loop for 0.35 s and took 60 MB. The relay chose when, so it could make one client's polls late. On the page, under Node, a patch took 0.59 s and at least 190 MB | A patch has at most 32,768 steps. Python refuses more at once, and the page at the cost of any false reply, which is 0.2 s and 60 MB |
 | Two questions in one session took turns in all polls, also in those that stay at home. At a pace of 2, 4 or 6 s, one of them got none, in both clients | Only a poll that leaves is a turn |
 
 The tests are in `tests/net/test_links.py`, `tests/interop/test_nginx.py`, `tests/protocol/test_patches.py`, `tests/client/test_pace.py`, and the page's `patches.test.ts` and `turns.test.ts`.
@@ -45,7 +45,7 @@ It read the changed lines between 97f51aa9 and d7270c8c, but for the engine's, t
 | `test_left.py`, `test_tickets.py` and `test_model.py` on the total pay, and the planted bug | They follow the new rule exactly. **No test now says that one token pays for only one answer,** since it no longer does: 16 tickets can each be paid in full |
 | `test_timetable.py` | Stricter: it has both sides of each threshold, and still a lying vote each way |
 | `test_restart.py`, `test_probing.py`, `test_bursts.py`, `test_queueing.py` | As strict. A refused caller is still cut off if it will not wait |
-| `test_intake.py` | Its bounds followed two changes of the constants, and are no wider |
+| `test_intake.py` | Its bounds followed two changes of the constants, and are narrower in proportion |
 | `test_backup.py`, `test_large_ledger.py`, `test_new_codes.py` | Each went with its code. The draws during a backup are no longer forced to fall inside it, which one checkpoint makes needless |
 | The lab's checkers and the outside check | As strict, by the new rule of pay |
 
