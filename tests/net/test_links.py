@@ -240,9 +240,9 @@ async def test_one_of_our_own_cannot_shake_hands_without_end_but_a_crowd_of_them
         await echo(link)
 
     async def gets_in(caller: Signer) -> bool:
-        with contextlib.suppress(Unavailable):
-            with await Links(caller).dial(address, SERVER.public) as link:
-                return await link.receive() == caller.public
+        calling = Links(caller).dial(address, SERVER.public)
+        with contextlib.suppress(Unavailable), await calling as link:
+            return await link.receive() == caller.public
         return False
 
     async with serving(welcome) as address:
