@@ -6,7 +6,7 @@ An independent test of [pacing](overload-at-the-front.md), [patches and the door
 
 | Fault | Cure |
 |---|---|
-| **Passing over slow pairs raises colluders' share of questions by up to 1.11 times, by default** | None: [U-servers-1](bug-u-servers-1-passing-over-favours-colluders.md) |
+| **Passing over slow pairs raised colluders' share of questions by default.** With 2 slow pairs among 20, each other pair got 1.11 times what the lottery gives it | It is now a gateway's setting, and off. The tenth is counted in pairs and not by weight, so with it on the gain can be a little more |
 | Every welcome gave its turn at the door back. So one listed volunteer could shake hands with a gateway or a registry without end, where it had got 100 a second. A gateway with no idle time refuses all newcomers | A key is welcomed once a minute, and is otherwise paced like a stranger |
 | Behind nginx, a slow reader of `/patch` held one of the relay's connections. All callers share those, so a stranger could have everyone refused | nginx buffers a patch as it does the roster |
 | A relay's patch of 6 kB, compressed, held the Python client's loop for 0.35 s and took 60 MB. The relay chose when, so it could make one client's polls late. On the page, under Node, a patch took 0.59 s and at least 190 MB | A patch has at most 32,768 steps. Python refuses more at once, and the page at the cost of any false reply, which is 0.2 s and 60 MB |

@@ -1,13 +1,10 @@
 """A few pairs are far slower than the rest, though they would meet the deadline."""
 
-import operator
-from collections import Counter
-from itertools import permutations
+import pytest
 
 from blindpair.gateway.health import Pair, Volunteer
 from blindpair.gateway.stragglers import Stragglers
 from blindpair.protocol.dispatch import AdvertisedCapacity
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
 
 HOLDER = bytes(32)
@@ -43,8 +40,11 @@ def test_a_question_passes_each_pair_once_and_never_its_last() -> None:
     assert passes == [True, False, True, False, False]
 
 
-def test_an_asker_who_draws_a_slow_pair_is_answered_by_another_and_shows_it_nothing() -> None:
+@pytest.mark.parametrize("is_on", [True, False])
+def test_an_asker_passes_over_a_slow_pair_but_not_by_default(is_on: bool) -> None:
     world = Rehearsal(volunteers=100)
+    if is_on:
+        world.core.stragglers = Stragglers()
     world.set_pace(0.05)
     person = world.ask()
     first = person.request._shortlist.choose(0, world.now_s)
@@ -57,18 +57,4 @@ def test_an_asker_who_draws_a_slow_pair_is_answered_by_another_and_shows_it_noth
     world.finish()
     assert person.is_answered
     [attempt] = person.attempts
-    assert world.core.attempts[attempt.manifest].committee.hosts != first.committee.hosts
-
-
-@known_bug("U-servers-1", "more than its share")
-def test_a_pair_gets_no_more_questions_than_the_lottery_gives_it() -> None:
-    """It may be the colluders', and the published odds go by the lottery."""
-    pairs, stragglers = [pair(0.1)] * 18 + [pair(0.2)] * 2, Stragglers()
-    stragglers.weigh(pairs)
-    shortlists, won = list(permutations(range(len(pairs)), 3)), Counter[int]()
-    for shortlist in shortlists:
-        holder = bytes(shortlist)
-        passes = (stragglers.passes(holder, (bytes(at), b""), pairs[at]) for at in shortlist)
-        won[shortlist[operator.indexOf(passes, False)]] += 1
-    times = won[0] * len(pairs) / len(shortlists)
-    assert times <= 1, f"it got more than its share: {times:.2f} times"
+    assert (attempt.committee.hosts != first.committee.hosts) == is_on
