@@ -10,6 +10,7 @@ import pytest
 
 from blindpair.base.errors import Unavailable
 from blindpair.client import poller
+from blindpair.client.session import Session
 from blindpair.net import http
 from blindpair.protocol import polls
 from tests.support.front import ANSWER, Front, answer, serving
@@ -42,7 +43,9 @@ def test_two_questions_take_turns_in_the_polls_that_leave(pace_s: int) -> None:
     """If they took turns in all, then at an even pace one of them would get none."""
     world, left = World(), Counter[object]()
     mirror = mock.AsyncMock(roster=world.roster, config=world.config)
-    caller = mock.Mock(**{"paces_s.get.return_value": pace_s})
+    caller, unsealable = mock.Mock(), mock.Mock()
+    caller.paces_s.get.return_value = pace_s
+    unsealable.seal_request.side_effect = Unavailable("so no poll is really sent")
 
     def request(name: str) -> mock.Mock:
         its = mock.Mock(is_over=False, gives_up_at_s=math.inf)
@@ -59,9 +62,9 @@ def test_two_questions_take_turns_in_the_polls_that_leave(pace_s: int) -> None:
 
     with (
         mock.patch.object(polls, "pack_poll", lambda _, poll: left.update([poll]) or b""),
-        mock.patch.object(poller, "ohttp", **{"seal_request.side_effect": Unavailable("no key")}),
-        mock.patch.object(poller.Session, "failed"),
-        mock.patch.object(poller.Session, "_look_around", return_value=None),
+        mock.patch.object(poller, "ohttp", unsealable),
+        mock.patch.object(Session, "failed"),
+        mock.patch.object(Session, "_look_around", return_value=None),
     ):
         on_paper(play(), poller, unix_s=NOW_S)
     assert min(left["a"], left["b"]) >= 30 // pace_s - 1, left
