@@ -91,6 +91,7 @@ class Pace:
         self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
         self._room = math.inf  # of a slot
         self._newcomers = 0.0  # a second
+        self._crowded_until_s = 0.0  # while even an address with few connections must wait
         self._weighed_at_s = self._busy_s = self._paced_until_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
 
@@ -108,11 +109,13 @@ class Pace:
         booked[rank] += size
         if wait_s > 1:
             self._paced_until_s = max(self._paced_until_s, at_s + wait_s)
+        if wait_s > 1 and not rank:
+            self._crowded_until_s = max(self._crowded_until_s, at_s + wait_s)
         return wait_s if has_room else None
 
     def newcomers(self, now_s: float) -> float:
         """How many a second may connect. Unchecked, their handshakes would take all of the time."""
-        return self._newcomers if now_s < self._paced_until_s else math.inf
+        return self._newcomers if now_s < self._crowded_until_s else math.inf
 
     def weigh(self, now_s: float, busy_s: float) -> None:
         """`busy_s` is a clock that runs while the server works."""

@@ -135,6 +135,14 @@ def test_a_full_server_books_each_second_in_turn_and_lets_few_connect() -> None:
     assert pace.newcomers(6.0 + LONGEST_PACE_S) == math.inf
 
 
+def test_one_flood_does_not_narrow_the_door_for_everyone() -> None:
+    pace = Pace()
+    for step in range(1, 50):
+        pace.weigh(step / 8, step / 8)
+    assert None in [pace.book(1000, 0, 6.0, is_served=True) for _ in range(500)]
+    assert pace.newcomers(6.0) == math.inf
+
+
 def test_a_pause_slows_nobody() -> None:
     pace = Pace()
     pace.book(1, 0, 0.0, is_served=True)
