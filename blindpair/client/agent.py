@@ -24,7 +24,6 @@ from blindpair.client.unanswered import PAID_KEPT_S
 from blindpair.net import clock
 
 STAYS_S = 3600.0  # after its last caller
-STAYS_ON_A_BUSY_DAY_S = 900.0  # Then those who only stay would be most of the servers' load.
 # A relay sees the session end. So it ends only at a multiple of this from its start, and not at a
 # fixed time after the last question.
 LEAVES_EVERY_S = 900.0
@@ -76,8 +75,7 @@ class Agent:
         """Nothing may be sent once this holds. The device may have slept, and woken elsewhere."""
         if (late_s := clock.now_s() - self._may_leave_at_s) >= 0:
             self._may_leave_at_s += (late_s // LEAVES_EVERY_S + 1) * LEAVES_EVERY_S
-            stays_s = STAYS_ON_A_BUSY_DAY_S if self._client.mirror.is_busy_day else STAYS_S
-            is_in_use = self._callers or clock.now_s() - self._used_at_s < stays_s
+            is_in_use = self._callers or clock.now_s() - self._used_at_s < STAYS_S
             if not (self._is_needed() or is_in_use):
                 self._leaves.set()
         return self._leaves.is_set()

@@ -84,10 +84,6 @@ class Mirror:
         self._fetching_model = asyncio.Lock()
 
     @property
-    def is_busy_day(self) -> bool:
-        return self._roster is not None and self._roster.is_busy_day
-
-    @property
     def roster(self) -> Roster:
         if self._roster is None:
             raise self._outdated or Unavailable(

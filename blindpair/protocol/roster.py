@@ -285,7 +285,6 @@ class Roster:
         if working != self.working:
             self.working = working
             self.seats = self.seats_for(self.listing.load)
-        self.is_busy_day = min(working, len(self.pairs)) > _AMPLE_PAIRS  # Only load puts more in.
         self._leave_out_the_removed()
 
     def _leave_out_the_removed(self) -> None:

@@ -18,7 +18,7 @@ import numpy as np
 import typer
 from scipy.sparse import coo_array, csr_array
 
-from blindpair.client.agent import LEAVES_EVERY_S, STAYS_ON_A_BUSY_DAY_S, STAYS_S
+from blindpair.client.agent import LEAVES_EVERY_S, STAYS_S
 from blindpair.client.poller import HIDES_AFTER_S
 from blindpair.client.session import Session
 from blindpair.protocol.config import Rules
@@ -300,7 +300,7 @@ DAYS = {
     "agent-short-wait": replace(NOW, agent_waits_s=(10, 40)),
     **{f"agent-waits-{s}": replace(NOW, agent_waits_s=(20, s)) for s in (120, 240)},
     "agent-leaves-on-the-hour": replace(NOW, agent_waits_s=HIDES_AFTER_S, agent_leaves_every_s=1),
-    "agent-short-stay": replace(TODAY, agent_stays_s=STAYS_ON_A_BUSY_DAY_S),
+    "agent-short-stay": replace(TODAY, agent_stays_s=900),
     "night": replace(NOW, rate=0.1, seconds=9 * 3600),
     "busy": replace(NOW, rate=1, seconds=5400),
 }

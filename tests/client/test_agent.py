@@ -330,21 +330,6 @@ async def test_it_stays_for_an_hour_and_leaves_only_by_the_clock(
     client.hang_up()
 
 
-@pytest.mark.parametrize(("is_busy_day", "minutes"), [(False, 75), (True, 30)])
-def test_on_a_busy_day_it_leaves_sooner_and_still_by_the_quarter_hour(
-    is_busy_day: bool, minutes: int
-) -> None:
-    client = mock.Mock(mirror=mock.Mock(is_busy_day=is_busy_day))
-    client.unanswered.holds_credit = False
-    for used_at_s in (30, 400, 890):
-        with mock.patch.object(clock, "now_s", return_value=used_at_s) as now_s:
-            staying = agent.Agent(client)
-            staying._may_leave_at_s = agent.LEAVES_EVERY_S
-            while not staying.has_outstayed():
-                now_s.return_value += 10
-        assert now_s.return_value == 60 * minutes
-
-
 @pytest.mark.parametrize(("reads_to_the_end", "charges"), [(False, 1), (True, 2)])
 async def test_an_answer_that_was_sent_whole_is_kept_until_it_has_been_read(
     front: Front, home: Path, reads_to_the_end: bool, charges: int

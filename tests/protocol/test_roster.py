@@ -166,15 +166,3 @@ def test_a_url_goes_with_its_role() -> None:
         Group("gate", bytes(32), (Role.GATEWAY,), relay_url="https://a.test")
     with pytest.raises(BadInput, match="may not run a mirror"):
         Group("front", bytes(32), (Role.RELAY,), mirror_url="https://a.test")
-
-
-@pytest.mark.parametrize(
-    ("volunteers", "working", "is_busy"), [(40, 5000, False), (900, 250, False), (900, 251, True)]
-)
-def test_a_day_is_busy_only_if_many_pairs_really_work(
-    volunteers: int, working: int, is_busy: bool
-) -> None:
-    """Agents leave sooner on a busy day. A small network that is full has no crowd for that."""
-    federation = Federation().populate(volunteers)
-    listing = replace(federation.listing(), working=working)
-    assert Roster(federation.config, federation.sign(listing)).is_busy_day == is_busy
