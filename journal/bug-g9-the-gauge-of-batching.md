@@ -31,3 +31,4 @@ No work may start before its debit is saved, and whoever reads the ledger sees w
 **In 0.5.0,** the two waits are reported apart. Their sum can still pass 2 s, and its test is still expected to fail.
 
 **In 0.7.0,** a committee [starts after the ledger is read](working-on-trust.md), so no write holds it up. The expected failure is now that of a reading of 0.75 s.
+That reading now [waits for no vote](the-ledger-under-load.md#what-may-hold-a-start-up-g9), so no two seats can delay it.

@@ -17,6 +17,17 @@ That is `calls.Glance`. It can be stale only if liars side with a seat that is a
 
 It is also one part with all the keys, where there was a part for each token. A seat's reading fell from 45 to 22 µs a token, and the gateway's work for a charge from 144 to 107 µs. A cache of each key's kind came with it, and was not timed alone.
 
+**The baseline,** 11 asks a second on 80 volunteers and 32 cores, at 0337a64f:
+
+| Run | Core-seconds that the host withheld | Finished, of 990 | Wait for the ledger: median, longest |
+|---|---|---|---|
+| 0.6.0, once | 1,995 | 140 | 0.81, 3.84 s |
+| First | 1,523 | 941, and the rest refused | 0.19, **1.05 s** |
+| Second | 19 | 990 | 0.031, 0.050 s |
+| Third | 1 | 990 | 0.032, 0.048 s |
+
+In the first the gateway itself was 0.27 s late for its boundary, and one start waited 2.82 s. So G9 stays open, for a ledger most of whose seats are starved at once, and its test of a reading of 0.75 s is still expected to fail. There was no time for more runs of 0.6.0.
+
 **Left:** a glance queues behind the block that a seat is applying, and a member can make one take 0.85 s. A second connection would cure that, but SQLite 3.40 has a race between two.
 
 ## What a charge costs
@@ -59,7 +70,7 @@ The cost is a wait. Seats write a wanted checkpoint no sooner than 2 s, and a se
 
 ## The trials again
 
-The table, the liars and the changes of seats passed as before. **The storm's seed 1 failed once,** with no write lost: a seat logged a bug. A caller had been saying hello while a full disk made the seat start again, and its check went to a thread that had been shut down. A closed worker now takes no work. All 200 rounds were then run afresh.
+The table, the liars and the changes of seats passed as before. **The storm's seed 1 failed once,** with no write lost: a seat logged a bug. A caller had been saying hello while a full disk made the seat start again, and its check went to a thread that had been shut down. A closed worker now takes no work. All 200 rounds were then run afresh at 3af0434b, and the table at 0337a64f, and all passed. So did 50 new seeds each of the agreement's `storm`, `duel` and `amnesia`.
 
 ## The size
 
