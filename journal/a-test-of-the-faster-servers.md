@@ -31,7 +31,7 @@ All of this was read, beside its tests, unless a run is named.
 | Did the cheaper handshake weaken anything? | No. The peer's key is still proved, and nothing is resumed |
 | Does the intake make refusals cheaper? | Spent tokens still earn offers, and each now counts twice, so by at most a half. Anyone can skip the intake by asking as a retry, which uses time as it did before |
 
-**Left as it is: the agent's shorter stay links slightly more.** It now stays for a quarter of an hour whenever over 250 pairs work. A gateway that fills the pairs once can make that so for an hour of a quiet day. In `tests/anonymity/days.py`, over 15 seeds of such a day, the best reader then names 5.30% of askers and not 5.21%, with a standard error of 0.04 on the difference. A really busy day was not measured.
+**Since taken out: the agent's shorter stay linked slightly more.** It stayed for a quarter of an hour whenever over 250 pairs worked. A gateway that filled the pairs once could make that so for an hour of a quiet day. In `tests/anonymity/days.py`, over 15 seeds of such a day, the best reader then names 5.30% of askers and not 5.21%, with a standard error of 0.04 on the difference. A really busy day was not measured.
 
 **Not examined.** No real federation was run, and no lying seat. The share of askers linked was not measured under pacing, or with the relay's batches of 50 ms. Shorter idle polls had not landed.
 

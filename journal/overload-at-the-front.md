@@ -64,7 +64,7 @@ A poll's bytes are set by the question, which must fit two of them, and a retry'
 
 | Option | Gain | Cost | Chosen |
 |---|---|---|---|
-| On a busy day the agent stays 15 minutes, and not an hour | 1,800 polls for 4,500 | A later question waits again. `days agent agent-short-stay --seed 3000 --runs 2` links 5.2% and 5.1% of all, and 4.2% and 4.3% of `ask`'s | Yes |
+| On a busy day the agent stays 15 minutes, and not an hour | 1,800 polls for 4,500 | A later question waits again. `days agent agent-short-stay --seed 3000 --runs 2` links 5.2% and 5.1% of all, and 4.2% and 4.3% of `ask`'s | Built, and taken out: [a gateway could bring it about on a quiet day](a-test-of-the-faster-servers.md), which links more. Its first form also took any small, full network for a busy one |
 | A poll every 2 s | Half of everything | By arithmetic 2 s more for a first token, and for each death. At a tenth of the peak, `study` linked 7.3% against 8.1% of 2,257, but left 18 unanswered, which we did not trace | No |
 | Requests of 1,280 bytes | A quarter of the bytes | By arithmetic two more polls, for a question and for a retry | No |
 | One signature for all of a token's polls | 84 µs of each signed poll | Whoever took a gateway's key could poll as the asker | No |

@@ -45,3 +45,5 @@ To try next, in this order: give no turns back at the door during a draw; pace w
 
 - **The dead leave no sooner.** A registry could dial a volunteer whose link has dropped, and call it gone at once if that is refused. But one that restarts within 4 s keeps its place today, and would lose it.
 - **After everything restarts** for 10 s, answers among 8 volunteers still paused for 23 to 25 s, on three crowded cores. A registry had its roster 3 s after the first seat's start. The rest was not traced.
+
+The old registries with the new benchmark, against which these were timed, are in the history as 44718448.

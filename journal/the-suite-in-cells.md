@@ -126,3 +126,22 @@ On 32 cores with no other work, and the default share. We stopped it after 17 mi
 | `test_a_gateway_whose_clock_is_wrong_…[3600]` | A read of the ledger timed out, while the host was still at work on the machine. That this was the cause is not proved |
 
 Nothing was changed for them. Setting the lab's clock anew in each cell would limit a step to the cells that it strikes.
+
+The lab's clock is now set in each cell.
+
+## On the seats, and with the new engine
+
+| Commit | Beside it | Minutes | Passed | Failed |
+|---|---|---|---|---|
+| The switch, 582f2c84, on 28 cores | A load of 60 to 75 | 29 | 6,130 | 13, of two causes |
+| 474de531, with the new engine and servers | A load near 110. We stopped its last cell | 23 | 6,443 | 22, of five causes |
+
+| Failed | Cause | Mend |
+|---|---|---|
+| `registry/test_probing.py`, twelve tests | gRPC made its sockets outside the test's namespace, and so reached etcd. The seats' callers make theirs inside | The ledger starts inside too |
+| `lab/test_restart.py` | `office evictions` listed rows in the order of the registries' pages | It sorts them, and the test sorts 0.4.0's |
+| `ops/test_upgrade.py`, ten | The first chapter expected engine 16 | It expects 17 |
+| `gateway/test_admission.py` | **A fault:** an evicted member was told of a forgone attempt, with its token's id | Only those who serve are told |
+| `client/test_agent.py`, two | **A fault:** a small network whose pairs all work counted as busy, so its agents left early | That shorter stay [is gone](overload-at-the-front.md#idle-askers-not-halved) |
+| `ledger/test_faults.py`, eight | The checker's own test expected the old rule of pay | It expects two whole tickets |
+| `lab/test_port_fuzz.py` | The forger made a revocation about once in thousands of tries, and new messages shifted its draws. Two new types were also missing from the census | It steers towards the types that it lacks. Neither new type leaves a machine |
