@@ -28,8 +28,10 @@ from blindpair.ledger.seat import node as ledger
 from blindpair.ledger.seat.founding import seat_key
 from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
+from blindpair.net.http import collect_seldom
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, background, belong, make_member
+from blindpair.protocol.assignment import FEWEST_JUDGES
 from blindpair.protocol.config import (
     FEWEST_SEATS,
     Config,
@@ -41,9 +43,9 @@ from blindpair.protocol.config import (
     with_model,
 )
 from blindpair.protocol.enrolment import Credential, invite
-from blindpair.protocol.roster import Publication, Removal
+from blindpair.protocol.roster import Publication, Roster
 from blindpair.registry import node as registry
-from blindpair_lab.bench.standins import caller, stand_in
+from blindpair_lab.bench.standins import Crowd, farewell
 from blindpair_lab.local.plan import LENDING_GROUPS, volunteer_operator
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
@@ -51,30 +53,37 @@ from blindpair_lab.local.processes import die_with
 CROWDS = 15  # processes of stand-ins. One of 2,000 has no time left for their heartbeats.
 STEADY_S = 20
 PEAK_S = 5
+GOAL_S = 90
 PATIENCE_S = 300
 MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
+_JUDGING = [f"court{at}" for at in range(FEWEST_JUDGES)]  # With no committee, draws come early.
 _CALLERS_PER_PROCESS = 8000
+_STARTS_PER_S = 1000  # in all, which is more than a door admits
 
 Report = dict[str, float]
 
 
-async def measure(folder: Path, machines: int, operators: int, overload: int = 0) -> Report:
+async def measure(
+    folder: Path, machines: int, operators: int, overload: int = 0, *, is_brief: bool = False
+) -> Report:
     with contextlib.ExitStack() as stack:
         bench = _Bench(folder, stack)
         async with belong(bench.watcher):
             await bench.gather(machines, operators)
-            if overload:
-                await bench.overload(overload)
-                return bench.rounded()
-            await bench.hold_steady()
-            async with background(bench.watch_peak("epoch_peak_core_share")):
-                await bench.pass_epoch()
-            await bench.restart_registry()
-            async with background(bench.watch_peak("loss_peak_core_share")):
-                await bench.lose_crowd()
-                await asyncio.sleep(STEADY_S)  # for the early epoch that the loss brings
+            async with background(bench.watch_rosters()):
+                if overload:
+                    await bench.overload(overload)
+                    return bench.report
+                await bench.restart_all()
+                await bench.hold_steady()
+                await bench.drop_links()
+                if not is_brief:
+                    async with background(bench.watch_peak("epoch_peak_core_share")):
+                        await bench.pass_epoch()
+                    await bench.restart_one()
+            await bench.lose_crowd()
             bench.weigh_volunteer()
-    return bench.rounded()
+    return bench.report
 
 
 class _Bench:
@@ -82,7 +91,7 @@ class _Bench:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
-        self._groups = {name: Signer.generate() for name in LENDING_GROUPS}
+        self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING)}
         self._config = self._write_config()
         self._settings = self._describe_registries(self._start_ledger())
         self._registries = [self._start(registry.run, each) for each in self._settings]
@@ -96,16 +105,16 @@ class _Bench:
     async def gather(self, machines: int, operators: int) -> None:
         invited = [self._invite(volunteer_operator(index), machines) for index in range(operators)]
         credentials = [invited[index % operators] for index in range(machines - 1)]
-        await self._time(lambda: self._directory.rosters)
+        self._start(court, self._config, [self._invite(group, 1) for group in _JUDGING])
+        await self._time(lambda: self._directory.rosters and self._directory.newest.judges_by_group)
         for number in range(CROWDS):
             self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
-        self.report["all_listed_s"] = await self._time(lambda: self._serving() >= 0.99 * machines)
+        asyncio.get_running_loop().call_later(
+            GOAL_S, lambda: self._note(listed_at_90_s=self._serving())
+        )
+        await self._time(lambda: self._serving() >= 0.99 * machines, "all_listed_s")
         download = encode(self._directory.newest.signed)
-        self.report["roster_kb"] = len(download) / 1e3
-        self.report["roster_gzip_kb"] = len(gzip.compress(download)) / 1e3
-
-    def rounded(self) -> Report:
-        return {name: round(value, 2) for name, value in self.report.items()}
+        self._note(roster_kb=len(download) / 1e3, roster_gzip_kb=len(gzip.compress(download)) / 1e3)
 
     async def overload(self, callers: int) -> None:
         invited = [self._invite(f"{group}/more", callers) for group in LENDING_GROUPS]
@@ -115,59 +124,92 @@ class _Bench:
         await asyncio.sleep(2 * STEADY_S)
         await self.pass_epoch()
 
-    async def hold_steady(self) -> None:
-        await self._next_epoch()
+    async def restart_all(self) -> None:
+        """They stay down until an epoch is due, so that the time is all theirs."""
         await asyncio.sleep(STEADY_S)  # until everyone has the listing
-        self.report["steady_core_share"] = await self._busiest_share(asyncio.sleep(STEADY_S))
-        self.report["memory_mb"] = max(each.memory_info().rss for each in self._registries) / 1e6
-        self.report["struck_while_steady"] = len(self._directory.newest.removals)
+        for each in self._registries:
+            each.kill()
+        await asyncio.sleep(self._due_s(self._directory.newest) - time.time())
+        self._registries = [self._start(registry.run, each) for each in self._settings]
+        await self._next_epoch("epoch_after_restart_s")
+        self._note(listed_after_restart=self._serving())
+
+    async def hold_steady(self) -> None:
+        await asyncio.sleep(PEAK_S)  # until everyone has the listing
+        self._note(steady_core_share=await self._busiest_share(asyncio.sleep(2 * PEAK_S)))
+        self._note(memory_mb=max(each.memory_info().rss for each in self._registries) / 1e6)
+
+    async def drop_links(self) -> None:
+        """A fifth lose theirs together, and call again. `watch_rosters` sees what that costs."""
+        for each in self._crowds[-CROWDS // 5 :]:
+            each.send_signal(signal.SIGUSR1)
+        await asyncio.sleep(3 * PEAK_S)
 
     async def pass_epoch(self) -> None:
         """From one listing to the next: the downloads, the heartbeats and a draw."""
         await self._next_epoch()
-        self.report["whole_epoch_core_share"] = await self._busiest_share(self._next_epoch())
+        self._note(whole_epoch_core_share=await self._busiest_share(self._next_epoch()))
         *_, last, _ = self._directory.rosters.values()
-        due_s = last.listing.starts_at_s + self._config.rules.epoch_s
-        self.report["epoch_late_s"] = time.time() - due_s
-        self.report["listed_after_epoch"] = self._serving()
+        self._note(epoch_late_s=time.time() - self._due_s(last), listed_after_epoch=self._serving())
+
+    async def watch_rosters(self) -> None:
+        """Counts those that were removed, or left out of a listing, though they ran."""
+        last, lost = self._directory.newest, set[bytes]()
+        try:
+            while True:
+                await self.watcher.follower.changed()
+                if (newest := self._directory.newest) is not last:
+                    lost |= {it.key for it in last.listing.machines if not newest.machine(it.key)}
+                lost |= (last := newest).removals.keys()
+        finally:
+            log = (self._folder / "log").read_text()
+            self._note(living_removed=sum(farewell(key) not in log for key in lost))
 
     async def watch_peak(self, name: str) -> None:
         while True:
             share = await self._busiest_share(asyncio.sleep(PEAK_S))
-            self.report[name] = max(share, self.report.get(name, 0))
+            self.report[name] = round(max(share, self.report.get(name, 0)), 2)
 
-    async def restart_registry(self) -> None:
-        before = self._serving()
+    async def restart_one(self) -> None:
         self._registries[0].kill()
         self._registries[0] = self._start(registry.run, self._settings[0])
         await asyncio.sleep(2 * STEADY_S)
-        self.report["lost_by_restart"] = before - self._serving()
 
     async def lose_crowd(self) -> None:
-        await self._next_epoch()
-        await asyncio.sleep(STEADY_S)
-        roster, survivors = self._directory.newest, self._serving() * 4 // 5
+        """Just after a draw, since no removal is signed during one."""
+        if time.time() > self._due_s(self._directory.newest) - 2 * PEAK_S:
+            await self._next_epoch()
+            await asyncio.sleep(PEAK_S)
+        survivors = self._serving() * 0.81
         for each in self._crowds[: CROWDS // 5]:
             each.kill()
-        self.report["fifth_removed_s"] = await self._time(lambda: self._serving() <= survivors)
-        self.report["struck_as_gone"] = list(roster.removals.values()).count(Removal.GONE)
+        await self._time(lambda: self._serving() <= survivors, "fifth_removed_s")
 
     def weigh_volunteer(self) -> None:
         """It has had no work, and has read every roster since the start."""
-        self.report["idle_volunteer_mb"] = self._volunteer.memory_info().rss / 1e6
+        self._note(idle_volunteer_mb=self._volunteer.memory_info().rss / 1e6)
+
+    def _note(self, **figures: float) -> None:
+        """As they come, too, since registries that collapse end the run."""
+        self.report |= (rounded := {name: round(value, 2) for name, value in figures.items()})
+        sys.stderr.write(f"{rounded}\n")
+
+    def _due_s(self, roster: Roster) -> float:
+        return roster.listing.expires_at_s - self._config.rules.roster_grace_s
 
     def _serving(self) -> int:
         return len(self._directory.newest.serving(Role.VOLUNTEER))
 
-    async def _next_epoch(self) -> None:
+    async def _next_epoch(self, name: str = "") -> None:
         epoch = self._directory.newest.epoch
-        await self._time(lambda: self._directory.newest.epoch > epoch)
+        await self._time(lambda: self._directory.newest.epoch > epoch, name)
 
-    async def _time(self, holds: Callable[[], object]) -> float:
+    async def _time(self, holds: Callable[[], object], name: str = "") -> None:
         started_s = time.monotonic()
         async with asyncio.timeout(PATIENCE_S):
             await self.watcher.follower.until(holds)
-        return time.monotonic() - started_s
+        if name:
+            self._note(**{name: time.monotonic() - started_s})
 
     async def _busiest_share(self, during: Awaitable[None]) -> float:
         started_s, before = time.monotonic(), self._core_s()
@@ -183,10 +225,14 @@ class _Bench:
 
     def _write_config(self) -> Config:
         keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(4)]
+        roles = (Role.GATEWAY,), (Role.JUDGE,)
         config = Config(
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
-            tuple(Group(name, key.public, (Role.GATEWAY,)) for name, key in self._groups.items()),
+            tuple(
+                Group(name, key.public, roles[name in _JUDGING])
+                for name, key in self._groups.items()
+            ),
             with_model(Rules("", bytes(32), epoch_s=2.25 * STEADY_S), catalogue.load("tiny")),
         )
         (self._folder / "config").write_bytes(encode(config))
@@ -236,22 +282,31 @@ class _Bench:
 
 
 async def crowd(config: Config, credentials: list[Credential]) -> None:
+    many = Crowd(config)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, many.drop_links)
+    collect_seldom()
     async with asyncio.TaskGroup() as tasks:
         for credential in credentials:
-            tasks.create_task(_come_and_go(config, credential))
-            await asyncio.sleep(CROWDS / 125)  # in all, a little faster than a door admits them
+            tasks.create_task(_come_and_go(many, credential))
+            await asyncio.sleep(CROWDS / _STARTS_PER_S)
 
 
-async def _come_and_go(config: Config, credential: Credential) -> None:
+async def court(config: Config, credentials: list[Credential]) -> None:
+    judges = Crowd(config)
+    await asyncio.gather(*(judges.stand_in(each, Role.JUDGE) for each in credentials))
+
+
+async def _come_and_go(many: Crowd, credential: Credential) -> None:
     while True:
-        async with background(stand_in(config, credential)):
+        async with background(many.stand_in(credential)):
             await asyncio.sleep(random.expovariate(1 / MEAN_STAY_S))
 
 
 async def throng(config: Config, credentials: list[Credential]) -> None:
+    many = Crowd(config)
     async with asyncio.TaskGroup() as tasks:
         for credential in credentials:
-            tasks.create_task(caller(config, credential))
+            tasks.create_task(many.caller(credential))
             await asyncio.sleep(0)
 
 

@@ -1,45 +1,112 @@
-"""Volunteers that only belong: they enrol, heartbeat, answer probes and download each listing.
+"""Volunteers that only belong: they enrol, heartbeat, answer probes, download each listing and ask
+for the addresses in it.
 
-They speak the real protocol but read no listing, so that hundreds fit in one process.
+They speak the real protocol. One reading of a listing serves all, so hundreds fit in a process.
 """
 
+import sys
+from functools import lru_cache
+
 from blindpair.base.signing import Signer
-from blindpair.net.follower import Follower
+from blindpair.net.follower import Follower, Session
 from blindpair.net.links import Link, Links
+from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Config, Role
-from blindpair.protocol.enrolment import Credential, enrol
-from blindpair.protocol.roster import Machine, SignedRoster
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.enrolment import Credential, Enrolment, enrol
+from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
 from blindpair_lab.local.ports import LOOPBACK
 
 
-async def stand_in(config: Config, credential: Credential) -> None:
-    signer, operator = Signer.generate(), credential.invitation.terms.operator
-    links = Links(signer)
-    async with links.serve(f"{LOOPBACK}:0", _hang_up) as port:
+class Crowd:
+    """Those of one process."""
+
+    def __init__(self, config: Config) -> None:
+        self._config, self._shared = config, Directory(config)
+        self._present: set[_Skimmer] = set()
+
+    async def stand_in(self, credential: Credential, role: Role = Role.VOLUNTEER) -> None:
+        links = Links(Signer.generate())
+        async with links.serve(f"{LOOPBACK}:0", _hang_up) as port:
+            follower = self._enrol(links, credential, role, f"{LOOPBACK}:{port}")
+            self._present.add(follower)
+            try:
+                await follower.run()
+            finally:
+                self._present.remove(follower)
+                sys.stderr.write(farewell(links.signer.public))
+
+    async def caller(self, credential: Credential) -> None:
+        """One that listens nowhere, and calls only the first registry, as a volunteer would."""
+        follower = self._enrol(Links(Signer.generate()), credential, Role.VOLUNTEER, "")
+        await follower._follow_forever(self._config.registries[0])
+
+    def drop_links(self) -> None:
+        for follower in self._present:
+            for session in follower._sessions.values():
+                session.link.close()
+
+    def _enrol(self, links: Links, credential: Credential, role: Role, address: str) -> "_Skimmer":
+        signer, operator = links.signer, credential.invitation.terms.operator
         sealing_key = Signer.generate().public
-        machine = Machine(
-            signer.public, sealing_key, operator, Role.VOLUNTEER, f"{LOOPBACK}:{port}"
-        )
-        await _Skimmer(config, links, enrol(credential, signer, machine)).run()
+        machine = Machine(signer.public, sealing_key, operator, role, address)
+        return _Skimmer(self._shared, links, enrol(credential, signer, machine))
 
 
-async def caller(config: Config, credential: Credential) -> None:
-    """One that listens nowhere, and calls only the first registry, as a volunteer would."""
-    signer, operator = Signer.generate(), credential.invitation.terms.operator
-    machine = Machine(signer.public, Signer.generate().public, operator, Role.VOLUNTEER)
-    follower = _Skimmer(config, Links(signer), enrol(credential, signer, machine))
-    await follower._follow_forever(config.registries[0])
+def farewell(key: bytes) -> str:
+    """What a stand-in logs as it leaves, so that its removal is known to be deserved."""
+    return f"left {key.hex()}\n"
 
 
 class _Skimmer(Follower):
-    _epoch = 0
+    def __init__(self, shared: Directory, links: Links, enrolment: Enrolment) -> None:
+        super().__init__(shared.config, links, enrolment)
+        self._shared = shared
+        self._roster: Roster | None = None
+        self._located: Roster | None = None  # the last whose addresses we asked for
+        self.errands.append(self._ask_for_addresses)
+
+    def _turn_s(self, session: Session) -> float:
+        listed = len(self._roster.listing.machines) if self._roster else 0
+        return self.rank(session) * (0.5 + listed * 0.002)
 
     def _has(self, epoch: int) -> bool:
-        return epoch <= self._epoch
+        return self._roster is not None and epoch <= self._roster.epoch
+
+    def _newest_signed(self) -> SignedRoster | None:
+        return self._roster.signed if self._roster else None
+
+    def _take_certificate(self, certificate: Certificate) -> bool:
+        return self._has(certificate.version.epoch)
+
+    def _take_patch(self, known: SignedRoster, patch: bytes, certificate: Certificate) -> None:
+        if read := self._shared.rosters.get(certificate.version.epoch):
+            self._take_roster(read.signed)
+        else:
+            super()._take_patch(known, patch, certificate)
 
     def _take_roster(self, signed: SignedRoster) -> None:
-        self._epoch = max(self._epoch, signed.certificate.version.epoch)
-        self._announce()
+        if (epoch := signed.certificate.version.epoch) not in self._shared.rosters:
+            self._shared.add_roster(signed)
+        if not self._has(epoch):
+            self._roster = self._shared.rosters[epoch]
+            self._announce()
+
+    async def _ask_for_addresses(self, session: Session) -> None:
+        while True:
+            await self.changed()
+            roster, is_first = self._roster, self.rank(session) == 0
+            if is_first and roster and roster.is_seated(self.enrolment.machine.key):
+                for request in _requests(self._located, roster):
+                    await session.ask(request)
+                self._located = roster
+
+
+@lru_cache(maxsize=8)
+def _requests(before: Roster | None, roster: Roster) -> list[heartbeat.Locate]:
+    machines, most = roster.listing.machines, heartbeat.MAX_LOCATED
+    new = tuple(at for at, it in enumerate(machines) if not (before and before.machine(it.key)))
+    return [heartbeat.Locate(roster.epoch, new[at : at + most]) for at in range(0, len(new), most)]
 
 
 async def _hang_up(_: Link) -> None:

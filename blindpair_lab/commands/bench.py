@@ -67,12 +67,14 @@ def bench_registry(
     overload: Annotated[
         int, typer.Option(min=0, help="In place of the faults, so many more call one registry.")
     ] = 0,
+    brief: Annotated[bool, typer.Option(help="Leave out the phases that take an epoch.")] = False,
 ) -> None:
-    """Load four registries with stand-in volunteers, for 5 to 10 minutes. Prints JSON."""
+    """Load four registries with stand-in volunteers, for 3 to 6 minutes. Prints JSON."""
     from blindpair_lab.bench.registry_bench import measure
 
     with tempfile.TemporaryDirectory() as folder:
-        typer.echo(json.dumps(asyncio.run(measure(Path(folder), machines, operators, overload))))
+        run = measure(Path(folder), machines, operators, overload, is_brief=brief)
+        typer.echo(json.dumps(asyncio.run(run)))
 
 
 def bench_front(
