@@ -28,7 +28,7 @@ When the present load would open one that stands by, registries renew the listin
 
 One machine cannot hold the thousands of answers that open a gateway. So with stand-ins of the new engine's pace and seats: do further gateways open in time as the load rises, and do four carry the peak? Are the seats idle beside more than 64 machines?
 
-**The run failed.** Commit 97521886, merged with the ledger's latest, ran on 79 machines, at 190, 300 and 450 a second, with the joint deaths at 115 s. [It refused 15,493 of 46,600 asks](where-the-time-goes/stand-ins-again.md), and no further gateway ever opened for the load.
+**The first run failed.** Commit 97521886, merged with the ledger's latest, ran on 79 machines, at 190, 300 and 450 a second, with the joint deaths at 115 s. [It refused 15,493 of 46,600 asks](where-the-time-goes/stand-ins-again.md), and no further gateway ever opened for the load.
 
 - Gateways had just learnt to refuse newcomers when they lack spare time. Each took 75 to 130 a second, at 55 to 60% of a core, and two held about 4,700 answers: just short of the 5,000. **What is refused is no load,** so nothing told the registries.
 - They also refused most of every burst, even at 40 to 50% of a core. Before, two gateways had taken 190 a second with bursts, and refused none.
@@ -37,4 +37,8 @@ One machine cannot hold the thousands of answers that open a gateway. So with st
 The gateways had priced a newcomer four times too high. Now they refuse from about 85% of a core, which should be about 170 a second, and the next opens at about 100. The count had also been capped by the seats at work, which would have held it at three. It no longer is.
 We first opened the next gateway a fifth sooner too, and took that back: five would be open at the peak, and link 1.1%.
 
-**No run has yet seen a gateway open for the load.** That is tested only on paper, and rests on the margin above. A rule that counted refusals would need none, but only gateways know those.
+**Then they opened.** With 1,120 stand-ins on 52 machines, [a third and a fourth opened](where-the-time-goes/opening.md) at 35 and 75 s, as the load rose from 190 to 300 a second. About 1% were refused: 226 of 24,450.
+Nearly all of those came in seven seconds, when the new gateway's machine was losing two thirds of its time. Elsewhere, gateways took bursts of 165 a second at about 60% of a core.
+
+**With real volunteers they open too late, and then too many stay open.** Answers slow down as their pairs fill, so the first gateways filled before the next ones took questions, and [the rise opened all six](where-the-time-goes.md#what-now-stands-in-the-way).
+A rule that counted refusals would be sooner, but only gateways know those.
