@@ -10,7 +10,7 @@ The brief's peak ran twice on the default rules, with 2,500 real volunteers.
 | The limit | 21.0 | 18.9 |
 
 **The network still misses the goals for time, refusals and linking,** mostly because pairs and gateways come in too late when the load rises.
-Once they were in, it refused one ask of 69,000. Those came at 275 a second, and at 340 in the last minute, through the joint deaths.
+Once they were in, it refused one of the other 69,000 asks. They came at 275 a second, and at 340 in the last minute, through the joint deaths.
 
 ## The first run
 
