@@ -173,12 +173,13 @@ async def test_it_is_said_of_a_model_that_comes_while_the_question_waits(
 ) -> None:
     stage.say = TRICKS["says BUSY"]
     await enter(tab, stage.launcher())
-    await prepare_to_ask(tab, "房东")
+    await prepare_to_ask(tab, "房东", seed=str(SEED))  # With some, the answer would end.
     assert await press(tab, "#ask") == "stillBusy"
     await expect(tab.locator("#asked-unspelt")).to_be_hidden()
     stage.amend(DICTIONARY)
     await eventually(lambda: len(stage.models_fetched) > 1)
     stage.say = stage.honest.say
     assert await press(tab, "#retry") == "cut"
+    assert await tab.text_content("#answer") == reference.answer(DICTIONARY, "房东", SEED, 100)
     await expect(tab.locator("#asked-unspelt").filter(visible=True)).to_contain_text("blanks: 2.")
     await look_at(tab, "unseen-in-the-answer")
