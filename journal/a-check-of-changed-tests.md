@@ -3,6 +3,23 @@
 An independent check, at b2cb6d97, of what the tests of [the upgrade](a-test-of-the-upgrade-and-restores.md), [the engine](a-test-of-the-tree-engine.md) and [the servers](a-test-of-the-faster-servers.md) had left. It is reading, but for the two runs that are named. It changed no code and no test.
 It found no fault in the product, and no limit, timing, load or seed that was eased to pass.
 
+## Since restored
+
+The sections after this one are as the check left them. Only tests changed, and none showed a fault of the product. Each passed at least three times, alone.
+
+| What | Now |
+|---|---|
+| Torn writes and flipped bits in etcd's log | The old cases are in `test_exports.py`: 4,800 flips, a changed value in each of two files, and four tears, each in the last file and in an earlier one. A torn log must also give exactly the requests before the tear |
+| A registry's large values | It takes a backup as the office does, and finds all 40 values in it |
+| N-ledger-6's dead join | That seat stays dead until all start again beside the two full disks. Nothing can be read until it has joined |
+| Draws meanwhile | A draw and a charge of its own must be in the backup. The first piece is held until another of each has been made |
+| Very many codes | A new test runs the copier over 4,146 codes, which is more than a real page, and then over changes to them |
+| A seat's books | One test in `test_disks.py` has them zeroed, cut short, emptied and outdated at four seats. Only five run, so each must give the write |
+
+One assertion was tried and dropped: that the backup lacks the draws made meanwhile. It passed, but a backup may rightly move on to a later checkpoint, so it could have failed by chance.
+
+**Not restored:** T-record-12, U-restores-1 and K-25; a seat's books with a hole; and every other row of the faults that have no test, from an old replica's folder and database to a full disk beside two seats that are far behind.
+
 ## Where strictness was lost
 
 | Test | What was lost |

@@ -13,6 +13,7 @@ from blindpair.issuer.folder import IssuerFolder, read_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.issuer.service import Issuer
 from blindpair.ledger.books.table import Table
+from blindpair.ledger.calls import MAX_PAGE_KEYS
 from blindpair.ledger.codes import REVOKED, Codes
 from blindpair.net.calls import Rejected
 from blindpair.net.http import serve
@@ -116,3 +117,27 @@ async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(tmp
     monkeypatch.setattr(Table, "page", counted)
     assert await issuer.changed_since(version) == revoked
     assert max(loaded) <= 10
+
+
+async def test_an_issuer_copies_very_many_codes_and_their_changes_page_by_page(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(copier, "_CATCH_UP_S", PATIENCE_S)
+    ledger, loaded, page = BareLedger(tmp_path), [], Table.page
+
+    def counted(*arguments):
+        loaded.append(len(found := page(*arguments)))
+        return found
+
+    monkeypatch.setattr(Table, "page", counted)
+    (folder := tmp_path / "copy").mkdir()
+    copying, expected = copier.CodeCopier(Codes(ledger.issuer.store), folder), {}
+    hashes = [code_hash(f"code {number}") for number in range(MAX_PAGE_KEYS + 50)]
+    revoked = dict.fromkeys(["!first", *hashes[::20], "~last"], REVOKED)
+    async with background(copying.run()):
+        for change in (dict.fromkeys(hashes, GROUP), revoked):
+            loaded.clear()
+            await Codes(ledger.office.store).put(change)
+            await copying.catch_up()
+            assert read_members(folder) == (expected := expected | change)
+            assert max(loaded) <= MAX_PAGE_KEYS < sum(loaded)

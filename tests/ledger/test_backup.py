@@ -38,7 +38,7 @@ from tests.support.backups import (
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, raise_floor
 from tests.support.ledger import LocalLedger
-from tests.support.waiting import patiently
+from tests.support.waiting import PATIENCE_S, eventually, patiently
 
 CROWD = 12_000
 EMPTY = {records.TOTALS: encode(Totals())}
@@ -192,7 +192,11 @@ async def test_a_draw_that_is_repeated_after_a_restore_is_debited_once(store: St
     assert await Accounts(store).balance("alder") == 68
 
 
-async def test_a_backup_adds_up_though_draws_go_on_meanwhile(store: Store) -> None:
+async def test_a_backup_adds_up_though_draws_go_on_meanwhile(
+    store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The first piece waits for a draw that begins after it was asked for."""
+    ask, rounds, at_first_piece = Dialler.ask, list[None](), list[int]()
     await Accounts(store).grant("alder", 10**6, b"")
     await fill(store, 1)
 
@@ -200,11 +204,21 @@ async def test_a_backup_adds_up_though_draws_go_on_meanwhile(store: Store) -> No
         while True:
             await patiently(partial(Accounts(store).draw, "alder", 1, os.urandom(8), 0))
             await patiently(partial(enter, store, Book.made_up()))
+            rounds.append(None)
 
+    async def held(seat: Dialler, request: Any, decode: Any) -> Any:
+        if isinstance(request, AskPiece):
+            at_first_piece.append(len(rounds))
+            await eventually(lambda: len(rounds) >= at_first_piece[0] + 2, PATIENCE_S)
+        return await ask(seat, request, decode)
+
+    monkeypatch.setattr(Dialler, "ask", held)
     async with background(busy()):
+        await eventually(lambda: rounds, PATIENCE_S)
         audit = read_audit(0, await fetched_copy_of(store))
     assert audit.violations() == []
-    assert 0 < audit.charged <= audit.drawn
+    assert 1 < audit.charged <= audit.drawn
+    assert len(rounds) >= at_first_piece[0] + 2
 
 
 @pytest.mark.parametrize("has_folded", [False, True])
@@ -300,4 +314,5 @@ async def test_a_registrys_large_values_do_not_make_a_backup_useless(tmp_path: P
         ledger.start(*ledger.everyone)
         await ledger.serving(*ledger.everyone)
         async with Store(ledger.settings) as store:
-            assert await read(store, layout.UPHELD) == junk
+            copy = await fetched_copy_of(store)
+    assert {key: it for key, it in copy.items() if key.startswith(layout.UPHELD)} == junk

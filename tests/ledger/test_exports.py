@@ -5,6 +5,7 @@ import itertools
 import random
 import subprocess
 
+import google_crc32c
 import grpc
 import pytest
 from aetcd import rpc
@@ -13,6 +14,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
 from blindpair.ledger import backup, layout, records
+from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd import exports, replica, wal
 from blindpair.ledger.etcd.exports import Export, vouched
 from blindpair.ledger.etcd.replica import Extent, Write, rows_at
@@ -174,6 +176,73 @@ def test_a_full_replica_is_read_as_etcd_had_it(tmp_path):
         revision = keys.Txn(rpc.TxnRequest(success=[part])).header.revision
     extent, writes = read(root)
     assert (extent.last, writes) == (revision, [Write("key", revision, b"kept")])
+
+
+def varint(number):
+    rest, low = divmod(number, 128)
+    return bytes([low | 128]) + varint(rest) if rest else bytes([low])
+
+
+def encode_segments(*segments):
+    """From the kind and data of each record."""
+    checksum = 0
+    for segment in segments:
+        frames = []
+        for kind, data in segment:
+            checksum = google_crc32c.extend(checksum, data)
+            record = b"\x08" + varint(kind) + b"\x10" + varint(checksum)
+            record += b"\x1a" + varint(len(data)) + data
+            padding = -len(record) % 8
+            header = len(record) | ((128 | padding) << 56 if padding else 0)
+            frames.append(header.to_bytes(8, "little") + record + bytes(padding))
+        yield b"".join(frames).ljust(4096, b"\0")
+
+
+def entry(index, size=4):
+    return 2, bytes([16, 2, 24, index, 34]) + varint(size) + b"x" * size
+
+
+MEMBER = 1, b"\x08\x07"
+SEATED = 2, b"\x08\x01\x10\x01\x18\x01\x22\x02\x18\x07"  # The first entry makes it a voter.
+STATE = 3, b"\x08\x02\x10\x07\x18\x04"  # In term 2 it has voted for itself, and committed entry 4.
+SEGMENTS = list(
+    encode_segments(
+        [MEMBER, SEATED, entry(2), entry(3)],
+        [(4, b""), MEMBER, entry(4), STATE, entry(5), entry(6, size=1500)],
+    )
+)
+REQUESTS = [(1, b""), *((index, b"xxxx") for index in range(2, 6)), (6, b"x" * 1500)]
+
+
+def test_no_flipped_bit_makes_a_log_seem_longer():
+    assert wal.read_log(SEGMENTS, 0) == wal.Log((2, 6), 4, REQUESTS)
+    for position, segment in enumerate(SEGMENTS):
+        for at, bit in itertools.product(range(300), range(8)):
+            spoilt = [*SEGMENTS]
+            spoilt[position] = segment[:at] + bytes([segment[at] ^ 1 << bit]) + segment[at + 1 :]
+            with contextlib.suppress(Damaged):
+                assert wal.read_log(spoilt, 0).reach <= (2, 6), (position, at, bit)
+
+
+@pytest.mark.parametrize("position", [0, 1])
+def test_a_changed_value_in_either_file_of_a_log_is_damage(position):
+    spoilt = [*SEGMENTS]
+    spoilt[position] = b"y".join(spoilt[position].rsplit(b"x", 1))
+    with pytest.raises(Damaged):
+        wal.read_log(spoilt, 0)
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [b"", SEGMENTS[1][512:-2500].rstrip(b"\0")[:-1], bytes(3584), bytes(512) + SEGMENTS[1][1024:]],
+    ids=["ends early", "ends late", "blank to the end", "one blank sector"],
+)
+def test_no_torn_write_passes_for_damage(rest):
+    """In any but the last file, it is damage."""
+    torn = SEGMENTS[1][:512] + rest
+    assert wal.read_log([SEGMENTS[0], torn], 0) == wal.Log((2, 5), 4, REQUESTS[:5])
+    with pytest.raises(Damaged):
+        wal.read_log([SEGMENTS[0], torn, SEGMENTS[1]], 0)
 
 
 def history(last, forged_from=None, forged=b"forged"):

@@ -123,6 +123,28 @@ async def test_each_damaged_part_is_set_aside_and_made_again(tmp_path):
         assert found[4:] == [{"books", "checkpoints"}, set(), set()]
 
 
+async def test_books_that_are_zeroed_cut_short_emptied_or_outdated_are_made_again(tmp_path):
+    """An older file beside a current journal is what a power cut leaves."""
+    async with seated(tmp_path) as rig:
+        rig.ledger.kill(3)
+        older = rig.settle(3, Part.BOOKS).read_bytes()
+        rig.ledger.start(3)
+        await put(rig)
+        await rig.whole()
+        rig.ledger.kill(*EVERYONE)
+        zeroed, cut, emptied, outdated = (rig.settle(index, Part.BOOKS) for index in range(4))
+        assert VALUE in outdated.read_bytes()
+        assert VALUE not in older
+        zeroed.write_bytes(bytes(zeroed.stat().st_size))
+        os.truncate(cut, 6000)
+        os.truncate(emptied, 0)
+        outdated.write_bytes(older)
+        rig.ledger.start(*range(5))  # So each of them must give the write.
+        assert await get(rig) == VALUE
+        await rig.whole(*range(5))
+        assert [set_aside(rig, index) for index in range(5)] == [{"books"}] * 2 + [set()] * 3
+
+
 async def test_books_that_differ_with_good_checksums_are_replaced(tmp_path):
     async with seated(tmp_path) as rig:
         await put(rig)

@@ -33,9 +33,7 @@ async def test_two_full_disks_beside_a_dead_join_lose_nothing(tmp_path):
         rig.ledger.kill(2)
         rig.wipe(2)
         assert await die_joining(rig, 2, UNSEATED, PATIENCE_S)
-        rig.ledger.start(2)
-        await rig.ledger.serving(2)
-        rig.ledger.kill(*EVERYONE)
+        rig.ledger.kill(0, 1, 3, 4, 5, 6)
         with rig.full(0, 1):
             rig.ledger.start(*EVERYONE)
             assert await get(rig) == VALUE
