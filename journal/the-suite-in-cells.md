@@ -145,3 +145,9 @@ The lab's clock is now set in each cell.
 | `client/test_agent.py`, two | **A fault:** a small network whose pairs all work counted as busy, so its agents left early | That shorter stay [is gone](overload-at-the-front.md#idle-askers-not-halved) |
 | `ledger/test_faults.py`, eight | The checker's own test expected the old rule of pay | It expects two whole tickets |
 | `lab/test_port_fuzz.py` | The forger made a revocation about once in thousands of tries, and new messages shifted its draws. Two new types were also missing from the census | It steers towards the types that it lacks. Neither new type leaves a machine |
+
+The next run, of b2cb6d97, was `make test` in a fresh clone with the machine otherwise idle. It took **23.5 minutes.** 6,585 tests passed, and one failed by chance: in `web/test_notices.py` the page drew its own seed, and about one answer in ten ends before the length that the test expects to cut it. It now has a seed, and compares the text too.
+
+Its last three minutes were one piece of `anonymity/test_linking.py`, which began late because its recorded cost was old. That run's costs are now the table's.
+
+**Fifteen minutes is out of reach by scheduling.** The tests take 28,300 core-seconds, which is 14.7 minutes of all 32 cores: 14,700 in federations, 6,500 that only compute, 3,600 in ledgers and 3,500 in others. At the timed share of 0.65, the timed ones alone need 17.5 minutes. That share may now be too careful, since no test failed for want of a core at a load of 110. We have not tried a higher one.
