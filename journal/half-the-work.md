@@ -37,6 +37,30 @@ Those runs count a window of 30 s, which flatters whatever deals further ahead: 
 | **`tiny-0.6`, against ee594123 at batch 7** | **0.76, 0.76, 0.78** |
 | **The new `tiny`, against the same** | **0.49, 0.49, 0.51** |
 
+## The whole federation
+
+These runs were of [the main job](../docs/RESULTS.md#the-main-job), but lasted 75 s, and not the baseline's 90.
+Commit bf18f407 and 0.6.0 took three turns on one virtual AMD EPYC of 32 cores, with new data each time. No accepted request failed. Rates and core-seconds are of the steady window, and leave out [the asker's replay](../docs/RESULTS.md#on-the-askers-device).
+
+| | Goal | 0.7.0, offered 22 a second | 0.6.0, offered 11 | Ratio of the medians |
+|---|---|---|---|---|
+| Answers a second | 2 times | 17.8, 18.5, 18.7 | 9.8, 8.9, 10.8 | **1.88** |
+| Core-seconds for an answer | 0.45 times | 1.25, 1.19, 1.19 | 2.31, 2.49, 1.99 | **0.52** |
+| The volunteers' part | | 1.05, 1.00, 1.01 | 2.00, 2.12, 1.71 | 0.50 |
+| The ledger's part | | 0.12, 0.11, 0.11 | 0.19, 0.24, 0.18 | 0.58 |
+| Refused | no more | **29, 27 and 30 of 1,650** | 0, 1 and 0 of 825 | |
+| Time to finish, median | | 39, 35, 37 s | 40, 42, 34 s | 0.92 |
+| Time to finish, p99 | no longer | 55, 48, 50 s | 53, 57, 40 s | 0.94 |
+| First token, p99 | 10 s | 6.4, 5.4, 6.4 s | 5.5, 6.5, 4.4 s | |
+| MB for an answer | | 16.6, 15.7, 15.9 | 24.0, 24.3, 24.2 | 0.66 |
+
+We did not trace the refusals. In one run of 0.7.0 a cheater stayed in for 93 s ([D9](../docs/KNOWN-ISSUES.md)), and two of 0.6.0 broke the promise of a 2 s wait.
+
+We guessed that the refusals came from the gateway's intake, and would go once that was mended. But runs of 90 s at ff28fe64 refused far more, and those are in RESULTS.
+Even here fewer were answered than asked, so a longer run must refuse more. The two commits never ran in turns, so a slowdown between them is not ruled out: an answer's core-seconds rose by 14%, where 0.6.0's rose by 2%.
+
+The README once quoted one run of an earlier engine on 14 cores. There 38 volunteers were asked 4 questions a second, and all 360 answers equalled the reference, in a median of 32 s.
+
 ## One call, and no second path
 
 A study had added a second, lean kind of cohort, which the lab's cheaters could not reach. Here there is only one. The kernel takes both frames, runs the stage and leaves the next frame.
