@@ -151,3 +151,5 @@ The next run, of b2cb6d97, was `make test` in a fresh clone with the machine oth
 Its last three minutes were one piece of `anonymity/test_linking.py`, which began late because its recorded cost was old. That run's costs are now the table's.
 
 **Fifteen minutes is out of reach by scheduling.** The tests take 28,300 core-seconds, which is 14.7 minutes of all 32 cores: 14,700 in federations, 6,500 that only compute, 3,600 in ledgers and 3,500 in others. At the timed share of 0.65, the timed ones alone need 17.5 minutes. That share may now be too careful, since no test failed for want of a core at a load of 110. We have not tried a higher one.
+
+The run after it, of 43283401, we stopped after 15 minutes, for the mended commit. It had failed `test_a_hidden_pair_meets_…` by a race in the test. It summoned a dealer within milliseconds of the epoch, when only two of the three registries had taken that roster. It now waits for all three, as other tests do. We also gave `test_linking.py` the simulator's limit for a hang, since one of its tests had taken half of the default. Nobody independent has checked these two changes, or the page's seed.

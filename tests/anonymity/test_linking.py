@@ -14,6 +14,9 @@ from tests.anonymity.town import Scenario, Town
 from tests.support.known_bugs import known_bug
 from tests.support.scale import AtScale
 
+# These only compute, at a low priority, for up to five minutes each. The limit is for a hang.
+pytestmark = pytest.mark.timeout(3600)
+
 # A tenth of the peak, on a tenth of its pairs. docs/RESULTS.md has the full size.
 SMALL = replace(PEAK, rate=30, pairs=20, seconds=9)
 LONGER = replace(SMALL, seconds=30)  # so that the luck of the best of many ways counts for little

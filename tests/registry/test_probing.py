@@ -253,6 +253,7 @@ async def test_a_hidden_pair_meets_and_a_host_can_summon_a_dealer(
     host = next(node.member for node in nodes if node.core._watch.channels(*PARTNERS))
     dealer = next(node for node in nodes if node.member is not host)
     await street.until(lambda: all(len(node.whereabouts._found) == 3 for node in nodes))
+    await street.registries.until_all_have(host.follower.directory.newest.epoch)
     await host.follower.summon(dealer.member.signer.public)
     await street.until(lambda: Channel(Peer.FED_HOST, host.signer.public) in dealer.core.sought())
     with pytest.raises(Unavailable):
