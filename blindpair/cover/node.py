@@ -29,6 +29,7 @@ from blindpair.client.query import Query
 from blindpair.client.replay import Replay
 from blindpair.client.replays import Worker
 from blindpair.client.wallet import Wallet
+from blindpair.cover.costs import Costs, dearness_of
 from blindpair.cover.pacing import Allowance, Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
 from blindpair.model import tokenizer
@@ -118,7 +119,7 @@ class Node:
         self._aged = Mirror(config, self._caller)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[_Canary] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
-        self._allowance = Allowance()
+        self._allowance, self._dearness = Allowance(), 1.0
         self._hindrance = ""
         self._pacers: dict[bytes, Pacer] = {}
         self._lookouts: dict[bytes, Poller] = {}
@@ -158,6 +159,7 @@ class Node:
                 while self._fresh.config == config:  # noqa: ASYNC110
                     await asyncio.sleep(_CHORES_EVERY_S)
                 continue
+            self._dearness = await asyncio.to_thread(dearness_of, model)
             composer = Composer(model, self._settings.lengths, self._texts, self._random)
             file = await files.model_file(config, links)
             while self._fresh.config == config:
@@ -202,7 +204,8 @@ class Node:
             self._lookouts.pop(gone).task.cancel()
             self._pacers.pop(gone, None)
         statuses = {gateway: status for gateway in gateways if (status := self._status_at(gateway))}
-        allowed = self._allowance.questions_per_batch(roster)
+        lent = Costs.of(roster, self._dearness).affordable
+        allowed = min(lent, self._allowance.questions_per_batch(roster))
         for gateway, quota in quotas(roster, statuses, allowed).items():
             if gateway not in self._pacers:
                 # It admits no long answer until it has measured a pace, and nobody else may ask.

@@ -20,7 +20,7 @@ CANARY_SHARE = 0.25
 own."""
 
 _QUESTIONS_PER_CANARY = 64  # so that a thin floor does not let colluders last longer at the peak
-_STANDBY_SHARE = 0.25  # of the floor, for a client that cannot reach an open gateway
+STANDBY_SHARE = 0.25  # of the floor, for a client that cannot reach an open gateway
 _PAIRS_SHARE = 2 / 3
 _LOOSE_SHARE = 0.25
 _ONE_FOR_CERTAIN = 1 / (1 - _LOOSE_SHARE)  # the least mean of which a whole question is not loose
@@ -71,7 +71,7 @@ def quotas(roster: Roster, answering: Collection[bytes], allowed: float) -> dict
     floor = useful_floor(roster.config.rules.cover_floor, len(roster.pairs))
     left = max(0.0, allowed - floor * len(opened))
     return {key: Quota(floor, allowed / len(opened)) for key in opened} | {
-        key: Quota(_STANDBY_SHARE * floor, left / len(standing_by)) for key in standing_by
+        key: Quota(STANDBY_SHARE * floor, left / len(standing_by)) for key in standing_by
     }
 
 
@@ -105,6 +105,12 @@ class Pacer:
         while self._random.random() < loose / (1 + loose):
             count += 1
         return count
+
+
+def share_with_cover(mean: float) -> float:
+    """Of the batches that one node fills with so many questions on average."""
+    loose = min(1.0, _LOOSE_SHARE * mean)
+    return 1 - max(0.0, 1 - (mean - loose)) / (1 + loose)
 
 
 def next_window_s(rules: Rules, now_s: float) -> float:

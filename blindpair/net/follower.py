@@ -43,7 +43,7 @@ from blindpair.protocol.notices import (
     write_letter,
 )
 from blindpair.protocol.patches import patched
-from blindpair.protocol.roster import Certificate, Machine, Removal, Roster, SignedRoster
+from blindpair.protocol.roster import UNLIMITED, Certificate, Machine, Removal, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
 NEWS_TIMEOUT_S = 2.0  # a peer may hear of a roster a moment before we do
@@ -159,6 +159,7 @@ class Follower:
         """Only a service has a `keeper`."""
         self.directory, self.keeper = Directory(config), keeper
         self.fullness: Callable[[], int] = lambda: 0  # a volunteer's, for its heartbeats
+        self.lent_gb = UNLIMITED  # likewise
         self.listening: heartbeat.Listening | None = None  # likewise; each new one is sent
         self.on_prompt: OnPrompt = _ignore
         self.on_dealers_conflict: Callable[[DealersConflict], None] = lambda _: None  # unchecked
@@ -430,6 +431,7 @@ class Follower:
                 session.link.post(encode(listening := self.listening))
             is_leaving = self.draining or time.monotonic() < self.away_until_s
             beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness(), newest)
+            beat = replace(beat, lent_gb=self.lent_gb)
             if told != self.sealing_keys:
                 told = self.sealing_keys
                 beat = replace(beat, enrolment=self.enrolment, sealing_keys=told)

@@ -28,19 +28,18 @@ from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
+from blindpair.net.newest import newest_at
 from blindpair.ops import amendments, founding, new_ledger
 from blindpair.ops.amendments import Amendment
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle, Enclosure
 from blindpair.ops.sites import CONFIG_FILE
-from blindpair.protocol import heartbeat
 from blindpair.protocol.amendments import Chain, open_chain
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.progress import Proofs
-from blindpair.protocol.roster import MAX_ROSTER_BYTES, Roster, decode_signed_roster
+from blindpair.protocol.roster import Roster, decode_signed_roster
 
 AUTHORITY_FILE = "ledger-client-authority.pem"  # which only an office has
 _UNFINISHED_FILE = "founding"
-_ASKING_S = 10.0
 _QUICKEST_EPOCH_S, _SPARE_EPOCHS = 5, 1000  # As a rule an epoch takes minutes.
 
 
@@ -101,7 +100,7 @@ class Anchored:
         know of. None need be trusted, since a roster proves its amendments. It does so even once it
         has expired, and while the ledger is down there is no other."""
         known, proofs = self.config, []
-        asked = map(_newest_at, _registries(self.keeper()) | dict.fromkeys(known.registries))
+        asked = map(newest_at, _registries(self.keeper()) | dict.fromkeys(known.registries))
         for reply in await asyncio.gather(*asked, return_exceptions=True):
             with contextlib.suppress(PeerFault):
                 if isinstance(reply, bytes):
@@ -282,12 +281,6 @@ def _holder(group: Application, role: str) -> Holder:
 
 def _registries(keeper: Keeper) -> dict[Registry, None]:
     return dict.fromkeys(it for each in keeper.progress.configs for it in each.registries)
-
-
-async def _newest_at(registry: Registry) -> bytes:
-    with await Links(Signer.generate()).dial(registry.address, registry.key) as link:
-        link.post(encode(heartbeat.Newest()))
-        return await link.receive(_ASKING_S, MAX_ROSTER_BYTES)
 
 
 def open_office(path: Path, config: Config) -> Office:

@@ -67,10 +67,24 @@ def _explain(role: str, error: Exception) -> BlindpairError:
 
 
 async def until_signalled(work: Coroutine[Any, Any, None]) -> None:
-    """Each SIGTERM or SIGINT cancels `work`: the first lets it drain, and a second does not."""
-    task = asyncio.create_task(work)
-    for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    """Each SIGTERM or SIGINT cancels `work`: the first lets it drain, and a second does not.
+
+    A terminal that closes sends SIGHUP, often twice. That only ever lets it drain.
+    """
+    task, heard = asyncio.create_task(work), list[int]()
+
+    def cancellations() -> int:
+        return max(bool(heard), len(heard) - heard.count(signal.SIGHUP))
+
+    def hear(number: int) -> None:
+        before = cancellations()
+        heard.append(number)
+        if cancellations() > before:
+            task.cancel()
+
+    is_under_nohup = signal.getsignal(signal.SIGHUP) is signal.SIG_IGN
+    for number in (signal.SIGTERM, signal.SIGINT, *[signal.SIGHUP] * (not is_under_nohup)):
+        asyncio.get_running_loop().add_signal_handler(number, hear, number)
     await asyncio.wait([task])
     if not task.cancelled():
         task.result()

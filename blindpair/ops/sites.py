@@ -120,16 +120,6 @@ def read_settings(path: Path, kind: type) -> Any:
         raise BadInput(f"{path}: {error}") from None
 
 
-def changed_settings(path: Path, kind: type[msgspec.Struct], changes: Mapping[str, object]) -> Any:
-    """What is saved at `path`, if anything, with those of `changes` that are fields of `kind`."""
-    saved = read_settings(path, dict) if path.exists() else {}
-    ours = {name: value for name, value in changes.items() if name in kind.__struct_fields__}
-    try:
-        return msgspec.convert(saved | ours, kind)
-    except msgspec.ValidationError as error:
-        raise BadInput(f"a limit is out of range: {error}") from None
-
-
 def read_message(path: Path, decode: Decoder[T], what: str) -> T:
     """For a file that a person brought from another machine."""
     data = read_file(path)

@@ -16,7 +16,15 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.codec import Count, Decoder
-from blindpair.base.errors import BadInput, BlindpairError, NotUpgraded, PeerFault, Unavailable
+from blindpair.base.errors import (
+    BadInput,
+    BlindpairError,
+    ModelFault,
+    NotUpgraded,
+    PeerFault,
+    Unavailable,
+)
+from blindpair.cover.costs import Costs, dearness_of
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.layout import COVER_DREW_AT
@@ -28,6 +36,7 @@ from blindpair.net.metrics import STEP
 from blindpair.ops import (
     accounts,
     daily_backups,
+    forecasts,
     founding,
     group,
     odds,
@@ -38,8 +47,9 @@ from blindpair.ops import (
     roles,
     volunteering,
 )
+from blindpair.ops.quota import read_usage
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
-from blindpair.protocol.config import HOW_TO_UPGRADE, Config, Role
+from blindpair.protocol.config import HOW_TO_UPGRADE, Config, Role, model_to_run
 from blindpair.protocol.receipts import quorum
 from blindpair.protocol.roster import Removal, Roster
 from blindpair.protocol.rotation import due_key_epoch
@@ -106,7 +116,7 @@ async def examine(folder: Path) -> Status:
 
 
 def _of_volunteer(folder: Path) -> Status:
-    status, usage = Status("This volunteer"), volunteering.read_usage(folder)
+    status, usage = Status("This volunteer"), read_usage(folder)
     if not roles.is_running(folder):
         status.problems["volunteer"] = f"It is not running. Run `blindpair join --dir {folder}`."
     elif volunteering.is_frozen(folder):
@@ -116,7 +126,15 @@ def _of_volunteer(folder: Path) -> Status:
     else:
         status.problems["volunteer"] = usage.headline or "It is starting."
     status.figures["gb_this_month"] = round(usage.month_bytes / 1e9, 3)
-    status.figures |= {"hosted": usage.hosted, "dealt": usage.dealt}
+    status.figures |= {"hosted": usage.hosted, "dealt": usage.dealt, "earned": usage.earned}
+    try:
+        status.notes += volunteering.describe(*volunteering.read_limits(folder)).splitlines()
+    except BadInput as damage:
+        status.problems["limits"] = f"{damage}."
+    status.notes.append(
+        "It earns 1 for each token of an answer that it works on. That is its own count. "
+        "Your group can see the ledger's, which is the one that is paid."
+    )
     return status
 
 
@@ -172,14 +190,16 @@ async def _of_federation(ours: office.Office) -> Status:
     if roster:
         assess_roster(status, roster)
     if sum(map(serves, standings)) >= quorum(len(standings)):
-        await _read_ledger(status, ours, config)
+        await _read_ledger(status, ours, config, roster)
     genesis = ours.bundle().genesis if ours.bundle_file.exists() else config
     founded_at_s = genesis.expires_at_s - review.LIFETIME_S
     assess_backups(status, daily_backups.last_at_s(ours.path), founded_at_s)
     return status
 
 
-async def _read_ledger(status: Status, ours: office.Office, config: Config) -> None:
+async def _read_ledger(
+    status: Status, ours: office.Office, config: Config, roster: Roster | None
+) -> None:
     try:
         async with ours.store() as store:
             assess_answers(status, await read_reports(store, status.at_s))
@@ -192,7 +212,11 @@ async def _read_ledger(status: Status, ours: office.Office, config: Config) -> N
         drew_at_s = 0
         with contextlib.suppress(PeerFault):  # Any issuer may have written it.
             drew_at_s = _decode_time(drawn.value if drawn else b"")
-        assess_cover(status, config, nodes, credit, drew_at_s)
+        costs = None
+        with contextlib.suppress(ModelFault):  # The office may lack an amendment's model.
+            if roster and nodes:
+                costs = Costs.of(roster, dearness_of(model_to_run(config.rules, ours.path)))
+        assess_cover(status, config, nodes, credit, drew_at_s, costs)
     except BlindpairError:
         status.problems["ledger"] = "The ledger stopped answering."
 
@@ -290,12 +314,23 @@ def _assess_odds(status: Status, roster: Roster) -> None:
         )
 
 
-def assess_cover(status: Status, config: Config, nodes: int, credit: int, drew_at_s: int) -> None:
+def assess_cover(
+    status: Status,
+    config: Config,
+    nodes: int,
+    credit: int,
+    drew_at_s: int,
+    costs: Costs | None = None,
+) -> None:
     rules, status.figures["cover_credit"] = config.rules, credit
     if not rules.cover_floor:
         status.notes.append("The rules ask for no cover, so a question may set off alone.")
         return
-    limit_s = _COVER_SILENCE_QUESTIONS * max(1, nodes) * rules.batch_s / rules.cover_floor
+    floor = rules.cover_floor
+    if costs:
+        status.notes.append(forecasts.for_status(costs))
+        floor = min(floor, costs.affordable)
+    limit_s = _COVER_SILENCE_QUESTIONS * max(1, nodes) * rules.batch_s / floor
     if not credit:
         status.problems["cover"] = f"There is no cover: grant credit to {COVER_ACCOUNT}."
     elif status.at_s - drew_at_s > max(limit_s, _LEAST_COVER_SILENCE_S):

@@ -18,7 +18,7 @@ from blindpair.protocol.launching import Endorsement
 from blindpair.protocol.log import Word
 from blindpair.protocol.notices import Attestation, Conviction, Notice
 from blindpair.protocol.progress import Extent
-from blindpair.protocol.roster import Certificate, SignedRoster
+from blindpair.protocol.roster import UNLIMITED, Certificate, SignedRoster
 from blindpair.protocol.routes import HOLES, Reach
 from blindpair.protocol.veils import Unveiled
 
@@ -63,6 +63,7 @@ class Heartbeat(Message, tag="heartbeat"):
     # sealing key that the machine holds. Only its keys may differ from the entry that it joined by.
     enrolment: Enrolment | None = None
     sealing_keys: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SEALING_KEYS)] = ()
+    lent_gb: Count = UNLIMITED  # a volunteer's data cap
 
 
 class Download(Message, tag="download"):

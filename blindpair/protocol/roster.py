@@ -86,6 +86,7 @@ class Listing(Message):
     outside: tuple[tuple[Count, Address], ...] = ()  # each punchable volunteer's, veiled
     forwarders: tuple[tuple[Count, tuple[Count, ...]], ...] = ()  # a host's, and then its spares
     load: Count = UNLIMITED  # in pairs, for gateways to open by; if unstated, those that work
+    lent_gb: Count = UNLIMITED  # a month, by the median seated volunteer. Cover keeps within it.
 
 
 class RosterVersion(Message):

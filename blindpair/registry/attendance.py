@@ -21,6 +21,7 @@ from blindpair.protocol.enrolment import (
     is_same_but_for_keys,
 )
 from blindpair.protocol.roster import (
+    UNLIMITED,
     Certificate,
     Machine,
     Removal,
@@ -77,6 +78,7 @@ class Presence:
     linked: bool = True
     config_version: int = 1  # the latest that it is ready for
     fullness: int = 0  # of its seats for hosting, in percent
+    lent_gb: int = UNLIMITED
     ousted: tuple[bytes, ...] = ()  # the last few keys whose place it has taken
     sealing_keys: tuple[bytes, ...] = ()  # all that it holds, once it has told us
     mapped: str = ""  # where we have dialled it, if not at the address that it enrolled

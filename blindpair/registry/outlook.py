@@ -6,10 +6,11 @@ where enough other registries say the same.
 
 from collections import Counter
 from collections.abc import Sequence
+from statistics import median_high
 
 from blindpair.protocol.changes import Changes, Couples, Removal, Removals
 from blindpair.protocol.config import Role, group_of
-from blindpair.protocol.roster import Listing, Machine, Roster
+from blindpair.protocol.roster import UNLIMITED, Listing, Machine, Roster
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.demand import Demand
 from blindpair.registry.timetable import Haste, Timetable, has_run_out
@@ -60,6 +61,8 @@ class Outlook:
         volunteers = [each.key for each in machines if each.role is Role.VOLUNTEER]
         timetable = self._timetable(fit, now_s)
         renewal = timetable.renewal() if timetable else None
+        # Only the seated count, since a group can make up machines, but not seats.
+        lent = [it.lent_gb for it in fit if newest and newest.is_seated(it.enrolment.machine.key)]
         return Vote(
             enrolments=tuple(presence.enrolment for presence in fit),
             reachable=tuple(each.enrolment.machine.key for each in fit if each.reachable),
@@ -74,6 +77,7 @@ class Outlook:
             mapped=tuple((it.enrolment.machine.key, it.mapped) for it in fit if it.mapped),
             outside=tuple((it.enrolment.machine.key, it.outside) for it in fit if it.outside),
             load=(self._demand.peak_load,),
+            lent_gb=(median_high(lent or [UNLIMITED]),),
         )
 
     def changes(self, listing: Listing) -> Changes:

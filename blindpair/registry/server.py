@@ -361,6 +361,7 @@ class Server:
             match request:
                 case heartbeat.Heartbeat(draining, config_version, fullness, newest):
                     self._attendance.hear(presence, draining, config_version, fullness)
+                    presence.lent_gb = request.lent_gb
                     if request.enrolment:
                         is_new = request.enrolment != presence.enrolment
                         self._attendance.note_keys(
@@ -404,7 +405,7 @@ class Server:
                 return math.inf
             attendance.require_current(presence)
             attendance.hear(presence, beat.draining, beat.config_version, beat.fullness)
-            last_beat = frame
+            presence.lent_gb, last_beat = beat.lent_gb, frame
             return rate_limit.charge(1)
 
         pause_s = 0.0

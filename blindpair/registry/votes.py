@@ -26,7 +26,7 @@ from blindpair.protocol.enrolment import (
 )
 from blindpair.protocol.forwarders import name_forwarders
 from blindpair.protocol.log import witnesses
-from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, UNLIMITED, Listing, Machine
 from blindpair.protocol.standing import HOST_PRICE
 from blindpair.protocol.veils import veil, veil_outside
 from blindpair.registry.agenda import Agenda, agreed_publication
@@ -70,6 +70,7 @@ class Vote(Message):
     mapped: _Addresses = ()  # of those reachable, if at another than they enrolled
     outside: _Addresses = ()  # of those that can be punched through
     load: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # as in a listing
+    lent_gb: Annotated[tuple[Count, ...], _AT_MOST_ONE] = (UNLIMITED,)  # likewise
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -142,6 +143,7 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
         # A renewal's randomness is known, so whoever left could choose the forwarders by it.
         name_forwarders(machines, agenda.randomness(), places, outside),
         sorted(sum(vote.load) for vote in votes)[-needed],
+        sorted(sum(vote.lent_gb) for vote in votes)[-needed],
     )
 
 

@@ -111,6 +111,7 @@ class Volunteer:
         self._linger_until_s: dict[Channel, float] = {}
         self.take_summons = self._dealing.take_summons
         self.take_dealers_conflict = self._disputes.take_dealers_conflict
+        self.earned = self._tabs.earned
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 

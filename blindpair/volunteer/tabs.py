@@ -37,6 +37,11 @@ class Tabs:
     def __init__(self, context: Context, nonces: Nonces, running: Container[bytes]) -> None:
         self._context, self._nonces, self._running = context, nonces, running
         self._tabs: dict[Channel, dict[bytes, _Tab]] = {}  # by gateway and manifest, oldest first
+        self._earned = 0
+
+    def earned(self) -> int:
+        """In output tokens, by our own counts. The ledger's sum is the one that is paid."""
+        return self._earned
 
     @property
     def owed(self) -> int:
@@ -60,6 +65,7 @@ class Tabs:
         """No more than `tokens` of its output can have been given."""
         if tab := self._tabs.get(request.gateway, {}).get(request.id):
             tab.tokens = tokens
+            self._earned += min(tokens, tab.voucher.length)
 
     def tick(self, *, is_leaving: bool) -> None:
         due_s = self._context.clock.now_s() - (0 if is_leaving else COUNT_AFTER_S)

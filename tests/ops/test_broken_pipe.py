@@ -2,7 +2,7 @@ import contextlib
 import os
 import subprocess
 
-from blindpair.ops import volunteering
+from blindpair.ops import quota
 from tests.support.apart import GROUPS, Apart
 from tests.support.network import COMMAND
 from tests.support.waiting import wait_until
@@ -21,5 +21,5 @@ def test_a_volunteer_works_on_when_nobody_reads_its_output(tmp_path):
         end.callback(ana.kill)
         os.close(writing)
         # It prints each headline before it saves it.
-        wait_until(lambda: ana.poll() is not None or volunteering.read_usage(folder).headline)
+        wait_until(lambda: ana.poll() is not None or quota.read_usage(folder).headline)
         assert ana.poll() is None

@@ -1,36 +1,97 @@
 """A volunteer's hours and data cap, and what anyone is told of a full disk."""
 
 import asyncio
+import math
 import time
 from pathlib import Path
 
 import pytest
 
 from blindpair.base.errors import BadInput, BlindpairError
-from blindpair.ops import roles, sites
-from blindpair.ops.volunteering import QUOTA_FILE, Quota, Usage, monthly_gb
+from blindpair.ops import roles
+from blindpair.ops.hours import Hours
+from blindpair.ops.quota import QUOTA_FILE, Quota, Usage
+from blindpair.ops.volunteering import changed_quota
 from tests.support.apart import Apart
-from tests.support.federation import Federation
+
+
+def at(day: int, hour: int, minute: int = 0) -> time.struct_time:
+    """Day 0 is a Monday."""
+    return time.gmtime(((4 + day) * 24 + hour) * 3600 + minute * 60)
 
 
 @pytest.mark.parametrize(
     ("hours", "working"),
-    [("0-24", range(24)), ("9-17", range(9, 17)), ("22-3", (0, 1, 2, 22, 23)), ("23-24", (23,))],
+    [
+        ("0-24", range(24)),
+        ("9-17", range(9, 17)),
+        ("22-3", (0, 1, 2, 22, 23)),
+        ("23-24", (23,)),
+        ("9-9", range(24)),
+        ("9am-5pm", range(9, 17)),
+        ("11 PM to 12am", (23,)),
+        ("9-12,14-17", (9, 10, 11, 14, 15, 16)),
+        ("09.00 - 11.00 and 1400-1500", (9, 10, 14)),
+    ],
 )
 def test_a_machine_works_only_in_its_hours(hours: str, working: tuple[int, ...]) -> None:
     quota = Quota(hours=hours)
-    assert [hour for hour in range(24) if not quota.pause(Usage(), hour)] == list(working)
+    assert [hour for hour in range(24) if not quota.pause(Usage(), at(2, hour))] == list(working)
 
 
-@pytest.mark.parametrize("limit", [{"hours": "9am-5pm"}, {"hours": "9-25"}, {"monthly_gb": -1}])
-def test_a_senseless_limit_is_refused(tmp_path: Path, limit: dict[str, object]) -> None:
-    with pytest.raises(BadInput):
-        sites.changed_settings(tmp_path / QUOTA_FILE, Quota, limit)
+@pytest.mark.parametrize(
+    ("hours", "at_ten", "at_twenty"),
+    [
+        ("weekdays", "01234", "01234"),
+        ("Mon-Fri 9-17", "01234", ""),
+        ("9-17 on mon, wed", "02", ""),
+        ("fri to mon 18-23", "", "0456"),
+        ("tues,thurs 9-12,19-21", "13", "13"),
+        ("weekdays 18-23, weekends", "56", "0123456"),
+        ("18-23; sundays", "6", "0123456"),
+        ("sat 9-12 sun 19-21", "5", "6"),
+    ],
+)
+def test_and_only_on_its_days(hours: str, at_ten: str, at_twenty: str) -> None:
+    for hour, days in ((10, at_ten), (20, at_twenty)):
+        working = (d for d in range(7) if not Quota(hours=hours).pause(Usage(), at(d, hour)))
+        assert "".join(map(str, working)) == days
 
 
-def test_a_small_federation_is_told_that_cover_is_dear() -> None:
-    few, many = (monthly_gb(Federation().populate(count).roster()) for count in (4, 400))
-    assert (round(few, -2), round(many)) == (4900, 76)
+def test_a_night_belongs_to_the_day_of_its_start_to_the_minute() -> None:
+    hours = Hours.parse("sun 22:30-07:00")
+    times = (at(6, 22, 29), at(6, 22, 30), at(0, 6, 59), at(0, 7), at(6, 6))
+    assert [not hours.closed_until(each) for each in times] == [False, True, True, False, False]
+    assert hours.closed_until(at(0, 7)) == "Sunday at 22:30"
+
+
+@pytest.mark.parametrize(
+    "hours",
+    ["", " ; ", "9", "9-25", "9:60-10", "13pm-2pm", "9-5pm", "9-", "s 9-17", "nights", "1-2-3"],
+)
+def test_unclear_hours_are_refused_with_an_example(tmp_path: Path, hours: str) -> None:
+    with pytest.raises(BadInput, match="as in 22:30-07:00"):
+        changed_quota(tmp_path, {"hours": hours})
+
+
+@pytest.mark.parametrize("gb", [-1, math.nan, math.inf])
+def test_a_senseless_cap_is_refused(tmp_path: Path, gb: float) -> None:
+    with pytest.raises(BadInput, match="--monthly-gb"):
+        changed_quota(tmp_path, {"monthly_gb": gb})
+
+
+def test_work_ends_early_enough_to_finish_within_the_cap() -> None:
+    def is_paused(used_gb: float, in_hand_gb: float) -> bool:
+        usage = Usage(month_bytes=int(used_gb * 1e9))
+        return bool(Quota(100).pause(usage, at(0, 0), in_hand_gb * 1e9))
+
+    assert [is_paused(*it) for it in ((97, 2), (98, 2), (89, 50), (90, 50))] == [False, True] * 2
+
+
+def test_a_wrong_clock_does_not_forget_the_months_data() -> None:
+    used = Usage(month="2027-01", month_bytes=5)
+    assert used.in_month("1970-01").in_month("2027-01").month_bytes == 5
+    assert used.in_month("2027-02").month_bytes == 0
 
 
 def test_a_full_disk_is_named_in_the_log_the_last_words_and_the_status(

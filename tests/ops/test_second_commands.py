@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
 from blindpair.net.folder import Folder
-from blindpair.ops import roles, volunteering
+from blindpair.ops import lender, quota, roles, volunteering
 from blindpair.ops.commands.main import app
 from blindpair.ops.sites import CREDENTIAL_FILE
 from tests.support.apart import GROUPS, Apart
@@ -35,7 +35,7 @@ def ana(apart):
 
 
 def test_a_router_is_opened_only_while_the_last_word_on_it_was_yes(ana, monkeypatch):
-    monkeypatch.setattr(volunteering, "volunteer", lambda _: None)
+    monkeypatch.setattr(lender, "lend", lambda _: None)
 
     def opens_after(*options):
         assert CliRunner().invoke(app, ["join", "--dir", str(ana), *options]).exit_code == 0
@@ -73,7 +73,7 @@ def test_a_join_that_is_refused_changes_nothing(apart, ana):
 
 def test_a_frozen_volunteer_is_not_called_well(apart, ana):
     usage = ana / "usage.json"
-    usage.write_bytes(msgspec.json.encode(volunteering.Usage("Serving.", is_well=True)))
+    usage.write_bytes(msgspec.json.encode(quota.Usage("Serving.", is_well=True)))
     os.utime(usage, (0, 0))
     with held_by_a_frozen_process(ana):
         assert apart.status("ana").problems, "it is called well"

@@ -1,6 +1,7 @@
 """Commands that run a machine, and that say how it is doing."""
 
 import asyncio
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -36,14 +37,13 @@ def join(
     memory_mb: Annotated[int | None, typer.Option(help="By default 1500.")] = None,
     download_mbit_s: Annotated[float | None, typer.Option(help="By default 500.")] = None,
     upload_mbit_s: Annotated[float | None, typer.Option(help="By default 100.")] = None,
-    # It caps the data, which is reckoned at about 70 GB a month among 2,500 volunteers and 220 GB
-    # among 100 (docs/guides/volunteering.md). It is off, since at the cap the machine stops until
-    # next month. Set it on a metered line. No journal entry treats it.
-    monthly_gb: Annotated[float | None, typer.Option(help="A data cap. 0 removes it.")] = None,
-    # Fewer hours leave the machine and its line free at other times; the gain was not measured. No
-    # reason is recorded for the default of all day. Set them if you need the machine. No journal
-    # entry treats it; see docs/guides/volunteering.md.
-    hours: Annotated[str | None, typer.Option(help="When to work, as in 22-7 or 0-24.")] = None,
+    monthly_gb: Annotated[
+        float | None, typer.Option(help="A cap on data. 0 removes it. See --estimate.")
+    ] = None,
+    hours: Annotated[
+        str | None,
+        typer.Option(help="As in 22:30-07:00, or 'mon-fri 9-12,14-17; weekends'. By default 0-24."),
+    ] = None,
     # With it, a machine can host beside any other, and forward. It is off because it opens a port
     # in someone's home. Turn it on if the router's owner agrees. See journal/private-addresses.md.
     open_router: Annotated[
@@ -54,19 +54,39 @@ def join(
         str, typer.Option(help="Where others can call it, if not where its own calls come from.")
     ] = "",
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 is the usual: 7440.")] = 0,
+    estimate: Annotated[
+        bool, typer.Option("--estimate", help="Only say how much data it would move.")
+    ] = False,
 ) -> None:
-    """Lend this machine to a federation, and watch it work. Your choices are remembered."""
-    from blindpair.mpc.kernel.native import supported_paths
-    from blindpair.ops import roles, volunteering
+    """Lend this machine to a federation, and watch it work.
 
-    supported_paths()  # A copy that has no kernel must not use up an invitation.
+    Your limits are remembered. To change one while it lends, run this again with only that limit.
+    """
+    from blindpair.mpc.kernel.native import supported_paths
+    from blindpair.ops import forecasts, lender, roles, volunteering
+    from blindpair.ops.quota import read_usage
+
     limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
     limits |= {"download_mbit_s": download_mbit_s, "upload_mbit_s": upload_mbit_s}
     limits |= {"open_router": open_router}
     given = {name: limit for name, limit in limits.items() if limit is not None}
-    roles.require_free(folder)
-    volunteering.set_up(folder, invitation, address, port, given)
-    volunteering.volunteer(folder)
+    if estimate:
+        invited = volunteering.read_invitation(invitation) if invitation else None
+        config = volunteering.config_of(folder, invited)
+        quota = volunteering.changed_quota(folder, given)
+        with tempfile.TemporaryDirectory() as scratch:
+            costs = asyncio.run(forecasts.costs_in(config, Path(scratch)))
+        quota = quota if read_usage(folder).month else quota.fitted_to(costs)
+        typer.echo(forecasts.for_volunteer(costs, quota))
+    elif roles.is_running(folder) and not invitation and (given or address or port):
+        volunteering.set_up(folder, None, address, port, given)
+        typer.echo(volunteering.describe(*volunteering.read_limits(folder)))
+        typer.echo("The running machine takes that up now, and loses none of its work.")
+    else:
+        supported_paths()  # A copy that has no kernel must not use up an invitation.
+        roles.require_free(folder)
+        volunteering.set_up(folder, invitation, address, port, given)
+        lender.lend(folder)
 
 
 def run(folder: Annotated[Path, typer.Option("--dir", help="The group's folder.")]) -> None:

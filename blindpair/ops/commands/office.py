@@ -67,6 +67,7 @@ def found(
             f"Cover ({covering}) needs questions of its own, by `blindpair group phrases`. "
             "The office must never see them."
         )
+        _tell_cover(founded.config, folder)
     else:
         typer.echo("Nobody runs cover, so on a quiet day a question will set off alone.")
     if len(founding.running(groups, "judge")) < AMPLE_JUDGES:
@@ -335,6 +336,15 @@ def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
             return await work(treasurer)
 
     return asyncio.run(run(_office(folder)))
+
+
+def _tell_cover(config: "Config", folder: Path) -> None:
+    from blindpair.ops import forecasts
+
+    (heading, *rows), advice = forecasts.for_founders(config, folder)
+    typer.echo("\nVolunteers pay for cover with their data, even if nobody asks:")
+    _table(heading, rows)
+    typer.echo(advice)
 
 
 def _tell_odds(config: "Config") -> None:

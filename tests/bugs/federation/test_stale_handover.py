@@ -10,7 +10,7 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.net.folder import Folder
-from blindpair.ops.office import _newest_at
+from blindpair.net.newest import newest_at
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import decode_signed_roster
 from blindpair.registry.amendments import CHAIN_FILE
@@ -55,7 +55,7 @@ async def test_a_machine_that_starts_with_the_registries_gets_no_earlier_roster(
         await asyncio.sleep(1)
         assert max(fresh.directory.rosters, default=epoch) >= epoch
         with contextlib.suppress(Unavailable):
-            told = decode_signed_roster(await _newest_at(later.registries[0]))
+            told = decode_signed_roster(await newest_at(later.registries[0]))
             assert told.certificate.version.epoch >= epoch
 
         may_sit.set()

@@ -63,6 +63,7 @@ export const Listing = message({
   outside: list(tuple(count, Address)), // each punchable volunteer's, veiled
   forwarders: list(tuple(count, list(count))), // a host's, and then its spares
   load: count, // in pairs, for gateways to open by; if unstated, those that work
+  lentGb: count,
 });
 export type Listing = Of<typeof Listing>;
 

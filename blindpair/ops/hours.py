@@ -1,0 +1,117 @@
+"""When a machine is lent, as its owner would type it: `22:30-07:00`, or `mon-fri 9-12,14-17; sun`.
+
+Times are by the local clock. A span that runs through midnight belongs to the day of its start.
+"""
+
+import re
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import groupby
+from typing import Self
+
+from blindpair.base.errors import BadInput
+
+_DAY_MIN, _WEEK_MIN = 24 * 60, 7 * 24 * 60
+_DAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
+_SETS = {"weekday": range(5), "weekend": range(5, 7), "daily": range(7), "always": range(7)}
+_TIME = r"(\d\d?)(?:[:.]?(\d\d))?(?: ?([ap])m)?"
+_TO = r" ?(?:-|\u2013|\bto\b) ?"
+_WORD = re.compile(rf"(?P<span>{_TIME}{_TO}{_TIME})|(?P<days>[a-z]+(?:{_TO}[a-z]+)?)|[^ ,]+")
+_EXAMPLES = "Write them as in 22:30-07:00, or 9-12,14-17, or 'mon-fri 18-23; weekends'"
+
+_Span = tuple[int, int]  # minutes from midnight to its start, and to its end
+
+
+@dataclass(frozen=True)
+class Hours:
+    minutes: frozenset[int]  # of the week, from Monday's first
+    words: str  # how they were understood
+
+    @classmethod
+    @lru_cache(maxsize=4)
+    def parse(cls, text: str) -> Self:
+        try:
+            rules = [rule for part in text.lower().split(";") for rule in _rules(part)]
+        except ValueError as fault:
+            raise BadInput(f"the hours are not clear: {fault}. {_EXAMPLES}") from None
+        if not rules:
+            raise BadInput(f"no hours are given. {_EXAMPLES}")
+        minutes = frozenset(
+            (day * _DAY_MIN + minute) % _WEEK_MIN
+            for days, spans in rules
+            for day in days
+            for span in spans
+            for minute in range(*span)
+        )
+        words = "; ".join(_in_words(*rule) for rule in rules)
+        return cls(minutes, "at any time" if len(minutes) == _WEEK_MIN else words)
+
+    @property
+    def share(self) -> float:
+        return len(self.minutes) / _WEEK_MIN
+
+    def closed_until(self, now: time.struct_time) -> str:
+        """When they next begin, or nothing while they last."""
+        minute = now.tm_wday * _DAY_MIN + now.tm_hour * 60 + now.tm_min
+        if minute in self.minutes:
+            return ""
+        day, start = divmod(min(self.minutes, key=lambda it: (it - minute) % _WEEK_MIN), _DAY_MIN)
+        return f"{_DAYS[day].title()} at {_clock(start)}"
+
+
+def _rules(part: str) -> Iterator[tuple[list[int], list[_Span]]]:
+    """Days and their spans. If it is unclear which go together, the reading that lends less."""
+    found = _WORD.finditer(" ".join(part.split()))
+    words = [word for word in found if word[0] not in ("and", "on")]
+    runs = [list(run) for _, run in groupby(words, key=lambda word: bool(word["span"]))]
+    if len(runs) > 2 and runs[0][0]["span"] and len(runs) % 2:
+        raise ValueError("put a semicolon between the hours of different days")
+    for first in range(0, len(runs), 2):
+        rule = [word for run in runs[first : first + 2] for word in run]
+        days = {day for word in rule if not word["span"] for day in _days(word[0])}
+        spans = [_span(word) for word in rule if word["span"]]
+        yield sorted(days or range(7)), spans or [(0, _DAY_MIN)]
+
+
+def _days(word: str) -> list[int]:
+    if named := _SETS.get(word) or _SETS.get(word.removesuffix("s")):
+        return list(named)
+    ends = [_day(name) for name in re.split(_TO, word)]
+    if None in ends or ends[0] is None or ends[-1] is None:
+        raise ValueError(f"{word!r} is neither a day nor a span of time")
+    return [(ends[0] + step) % 7 for step in range((ends[-1] - ends[0]) % 7 + 1)]
+
+
+def _day(name: str) -> int | None:
+    stem = name.removesuffix("s")
+    return next(
+        (at for at, day in enumerate(_DAYS) if len(stem) > 1 and day.startswith(stem)), None
+    )
+
+
+def _span(word: re.Match[str]) -> _Span:
+    start, end = word.group(2, 3, 4), word.group(5, 6, 7)
+    if bool(start[2]) != bool(end[2]):
+        raise ValueError(f"in {word[0]!r}, give am or pm for both ends")
+    first, last = _minute(*start) % _DAY_MIN, _minute(*end)
+    return first, first + ((last - first) % _DAY_MIN or _DAY_MIN)
+
+
+def _minute(hours: str, minutes: str | None, half: str | None) -> int:
+    hour, minute = int(hours), int(minutes or 0)
+    if minute > 59 or (hour, minute) > (24, 0) or (half and not 1 <= hour <= 12):
+        raise ValueError(f"{hour}:{minute:02}{half + 'm' if half else ''} is no time of day")
+    return 60 * (hour % 12 + 12 * (half == "p") if half else hour) + minute
+
+
+def _in_words(days: list[int], spans: list[_Span]) -> str:
+    names = ", ".join(_DAYS[day][:3].title() for day in days) if len(days) < 7 else "every day"
+    times = " and ".join(f"from {_clock(start)} to {_clock(end)}" for start, end in spans)
+    return f"{names} {times}"
+
+
+def _clock(minute: int) -> str:
+    hour, minute = divmod(minute - _DAY_MIN if minute > _DAY_MIN else minute, 60)
+    return f"{hour:02}:{minute:02}"
