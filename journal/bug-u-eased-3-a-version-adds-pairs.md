@@ -6,4 +6,4 @@
 
 **Cause.** It is how a roster meets a surge before the next draw. Taking it out would refuse askers for up to five minutes, and a new epoch for each surge would let a flood have the draw repeated.
 
-**Open.** No fix has been run. `test_a_later_version_of_a_roster_only_removes_or_separates`, in `tests/bugs/test_open_promises.py`, is expected to fail.
+**Fixed.** [Every pair now works](every-pair-works.md) from the draw on, so a version has nothing to add. Its test went with the number `CROWDED`. `test_every_pair_works_whatever_the_load`, in `tests/registry/test_timetable.py`, takes its place.

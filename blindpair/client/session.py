@@ -14,6 +14,10 @@ starts at the first gateway, whose anonymity set tells it once what kind of day 
 day it stays, and lingers for a random time, as a page might. On a busy one it takes any open
 gateway. It also leaves a relay that is slow or asks it to slow down, since that could be letting
 its polls into chosen batches only.
+
+On a busy day, a new session passes over a gateway whose first word is that it is full. It tries the
+open ones in an order of its own, and a standby only after them all. So a gateway can turn sessions
+away, as it can by silence, but it cannot say where they go.
 """
 
 from dataclasses import dataclass
@@ -65,7 +69,8 @@ class Session:
     ) -> None:
         self._rules = roster.config.rules
         self._is_early, self._slow_relays = is_early, set[bytes]()
-        self._is_quiet_day, self._linger_s = False, 0.0
+        self._is_quiet_day, self._linger_s = None if is_early else False, 0.0
+        self._full: set[bytes] | None = None if gateway else set()  # while it looks for room
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.
         self._random = random
         self._moved_at_s: list[float] = []  # within the last deadline
@@ -92,18 +97,35 @@ class Session:
         boundary_s = next_multiple(latest_s, rules.poll_boundary_s)
         self.ends_at_s = max(self.ends_at_s, boundary_s + self._linger_s)
 
-    def place(self, roster: Roster, anonymity_set: int) -> None:
-        """Our gateway has told us its anonymity set. Only the first time counts, and it revives
-        nothing."""
-        if self.is_placed or self.is_over:
-            return
-        self.is_placed = True
-        if anonymity_set >= BUSY_DAY_BATCH:
-            self._settle(Route(self.route.relay, self._pick_gateway(roster)))
-        else:
-            self._is_quiet_day = True
-            self._linger_s = self._random.uniform(0, _LINGER_DEADLINES * self._rules.deadline_s)
-            self.ends_at_s += self._linger_s
+    def place(self, roster: Roster, anonymity_set: int, is_full: bool = False) -> bool:
+        """Our gateway has spoken. Only its first word counts, and that revives nothing.
+
+        Returns whether we have left it to look for room.
+        """
+        if self._full is None or self.is_over:
+            return False
+        ours, is_busy_day = self.route.gateway, anonymity_set >= BUSY_DAY_BATCH
+        following = ours
+        if self._is_quiet_day is None:
+            self._is_quiet_day = not is_busy_day
+            if is_busy_day:
+                following = self._pick_gateway(roster)
+            else:
+                self._linger_s = self._random.uniform(0, _LINGER_DEADLINES * self._rules.deadline_s)
+                self.ends_at_s += self._linger_s
+        if following.key == ours.key and is_full and (is_busy_day or self._full):
+            self._full.add(ours.key)
+            places = places_in_line(roster)
+            if others := [key for key in places if key not in self._full]:
+                self._random.shuffle(others)
+                following = roster[min(others, key=places.__getitem__)]
+            else:  # All are full, so an open one is as good as any.
+                self._settle(Route(self.route.relay, self._pick_gateway(roster)))
+        if following.key == ours.key:
+            self.is_placed, self._full = True, None
+            return False
+        self._settle(Route(self.route.relay, following))
+        return True
 
     def depart(self, roster: Roster, now_s: float) -> tuple[Route, Route | None]:
         """The routes of the poll that is due at `next_at_s`, and of a probe to go with it.
@@ -207,7 +229,7 @@ class Session:
         untried = [machine for machine in others if machine.key not in self._tried]
         if untried:
             places = places_in_line(roster)
-            is_for_load = self.is_placed and not self._is_quiet_day
+            is_for_load = self._is_quiet_day is False
             if is_for_load and present and places.get(present.key) == 0:
                 untried = [each for each in untried if places.get(each.key) == 1] or untried
             self._random.shuffle(untried)

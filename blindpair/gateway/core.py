@@ -138,6 +138,7 @@ class Core:
         self._deferred: list[Effect] = []
         self._next_boundary_s = 0  # in Unix time
         self._hears_no_pair = True
+        self._has_turned_away = False  # since the last boundary
         self._returning_until_s = math.inf
         self.is_draining = False  # Set it, and it accepts no more questions.
         self._retries_first_until_s = self._ledger_full_until_s = 0.0
@@ -281,6 +282,7 @@ class Core:
     def turn_away(self) -> Reply:
         """To a newcomer for whom our own process has no time."""
         self.totals.refusals[Reason.BUSY] += 1
+        self._has_turned_away = True
         return Reply(None, self._refusal(Reason.BUSY))
 
     def _goes_first(self, holder: bytes, step: Ask | Submit) -> bool:
@@ -520,8 +522,9 @@ class Core:
         lacks_pairs |= self.is_draining  # so that all who can move do, whether they ask or not
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):
             lacks_pairs = self.health.is_partly_cut_off(self._directory.newest)
+        is_full, self._has_turned_away = self._has_turned_away, False
         self.status = GatewayStatus(
-            self.queue.usual_size, is_busy, self.writer.lacks_ledger, epoch, lacks_pairs
+            self.queue.usual_size, is_busy, self.writer.lacks_ledger, epoch, lacks_pairs, is_full
         )
 
     def read(self, save: Save, found: Mapping[TokenId, Found], now_s: float) -> None:

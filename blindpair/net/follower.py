@@ -158,7 +158,7 @@ class Follower:
     ) -> None:
         """Only a service has a `keeper`."""
         self.directory, self.keeper = Directory(config), keeper
-        self.fullness: Callable[[], int] = lambda: 0  # a volunteer's, for its heartbeats
+        self.hosted: Callable[[], int] = lambda: 0  # a volunteer's, for its heartbeats
         self.listening: heartbeat.Listening | None = None  # likewise; each new one is sent
         self.on_prompt: OnPrompt = _ignore
         self.on_dealers_conflict: Callable[[DealersConflict], None] = lambda _: None  # unchecked
@@ -429,7 +429,7 @@ class Follower:
             if self.listening != listening:
                 session.link.post(encode(listening := self.listening))
             is_leaving = self.draining or time.monotonic() < self.away_until_s
-            beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.fullness(), newest)
+            beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.hosted(), newest)
             if told != self.sealing_keys:
                 told = self.sealing_keys
                 beat = replace(beat, enrolment=self.enrolment, sealing_keys=told)

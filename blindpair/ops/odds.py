@@ -374,14 +374,13 @@ def signed_roster(
     randomness: bytes,
     past: Past = NO_PAST,
     rules: Rules = _USUAL_RULES,
-    working: int = 0,
     outside: Mapping[bytes, str] = {},
 ) -> Roster:
     """By default, that of a quiet day, on which the fewest pairs work."""
     registry = Signer.generate()
     config = Config("odds", (Registry(registry.public, "", "registry"),), (), rules)
     places = draw(rules, machines, randomness, (), past, outside)
-    seats = *places, working, group_cap(rules, machines, past)
+    seats = *places, group_cap(rules, machines, past)
     listed = tuple((at, outside[it.key]) for at, it in enumerate(machines) if it.key in outside)
     routes = listed, name_forwarders(machines, randomness, places, outside)
     listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, *seats, *routes))

@@ -213,9 +213,10 @@ def in_order(roster: Roster) -> list[Machine]:
     return [roster[key] for key in sorted(places, key=places.__getitem__)]
 
 
-def open_count(roster: Roster) -> int:
-    """So many of the first in order are open. The rest stand by."""
-    return max(1, math.ceil(roster.seats / roster.config.rules.seats_per_gateway))
+def open_count(roster: Roster, load: int | None = None) -> int:
+    """So many of the first in order are open, or would be under that `load`. The rest stand by."""
+    seats = roster.seats if load is None else roster.seats_for(load)
+    return max(1, math.ceil(seats / roster.config.rules.seats_per_gateway))
 
 
 def places_in_line(roster: Roster) -> dict[bytes, int]:

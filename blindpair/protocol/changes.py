@@ -31,17 +31,15 @@ Couples = set[tuple[int, int]]
 
 
 class Changes(NamedTuple):
-    """A `separated` couple may not serve together. Once the pairs are crowded, all of them work."""
+    """A `separated` couple may not serve together."""
 
     removals: Removals
     separated: Couples
-    is_crowded: bool = False
 
     def joined(self, other: "Changes") -> "Changes":
         return Changes(
             self.removals | other.beyond(self).removals,
             self.separated | other.separated,
-            self.is_crowded or other.is_crowded,
         )
 
     def beyond(self, other: "Changes") -> "Changes":
@@ -53,8 +51,7 @@ class Changes(NamedTuple):
             if position not in known
             or (removal is not known[position] and GRAVITY[removal] > GRAVITY[known[position]])
         }
-        is_crowded = self.is_crowded and not other.is_crowded
-        return Changes(graver, self.separated - other.separated, is_crowded)
+        return Changes(graver, self.separated - other.separated)
 
     def includes(self, other: "Changes") -> bool:
         return not any(other.beyond(self))

@@ -11,7 +11,7 @@ from blindpair.base.hashing import digest
 from blindpair.protocol.assignment import MEMBERS, may_lend
 from blindpair.protocol.config import Role, Rules, group_of
 from blindpair.protocol.pairing import Pair, Suit, pair_up
-from blindpair.protocol.roster import Machine, fewest_pairs
+from blindpair.protocol.roster import Machine
 from blindpair.protocol.routes import CLOSED, OPEN, Route, Spot, punchable_spots, route
 
 Couples = Collection[frozenset[bytes]]
@@ -65,7 +65,6 @@ def draw(
     # Shuffled, or the reserve would be one region's. The caps hold for those at work as well.
     pairs.sort(key=lambda pair: digest("reserve", randomness, pair[0].key))
     most, pairs = rules.max_pairs, _surplus_last(caps, pairs, rules.max_pairs)
-    pairs[:most] = _surplus_last(caps, pairs[:most], fewest_pairs(len(pairs)))
     hosts = {host.key for pair in pairs[:most] for host in pair}
     return _places(machines, pairs, _draw_dealers(caps, seated, hosts))
 

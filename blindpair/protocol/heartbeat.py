@@ -53,10 +53,13 @@ class Replaced(Message, tag="replaced"):
     """
 
 
+MOST_HOSTED = 1000
+
+
 class Heartbeat(Message, tag="heartbeat"):
     draining: bool
     config_version: Count = 1  # the latest for which the machine has all that it needs
-    fullness: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0  # of a host's seats, in percent
+    hosted: Annotated[int, msgspec.Meta(ge=0, le=MOST_HOSTED)] = 0  # attempts that are paid for
     # Only in a link's first, in case the registry has lost all record of signing it.
     newest: Certificate | None = None
     # Only in a link's first, and when they change: the entry for the next listing, and every

@@ -267,6 +267,10 @@ class Reply(Message):
     decision: Decision | None = None
     held: Count | None = None  # of the sealed input, after a fragment or a `Rest` that lacks some
 
+    @property
+    def is_busy(self) -> bool:
+        return isinstance(self.decision, Refusal) and self.decision.reason is Reason.BUSY
+
 
 # What a gateway tells everyone, in every reply to a poll, of how many are asking.
 
@@ -274,7 +278,7 @@ BATCHES_COUNTED = 10
 """The anonymity set is counted over this many batches, and its size changes only between counts."""
 
 _FIELD = b"status"
-_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?(;no-pairs)?(?:;e([0-9]{1,10}))?")
+_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?(;no-pairs)?(?:;e([0-9]{1,10}))?(;full)?")
 
 
 @dataclass(frozen=True)
@@ -291,6 +295,7 @@ class GatewayStatus:
     lacks_ledger: bool = False
     epoch: int = 0
     lacks_pairs: bool = False  # It hears too few of those at work, or is about to stop.
+    is_full: bool = False  # It has just turned newcomers away, for want of time of its own.
 
     def can_serve(self, epoch: int) -> bool:
         """For a client whose roster is of that epoch. One behind it has lost the registries."""
@@ -300,7 +305,8 @@ class GatewayStatus:
         busy = b";busy" if self.is_busy else b""
         ledger = b";no-ledger" if self.lacks_ledger else b""
         pairs = b";no-pairs" if self.lacks_pairs else b""
-        return ((_FIELD, b"%d%s%s%s;e%d" % (self.size, busy, ledger, pairs, self.epoch)),)
+        full = b";full" if self.is_full else b""
+        return ((_FIELD, b"%d%s%s%s;e%d%s" % (self.size, busy, ledger, pairs, self.epoch, full)),)
 
     @classmethod
     def read(cls, fields: Fields) -> "GatewayStatus":
@@ -308,9 +314,8 @@ class GatewayStatus:
         found = _VALUE.fullmatch(dict(fields).get(_FIELD, b""))
         if not found:
             return cls()
-        return cls(
-            int(found[1]), bool(found[2]), bool(found[3]), int(found[5] or 0), bool(found[4])
-        )
+        size, busy, ledger, pairs, epoch, full = found.groups()
+        return cls(int(size), bool(busy), bool(ledger), int(epoch or 0), bool(pairs), bool(full))
 
 
 def coarse_size(count: int) -> int:

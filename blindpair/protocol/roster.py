@@ -34,9 +34,8 @@ from blindpair.protocol.topology import Topology
 
 MAX_ROSTER_BYTES = 4 * 2**20
 UNLIMITED = 2**32 - 1
-CROWDED = 1_000_000  # Versions from this number on put all pairs to work, up to `max_pairs`.
 _MOST_MEDIANS = 4
-_FEW_PAIRS, _AMPLE_PAIRS = 8, 250
+_READY_PAIRS = 125  # or a quarter of all, if that is less
 MIRROR_PATH = "/roster"  # on every relay
 MODEL_PREFIX = "/model/"  # likewise; the SHA-256 of a replayed model follows, in hex
 CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
@@ -81,11 +80,10 @@ class Listing(Message):
     machines: tuple[Machine, ...]
     pairs: tuple[tuple[Count, Count], ...]
     dealers: tuple[Count, ...]
-    working: Count = UNLIMITED  # how many pairs take questions, until they are crowded
     group_cap: Count = UNLIMITED  # the seats that any one group could have, if nobody rested
     outside: tuple[tuple[Count, Address], ...] = ()  # each punchable volunteer's, veiled
     forwarders: tuple[tuple[Count, tuple[Count, ...]], ...] = ()  # a host's, and then its spares
-    load: Count = UNLIMITED  # in pairs, for gateways to open by; if unstated, those that work
+    load: Count = UNLIMITED  # in seats, for gateways to open by; if unstated, all that there are
 
 
 class RosterVersion(Message):
@@ -102,7 +100,7 @@ class RosterVersion(Message):
 
     @property
     def changes(self) -> Changes:
-        return Changes(dict(self.removals), set(self.separated), self.number >= CROWDED)
+        return Changes(dict(self.removals), set(self.separated))
 
     @property
     def place(self) -> tuple[int, int]:
@@ -190,7 +188,10 @@ class Roster:
         of_dealers = [claims[position] for position in self.listing.dealers]
         self.pair_lottery = Lottery(self.pairs, of_pairs)
         self.dealer_lottery = Lottery(list(zip(self.dealers)), of_dealers)
-        self._kinds, self.working = self.topology.by_kind(self.dealers), -1
+        self._kinds, self.seats = (
+            self.topology.by_kind(self.dealers),
+            self.seats_for(self.listing.load),
+        )
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
         self.changes = Changes({}, set())
         self._steps: tuple[tuple[int, Changes], ...] = ()  # what each version that we saw added
@@ -246,16 +247,18 @@ class Roster:
         return self._partners.get(key)
 
     def working_pairs(self) -> list[tuple[bytes, bytes]]:
-        return self._whole_pairs[: self.working]
+        return self._whole_pairs[: self.config.rules.max_pairs]
 
     def reserve_pairs(self) -> list[tuple[bytes, bytes]]:
-        """They wait for more load, or to replace broken ones. No removal makes a new pair."""
-        return self._whole_pairs[self.working :]
+        """Those beyond `max_pairs`, which replace broken ones. No removal makes a new pair."""
+        return self._whole_pairs[self.config.rules.max_pairs :]
 
     def seats_for(self, load: int) -> int:
         """Those by which gateways open, with some for a sudden crowd however low the load is."""
-        count = self.working if load == UNLIMITED else max(load, fewest_pairs(len(self.pairs)) // 2)
-        return self.seats_at(self.pairs[:count])
+        working = self.pairs[: self.config.rules.max_pairs]
+        if load == UNLIMITED:
+            return self.seats_at(working)
+        return max(load, self.seats_at(working[: min(len(working) // 4, _READY_PAIRS)]))
 
     def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:
         """Seats are a pair's own word, and one boastful pair must not count for many."""
@@ -280,11 +283,6 @@ class Roster:
         self.signed, self.changes = signed, changes
         self.removals = {machines[at].key: removal for at, removal in changes.removals.items()}
         self.separated = {frozenset(machines[at].key for at in two) for two in changes.separated}
-        wanted = UNLIMITED if changes.is_crowded else self.listing.working
-        working = min(max(wanted, fewest_pairs(len(self.pairs))), self.config.rules.max_pairs)
-        if working != self.working:
-            self.working = working
-            self.seats = self.seats_for(self.listing.load)
         self._leave_out_the_removed()
 
     def _leave_out_the_removed(self) -> None:
@@ -292,15 +290,6 @@ class Roster:
         out, hit = self.removals, set(chain(self.removals, *self.separated))
         self._whole_pairs = [it for it in self.pairs if hit.isdisjoint(it) or self.allows(it)]
         self.dealers_by_kind = [[key for key in kind if key not in out] for kind in self._kinds]
-
-
-def fewest_pairs(drawn: int) -> int:
-    """How many work however low the load is: half, but at least 8 and at most 250.
-
-    They are a fair sample of all, so colluders have their usual share of them on average. But the
-    smaller the sample, the more that share swings from one epoch to the next.
-    """
-    return min(drawn, max(_FEW_PAIRS, (drawn + 1) // 2), _AMPLE_PAIRS)
 
 
 def open_roster(config: Config, data: bytes, now_s: float) -> Roster:

@@ -2,7 +2,7 @@
 
 who is here                attendance.py, and watcher.py for the mirrors
 how each can be reached    probing.py, findings.py over a restart, and locating.py to tell others
-what it would do           outlook.py, with timetable.py for when, and demand.py for how many pairs
+what it would do           outlook.py, with timetable.py for when, and demand.py for the gateways
 agreeing with the others   agreement.py, on the `agenda` and the `votes`, and then versions.py;
                            seat.py and shelf.py do their I/O
 serving the machines       server.py and rounds.py, woken by news.py

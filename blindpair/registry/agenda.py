@@ -62,7 +62,6 @@ class Opinion(Message, tag="opinion", cache_hash=True):
     epoch: Count
     listing_digest: Bytes32
     changes: PackedChanges
-    is_crowded: bool = False
 
 
 Claim = TypeVar("Claim", Wish, Call, Receipt, Reveal, Opinion)

@@ -76,7 +76,7 @@ class Presence:
     draining: bool = False
     linked: bool = True
     config_version: int = 1  # the latest that it is ready for
-    fullness: int = 0  # of its seats for hosting, in percent
+    hosted: int = 0  # attempts, by its own word
     ousted: tuple[bytes, ...] = ()  # the last few keys whose place it has taken
     sealing_keys: tuple[bytes, ...] = ()  # all that it holds, once it has told us
     mapped: str = ""  # where we have dialled it, if not at the address that it enrolled
@@ -249,8 +249,8 @@ class Attendance:
         presence, limit_s = self.presences.get(key), 1.5 * self.config.rules.heartbeat_s
         return bool(presence and presence.linked and self.clock_s - presence.heard_s <= limit_s)
 
-    def fullness(self, key: bytes) -> int:
-        return presence.fullness if (presence := self.presences.get(key)) else 0
+    def hosted(self, key: bytes) -> int:
+        return presence.hosted if (presence := self.presences.get(key)) else 0
 
     def note_signed(self, certificate: Certificate) -> None:
         """A machine's newest. One of a configuration that we do not sit under tells us nothing."""
@@ -309,11 +309,11 @@ class Attendance:
                 self._add(Presence(enrolment, heard_s=0.0, reachable=False, linked=False))
 
     def hear(
-        self, presence: Presence, draining: bool, config_version: int = 1, fullness: int = 0
+        self, presence: Presence, draining: bool, config_version: int = 1, hosted: int = 0
     ) -> None:
         self._require_invited(presence.enrolment.machine)
         presence.heard_s, presence.draining = self.clock_s, draining
-        presence.config_version, presence.fullness = config_version, fullness
+        presence.config_version, presence.hosted = config_version, hosted
 
     def hear_again(self, presence: Presence) -> None:
         """A heartbeat that says the same as its last."""

@@ -40,7 +40,7 @@ class Outlook:
                 self._overdue.add(key)
                 self._spent[group_of(rest.operator)] += rest.seats
         if newest := self._newest():
-            self._demand.tick(newest, self.attendance.fullness, clock_s)
+            self._demand.tick(newest, self.attendance.hosted, clock_s)
 
     def wants_new_epoch(self, now_s: float) -> bool:
         """`now_s` is Unix time."""
@@ -52,7 +52,7 @@ class Outlook:
         timetable = self._timetable(fit, now_s)
         if not timetable:
             return bool(fit)
-        return timetable.is_listing_due(self._demand.wants_a_gateway(self._directory.newest))
+        return timetable.is_listing_due(self._demand.wants_other_gateways(self._directory.newest))
 
     def vote(self, now_s: float) -> Vote:
         fit, newest = list(filter(self.attendance.is_admitted, self.fit())), self._newest()
@@ -69,11 +69,9 @@ class Outlook:
             departed=tuple((each.key, each.operator) for each in self._departed(set(volunteers))),
             newcomers=tuple(key for key in volunteers if newest and not newest.is_seated(key)),
             renewal=(renewal,) if renewal else (),
-            # In a renewal the order of the pairs is known, so their number is not chosen again.
-            working=(newest.working if newest and renewal else self._demand.pairs,),
             mapped=tuple((it.enrolment.machine.key, it.mapped) for it in fit if it.mapped),
             outside=tuple((it.enrolment.machine.key, it.outside) for it in fit if it.outside),
-            load=(self._demand.peak_load,),
+            load=(self._demand.load,),
         )
 
     def changes(self, listing: Listing) -> Changes:
@@ -87,7 +85,7 @@ class Outlook:
             for at, each in enumerate(listing.machines)
             if each.key in benched or (is_newest and self.attendance.has_moved(newest, each.key))
         }
-        return Changes(lost | removals, couples, self._demand.crowded_epoch == listing.epoch)
+        return Changes(lost | removals, couples)
 
     def removals(self, machines: Sequence[Machine]) -> Removals:
         removals = enumerate(map(self._removal, machines))

@@ -359,8 +359,8 @@ class Server:
             request = await self._beyond_heartbeats(link, presence, rate_limit)
             self._attendance.require_current(presence)
             match request:
-                case heartbeat.Heartbeat(draining, config_version, fullness, newest):
-                    self._attendance.hear(presence, draining, config_version, fullness)
+                case heartbeat.Heartbeat(draining, config_version, hosted, newest):
+                    self._attendance.hear(presence, draining, config_version, hosted)
                     if request.enrolment:
                         is_new = request.enrolment != presence.enrolment
                         self._attendance.note_keys(
@@ -403,7 +403,7 @@ class Server:
                 others.append(frame)
                 return math.inf
             attendance.require_current(presence)
-            attendance.hear(presence, beat.draining, beat.config_version, beat.fullness)
+            attendance.hear(presence, beat.draining, beat.config_version, beat.hosted)
             last_beat = frame
             return rate_limit.charge(1)
 

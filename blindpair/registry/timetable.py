@@ -81,13 +81,13 @@ class Timetable:
         self._prompt = [each for each in self._services if had[each] < _PROMPT_RENEWALS]
         self.hastes.update(Haste(self._newest.epoch, each) for each in self._prompt)
 
-    def is_listing_due(self, wants_a_gateway: bool = False) -> bool:
+    def is_listing_due(self, wants_other_gateways: bool = False) -> bool:
         if has_run_out(self._newest, self._now_s):
             return True
         listed = max(len(self._newest.listing.machines), len(self._fit))
         if self._age_s < max(1 + listed / LISTED_PER_SECOND, self._spacing_s()):
             return False
-        is_due = wants_a_gateway or self._is_draw_due() or self._is_renewal_due()
+        is_due = wants_other_gateways or self._is_draw_due() or self._is_renewal_due()
         # Those that return while a listing is being agreed must wait for that, and for another.
         return is_due and not self._is_futile()
 

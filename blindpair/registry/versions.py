@@ -20,7 +20,6 @@ from blindpair.base.signing import Signer
 from blindpair.protocol.changes import GRAVITY, Changes, Removal
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import (
-    CROWDED,
     Certificate,
     Listing,
     RosterVersion,
@@ -57,7 +56,7 @@ class Versions:
         room = max(0, _MOST_COUPLES - len(signed.separated))
         couples = set(sorted(changes.separated - signed.separated)[:room])
         changes = signed.joined(changes._replace(separated=couples))
-        opinion = Opinion(self.listing.epoch, self._digest, changes.packed(), changes.is_crowded)
+        opinion = Opinion(self.listing.epoch, self._digest, changes.packed())
         if statement.opinion and statement.opinion.claim == opinion:
             return statement
         return replace(
@@ -167,7 +166,6 @@ class Versions:
                 if len(kinds) >= majority
             },
             {couple for couple, count in couples.items() if count >= majority},
-            sum(changes.is_crowded for changes in words.values()) >= majority,
         )
 
     def _fewest(self, opinions: list[Signed[Opinion]]) -> tuple[Signed[Opinion], ...]:
@@ -198,13 +196,13 @@ def _is_partial_of(config: Config, position: int, partial: Certificate) -> bool:
 
 def _number_of(changes: Changes) -> int:
     gravity = sum(map(GRAVITY.__getitem__, changes.removals.values()))
-    return gravity + len(changes.separated) + CROWDED * changes.is_crowded
+    return gravity + len(changes.separated)
 
 
 @lru_cache(maxsize=64)
 def _read(opinion: Opinion, machines: int) -> Changes:
     """One that makes no sense holds nothing."""
     try:
-        return opinion.changes.unpacked(machines)._replace(is_crowded=opinion.is_crowded)
+        return opinion.changes.unpacked(machines)
     except PeerFault:
         return Changes({}, set())

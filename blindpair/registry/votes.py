@@ -66,7 +66,6 @@ class Vote(Message):
     departed: tuple[tuple[Bytes32, Name], ...] = ()  # the others who had a seat, and are absent
     newcomers: _Keys = ()  # the volunteers that had none
     renewal: Annotated[tuple[Renewal, ...], _AT_MOST_ONE] = ()  # unless a new draw is due
-    working: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # how many pairs the load needs
     mapped: _Addresses = ()  # of those reachable, if at another than they enrolled
     outside: _Addresses = ()  # of those that can be punched through
     load: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # as in a listing
@@ -127,7 +126,6 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
         places = draw(rules, machines, randomness, former, past, outside)
         cap = group_cap(rules, machines, past)
         expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
-    working = sorted(sum(vote.working) for vote in votes)[-needed]
     dates = opening.at_s, expires_at_s
     return Listing(
         opening.epoch,
@@ -136,7 +134,6 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
         publication,
         machines,
         *places,
-        working,
         cap,
         tuple((at, outside[each.key]) for at, each in enumerate(machines) if each.key in outside),
         # A renewal's randomness is known, so whoever left could choose the forwarders by it.

@@ -23,6 +23,7 @@ from blindpair.protocol.committee_messages import (
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
+from blindpair.protocol.heartbeat import MOST_HOSTED
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
 from blindpair.volunteer.channels import (
     DECODERS,
@@ -114,8 +115,10 @@ class Volunteer:
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
-    def fullness(self) -> int:
-        return self._advertiser.fullness()
+    def count_hosted(self) -> int:
+        """Gateways open by this, so work that one has yet to pay for is left out."""
+        hosted = (it for it in self._requests.values() if it.seat.is_host)
+        return min(MOST_HOSTED, sum(not self._trust.awaits(it.id) for it in hosted))
 
     def hosting(self) -> frozenset[bytes]:
         return frozenset(request.id for request in self._requests.values() if request.seat.is_host)

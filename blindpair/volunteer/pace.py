@@ -21,7 +21,7 @@ OVERHEAD_S = 0.015
 """So much of a token's time, besides its round trips, is the same for any number of requests."""
 
 # Round trips hold steady, but computing differs from minute to minute.
-_MARGIN = 1.5
+MARGIN = 1.5
 ENGINES_SHARE = 0.5  # of our work. For each request that we host we also deal one, and serve links.
 _MEMORY_S = 1.5  # after which an exchange counts for a third
 _MEMORY_TOKENS = 18  # at most, or a fast past would outweigh a slow present for seconds
@@ -78,8 +78,8 @@ class Pace:
         usual = self._remember(self._usual or Promise(0.0, undisturbed.each_s), seen, now_s)
         waiting_s, each_s = map(max, seen, usual)
         # No line that is merely uneven doubles a token's time. Beyond that, somebody is overloaded.
-        waiting_s += (_MARGIN - 1) * max(0.0, waiting_s - undisturbed.fixed_s)
-        return Promise(undisturbed.fixed_s + waiting_s, _MARGIN * each_s)
+        waiting_s += (MARGIN - 1) * max(0.0, waiting_s - undisturbed.fixed_s)
+        return Promise(undisturbed.fixed_s + waiting_s, MARGIN * each_s)
 
     def _remember(self, usual: Promise, seen: Promise, now_s: float) -> Promise:
         kept = math.exp((self._promised_at_s - now_s) / _LONG_MEMORY_S)

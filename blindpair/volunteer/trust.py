@@ -55,6 +55,9 @@ class Trust:
     def awaited(self) -> int:
         return sum(map(len, self._awaited.values()))
 
+    def awaits(self, manifest: bytes) -> bool:
+        return any(manifest in each for each in self._awaited.values())
+
     def take(self, gateway: Channel, message: Run | Paid) -> None:
         if isinstance(message, Paid):
             self._settle(gateway, message)

@@ -84,7 +84,7 @@ def _on_paper(real: roster.Roster, volunteers: int) -> Directory:
     machines = [
         roster.Machine(os.urandom(32), sealing_key, *it, "x:1", capacity=48) for it in roles
     ]
-    drawn = signed_roster(tuple(machines), os.urandom(32), rules=rules, working=volunteers).listing
+    drawn = signed_roster(tuple(machines), os.urandom(32), rules=rules).listing
     listing = encode(replace(drawn, publication=real.listing.publication, expires_at_s=2**32 - 1))
     config = Config("paper", (Registry(registry.public, "", "registry"),), (), rules)
     version = roster.RosterVersion(drawn.epoch, 0, roster.listing_digest(listing))

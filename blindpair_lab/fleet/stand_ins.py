@@ -29,15 +29,18 @@ from blindpair.protocol import directory
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.volunteer import node as volunteer
+from blindpair.volunteer.pace import Promise
 from blindpair_lab import clock
 from blindpair_lab.local.program import Program
 from blindpair_lab.simulation.sketch import Likeness, continuation, replay, sketch_engine
 from blindpair_lab.trial.references import is_valid
 from blindpair_lab.workloads.workload import Ask
 
-# So that an answer takes as long as a real one at 20 ms under load, and leaves as long a
-# transcript.
-_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 3, 0.24
+USUAL_PACE = Promise(0.0733, 0.00155)
+"""Of real pairs 20 ms apart: a line through journal/where-the-time-goes.md's batches of 2 to 42."""
+
+_TOKENS_PER_EXCHANGE = 3
+_EXCHANGE_S, _EACH_S = (_TOKENS_PER_EXCHANGE * each for each in USUAL_PACE)
 _CATCH_UP_S = 0.24
 _ROUND_HASHES = bytes(EXCHANGES_PER_TOKEN * 2 * ROUND_HASH_BYTES)
 _TOKENS_PER_CHUNK = 9
@@ -90,7 +93,8 @@ async def _live(member: StandIn) -> None:
     await asyncio.sleep(member.joins_at_unix_s - clock.unix_s())
     settings = read_settings(member.folder / SETTINGS_FILE, volunteer.Settings)
     paths = {each: str(member.folder / getattr(settings, each)) for each in _PATHS}
-    engine = sketch_engine(_TOKENS_PER_EXCHANGE, Likeness(_EXCHANGE_S, _CATCH_UP_S, _transcript))
+    likeness = Likeness(_EXCHANGE_S, _CATCH_UP_S, _transcript, _EACH_S)
+    engine = sketch_engine(_TOKENS_PER_EXCHANGE, likeness)
     node = volunteer.Node(replace(settings, **paths), engine)
     with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
         async with asyncio.timeout(member.dies_at_unix_s - clock.unix_s()):

@@ -25,7 +25,7 @@ from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript
 from blindpair.volunteer.channels import TICK_S, Engine
-from blindpair.volunteer.pace import Pace, Promise
+from blindpair.volunteer.pace import MARGIN, Pace, Promise
 
 EXCHANGE_S = 0.25
 _TOKENS_PER_CHUNK = 24
@@ -63,6 +63,7 @@ class Likeness(NamedTuple):
     exchange_s: float = EXCHANGE_S
     catch_up_s: float = 0.0  # of an exchange's lateness, since only some event can set one off
     transcript_of: Callable[[bytes, int], Transcript] = lambda _manifest, _index: Transcript()
+    each_s: float = 0.0  # that each request in the batch adds to an exchange
 
 
 def sketch_engine(
@@ -73,19 +74,20 @@ def sketch_engine(
     """If both hosts find that an attempt `is_forged`, they agree on one wrong token."""
     likeness = likeness or Likeness()
     late_s = max(0.0, TICK_S / 2 - likeness.catch_up_s)  # It waits for either host's next tick.
-    pace = partial(_Pace, (likeness.exchange_s + late_s) / tokens_per_exchange)
+    times_s = likeness.exchange_s + late_s, MARGIN * likeness.each_s
+    pace = partial(_Pace, Promise(*(each / tokens_per_exchange for each in times_s)))
     return Engine(partial(_Host, tokens_per_exchange, likeness, is_forged), _Dealer, pace)
 
 
 class _Pace(Pace):
     """One exchange here stands for many, so the real meter would misread them."""
 
-    def __init__(self, token_s: float, now_s: float) -> None:
+    def __init__(self, promised: Promise, now_s: float) -> None:
         super().__init__(now_s)
-        self._token_s = token_s
+        self._promised = promised
 
     def promise(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Promise:
-        return Promise(self._token_s)
+        return self._promised
 
 
 class _Frame(Message):
@@ -177,7 +179,7 @@ class _Host(Host):
         self.exchanges += 1
         now_s, self._mine, self._is_woken = time.monotonic(), None, False
         began_at_s = min(now_s, max(self._due_at_s, now_s - self._likeness.catch_up_s))
-        self._due_at_s = began_at_s + self._likeness.exchange_s
+        self._due_at_s = began_at_s + self._likeness.exchange_s + len(self) * self._likeness.each_s
         dropped = (each for each in mine.dropped + theirs.dropped if self._runs.pop(each, None))
         events: list[Event] = [Dropped(manifest) for manifest in dropped]
         self.begun = [manifest for manifest in self._runs if theirs.chunks_fed.get(manifest)]

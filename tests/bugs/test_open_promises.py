@@ -2,16 +2,12 @@
 
 from random import Random
 
-from msgspec.structs import replace
-
 from blindpair.mpc.job import Side
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.roster import CROWDED, Certificate, sign_version
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.judge.test_rulings import dossiers
-from tests.registry import test_timetable
 from tests.support.known_bugs import known_bug
 from tests.support.quarrels import Town
 from tests.support.rig import Rig
@@ -42,17 +38,6 @@ def test_a_signed_lie_beside_two_forging_dealers_is_convicted(tmp_path):
     rig.wait(0.5)
     assert lies
     assert dossiers(rig, asking)[Side.A].rule() == liar
-
-
-@known_bug("U-eased-3", "more pairs work")
-def test_a_later_version_of_a_roster_only_removes_or_separates():
-    federation = test_timetable.four(40)
-    roster = test_timetable.Town(federation).roster
-    before = roster.working_pairs()
-    version = replace(roster.signed.certificate.version, number=CROWDED)
-    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
-    roster.amend(Certificate(version, tuple(enumerate(signatures))))
-    assert roster.working_pairs() == before, "more pairs work"
 
 
 @known_bug("U-eased-5", "it still rests")

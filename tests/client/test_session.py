@@ -197,6 +197,43 @@ def test_on_a_busy_day_they_spread_out_and_cost_no_more_polls(wide: Roster) -> N
     assert {session.ends_at_s for session in sessions} == {Session(wide, Random(), 0).ends_at_s}
 
 
+def _look_for_room(roster: Roster, session: Session, full: list[Machine]) -> list[Machine]:
+    visited = [session.route.gateway]
+    while session.place(roster, BUSY_DAY_BATCH, is_full=visited[-1] in full):
+        visited.append(session.route.gateway)
+    assert session.is_placed
+    return visited
+
+
+@pytest.mark.parametrize("is_early", [False, True])
+@pytest.mark.parametrize(
+    ("full", "ends"), [(1, {1, 2}), (2, {2}), (3, {3}), (4, {4}), (5, {0, 1, 2})]
+)
+def test_a_new_session_takes_a_standby_only_once_every_open_gateway_has_said_that_it_is_full(
+    is_early: bool, full: int, ends: set[int]
+) -> None:
+    roster = Rehearsal(gateways=5, seats_per_gateway=8).roster
+    gateways, found = in_order(roster), set()
+    for seed in range(60):
+        session = Session(roster, Random(seed), 0, is_early=is_early)
+        assert len(_look_for_room(roster, session, gateways[:full])) <= len(gateways) + is_early
+        found.add(gateways.index(session.route.gateway))
+    assert found == ends
+
+
+def test_no_later_word_moves_a_session_nor_any_on_a_quiet_day(wide: Roster) -> None:
+    settled, for_cover = (
+        Session(wide, Random(1), 0),
+        Session(wide, Random(1), 0, in_order(wide)[0].key),
+    )
+    _look_for_room(wide, settled, [])
+    quiet = (Session(wide, Random(1), 0, is_early=each) for each in (False, True))
+    for session, crowd in ((settled, 1000), (for_cover, 1000), *((it, 0) for it in quiet)):
+        route = session.route
+        assert not session.place(wide, crowd, is_full=True)
+        assert session.route == route
+
+
 def test_a_session_leaves_a_relay_that_the_roster_no_longer_lists() -> None:
     """One that lasts an hour would otherwise go on showing its address to an expelled group."""
     federation = Federation()

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from blindpair.gateway import intake
 from blindpair.gateway.intake import Intake
 from blindpair.protocol.assignment import draw_committee
-from blindpair.protocol.polls import Ask, Fetch, Offer, Poll, Reason, Refusal, Reply
+from blindpair.protocol.polls import Ask, Fetch, GatewayStatus, Offer, Poll, Reason, Refusal, Reply
 from tests.support.rehearsal import Rehearsal
 
 OFFER_S = 0.001
@@ -65,6 +65,13 @@ def test_newcomers_come_in_as_fast_as_time_is_spared_and_a_quiet_hour_saves_litt
         offers.append(desk.count_offers(1000))
     assert offers[0] == pytest.approx(2 * offers[1], abs=2)
     assert offers[1] > 20
+
+
+def test_it_tells_every_session_that_it_is_full_until_a_whole_batch_has_got_in(desk: Desk) -> None:
+    for asks, is_full in ((400, False), (400, True), (0, False)):
+        desk.count_offers(asks)
+        desk.core.tick(3, 3)
+        assert GatewayStatus.read(desk.core.status.fields()).is_full == is_full
 
 
 def test_a_gateway_with_few_answers_refuses_none_however_busy_its_machine_is() -> None:

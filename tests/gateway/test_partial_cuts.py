@@ -2,8 +2,6 @@
 
 from itertools import chain
 
-from msgspec.structs import replace
-
 from tests.support.rehearsal import Rehearsal, midway
 
 
@@ -27,10 +25,7 @@ def cut_off(world, cores, keys):
 
 
 def test_or_that_hears_every_working_pair_but_few_dealers():
-    world = Rehearsal(volunteers=24, gateways=2)
-    listing = replace(world.federation.listing(2), working=3)
-    world.directory.add_roster(world.federation.sign(listing))
-    world.roster = world.directory.newest
+    world = Rehearsal(volunteers=24, gateways=2, max_pairs=8)
     person = midway(world)
     sick, hosts = world.core_of(person), set(chain(*world.roster.working_pairs()))
     cut_off(world, [sick], world.volunteers.keys() - hosts)

@@ -6,7 +6,6 @@ import random
 
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.protocol import polls
@@ -60,12 +59,3 @@ def test_a_reply_holds_a_twentieth_of_10_000_that_die_at_the_end_of_an_epoch() -
     clients.amend(news.certificate(clients))
     assert (clients.removals, clients.separated) == (gateways.removals, gateways.separated)
     assert len(clients.removals) == 800
-
-
-def test_no_listing_leaves_fewer_pairs_at_work_than_the_floor() -> None:
-    for volunteers, floor in ((8, 4), (20, 8), (38, 10), (120, 30), (1200, 250)):
-        federation = Federation(max_pairs=1000).populate(volunteers)
-        roster = Roster(
-            federation.config, federation.sign(replace(federation.listing(), working=1))
-        )
-        assert len(roster.working_pairs()) == floor

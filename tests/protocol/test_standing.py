@@ -81,7 +81,7 @@ def test_a_host_that_has_lost_its_seat_gets_no_work_in_which_it_would_have_no_vo
     first, pairs = directory.newest.listing, directory.newest.pairs
     committee = Committee(pairs[0], pairs[1], ())
     for epoch in (2, 3):
-        listing = replace(first, epoch=epoch, randomness=epoch.to_bytes(32), working=1)
+        listing = replace(first, epoch=epoch, randomness=epoch.to_bytes(32))
         unseated = replace(listing, pairs=first.pairs[1:], dealers=first.dealers[1:])
         directory.add_roster(town.federation.sign(unseated))
         assert not directory.may_work(committee, 1)

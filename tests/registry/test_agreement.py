@@ -41,7 +41,6 @@ class Chamber:
         self.sees = [self.enrolments] * size
         self.removals: list[Removals] = [{} for _ in self.seats]
         self.separated: list[Couples] = [set() for _ in self.seats]
-        self.crowded: set[int] = set()  # those that find the pairs crowded
         self.shown: dict[int, RosterVersion] = {}  # to each registry, by a machine
         self.copies: dict[int, set[bytes]] = defaultdict(set)  # votes' digests, by their holder
         self.clock_error_s = [0] * size
@@ -82,7 +81,7 @@ class Chamber:
             vote = encode(self.vote_of(index))
             self.votes[vote_digest(vote)] = vote
             agreement.call(vote_digest(vote), Publication())
-        changes = Changes(self.removals[index], self.separated[index], index in self.crowded)
+        changes = Changes(self.removals[index], self.separated[index])
         agreement.speak(lambda _: changes)
         self.copies[index].update(agreement.copies())
         return agreement

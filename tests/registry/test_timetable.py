@@ -1,4 +1,4 @@
-"""Which changes bring a renewal, which a new draw, and how many pairs then work. All on paper."""
+"""Which changes bring a renewal, which a new draw, and which gateways then open. All on paper."""
 
 import os
 from collections.abc import Callable, Iterable
@@ -12,21 +12,17 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.roster import (
-    CROWDED,
     UNLIMITED,
-    Certificate,
     Machine,
     Publication,
     Removal,
     Roster,
-    sign_version,
 )
 from blindpair.registry.agenda import Agenda, Call, Opening, Signed
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.demand import MEMORY_S
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.votes import Vote, derive_listing
-from tests.registry.test_agreement import Chamber
 from tests.support.federation import LENDERS, Federation, operator_of
 from tests.support.known_bugs import known_bug
 
@@ -91,9 +87,9 @@ class Town:
             self.wait(1)
         return starts_s
 
-    def fill(self, pairs: Iterable[tuple[bytes, bytes]], fullness: int) -> None:
+    def fill(self, pairs: Iterable[tuple[bytes, bytes]], hosted: int) -> None:
         for host in (host for pair in pairs for host in pair):
-            self.attendance.presences[host].fullness = fullness
+            self.attendance.presences[host].hosted = hosted
         self.wait(1)
 
 
@@ -254,30 +250,13 @@ def test_a_seat_that_was_given_up_stays_empty_for_one_listing(bound: str) -> Non
         assert sum(town.roster.is_seated(each.key) for each in second) == seats
 
 
-def test_the_pairs_that_work_follow_the_load_of_the_last_hour() -> None:
+def test_every_pair_works_whatever_the_load() -> None:
     town = Town(four(40))
-    assert len(town.roster.working_pairs()) == 10
-    town.fill(town.roster.working_pairs(), 60)
-    town.fill(town.roster.pairs, 0)
-    for wait_s, lie, pairs in ((300, 0, 12), (MEMORY_S, 20, 10)):
-        town.wait(wait_s)
-        town.sign_listing(partial(replace, working=(lie,)))
-        assert len(town.roster.working_pairs()) == pairs
-
-
-def test_all_pairs_work_once_most_are_crowded_and_go_on_through_the_next_draw() -> None:
-    town = Town(federation := four(40))
-    working = town.roster.working_pairs()
-    for count in (5, 6):
-        town.fill(working[:count], 100)
-        assert town.outlook.changes(town.roster.listing).is_crowded == (count == 6)
-    version = replace(town.roster.signed.certificate.version, number=CROWDED)
-    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
-    town.roster.amend(Certificate(version, tuple(enumerate(signatures))))
-    assert (town.roster.working_pairs()[:10], town.roster.reserve_pairs()) == (working, [])
-    town.fill(working, 0)
-    assert town.run(300) == [297]
-    assert len(town.roster.working_pairs()) == 20
+    for hosted in (0, 50, 0):
+        town.fill(town.roster.pairs, hosted)
+        town.wait(300)
+        town.sign_listing()
+        assert (len(town.roster.working_pairs()), town.roster.reserve_pairs()) == (20, [])
 
 
 def _with_five_gateways() -> Town:
@@ -298,48 +277,47 @@ def _with_five_gateways() -> Town:
 
 
 def _hold(town: Town, answers: int) -> None:
-    working = town.roster.working_pairs()
-    town.fill(working, 100 * answers // (54 * len(working)))
+    pairs = town.roster.working_pairs()
+    each, more = divmod(answers, len(pairs))
+    town.fill(pairs[more:], each)
+    town.fill(pairs[:more], each + 1)
 
 
-def test_a_gateway_opens_for_each_2500_answers_though_no_more_pairs_work() -> None:
+def test_a_gateway_opens_for_each_3000_answers() -> None:
     """No liar's vote counts."""
     town = _with_five_gateways()
     drawn = town.roster
     for count, lie in ((2, 0), (3, UNLIMITED), (4, 0)):
         assert (town.roster.pairs, open_count(town.roster)) == (drawn.pairs, count)
-        _hold(town, 2400 * count)
+        _hold(town, 2990 * count)
         town.wait(6)
         assert not town.outlook.wants_new_epoch(town.now_s)
-        _hold(town, 2600 * count)
+        _hold(town, 3010 * count)
         assert town.outlook.wants_new_epoch(town.now_s)
         town.sign_listing(partial(replace, load=(lie,)))
-    _hold(town, 13_500)
+    _hold(town, 16_000)
     assert (open_count(town.roster), town.run(7)) == (5, []), "nobody runs a sixth"
 
 
-def test_gateways_open_by_the_last_hours_load_and_not_by_the_pairs_that_work() -> None:
+def test_and_closes_soon_after_they_have_gone_with_no_new_draw() -> None:
     town = _with_five_gateways()
-    federation, before = town.federation, open_count(town.roster)
-    _hold(town, 8000)
-    version = replace(town.roster.signed.certificate.version, number=CROWDED)
-    signatures = (sign_version(federation.config, each, version) for each in federation.registries)
-    town.roster.amend(Certificate(version, tuple(enumerate(signatures))))
-    assert (len(town.roster.working_pairs()), open_count(town.roster)) == (1000, before)
-    town.wait(1)  # The first 250 pairs are still as full, and the rest are empty.
-    _hold(town, 0)
-    for wait_s, pairs, count in ((300, 1000, 4), (MEMORY_S + 1, 250, before)):
-        town.wait(wait_s)
-        town.sign_listing()
-        assert (len(town.roster.working_pairs()), open_count(town.roster)) == (pairs, count)
+    drawn = town.roster
+    _hold(town, 11_000)
+    town.sign_listing()
+    _hold(town, 7000)
+    assert (town.run(int(MEMORY_S) - 3), open_count(town.roster)) == ([], 4)
+    assert (len(town.run(10)), open_count(town.roster)) == (1, 3)
+    assert town.roster.pairs == drawn.pairs
 
 
-def test_it_takes_a_majority_of_registries_to_put_more_pairs_to_work() -> None:
-    chamber = Chamber(4)
-    for count in (1, 2, 3):
-        chamber.crowded = set(range(count))
-        chamber.sit()
-        assert chamber.roster().changes.is_crowded == (count == 3)
+def test_no_host_alone_can_open_one_and_no_pair_counts_for_many() -> None:
+    town = _with_five_gateways()
+    _hold(town, 5000)
+    for host, _ in town.roster.pairs:
+        town.attendance.presences[host].hosted = 1000
+    town.fill(town.roster.pairs[:100], 1000)
+    town.sign_listing()
+    assert open_count(town.roster) == 2
 
 
 def test_an_epoch_is_cut_short_once_a_quarter_of_its_pairs_are_separated() -> None:

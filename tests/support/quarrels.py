@@ -40,7 +40,7 @@ def with_seats(federation: Federation, listing: Listing) -> Listing:
     seats = range(JUDGES, len(groups))
     neighbours = zip(seats[::2], seats[1::2], strict=False)
     pairs = tuple((a, b) for a, b in neighbours if groups[a] != groups[b])
-    return replace(listing, pairs=pairs, dealers=tuple(seats), working=len(pairs))
+    return replace(listing, pairs=pairs, dealers=tuple(seats))
 
 
 class Town:

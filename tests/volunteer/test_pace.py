@@ -7,7 +7,7 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.channels import TICK_S
 from blindpair.volunteer.pace import ENGINES_SHARE, Pace, Promise, time_a_token
 from tests.support.asking import MODEL
-from tests.support.rig import SEATS, Machine, Rig
+from tests.support.rig import Machine, Rig
 
 UNDISTURBED = Promise(0.1, 0.002)
 
@@ -87,13 +87,3 @@ def test_a_host_that_has_had_no_work_goes_by_a_token_that_it_timed() -> None:
     each_s = time_a_token(MODEL)
     assert each_s > 0
     assert Pace(0).promise(Promise(0.1, each_s), 10, 0, 60) == pytest.approx((0.1, 1.5 * each_s))
-
-
-def test_a_pair_that_has_no_time_for_another_answer_tells_the_registries_that_it_is_full() -> None:
-    rig = Rig()
-    honest, slow = rig.member(Seat.HOST_A), rig.member(Seat.HOST_B)
-    rig.ask(length=300)
-    rig.wait(TICK_S)
-    assert honest.core.fullness() == 100 // SEATS
-    crawl(rig, slow, 5)
-    assert honest.core.fullness() == 100

@@ -51,6 +51,15 @@ def run_into_debt(rig, seats=Seat):
     rig.wait(0.5)
 
 
+def test_a_gateway_cannot_have_others_opened_by_work_that_it_has_not_paid_for(rig):
+    asking, host = on_trust(rig, length=64), rig.member(Seat.HOST_A).core
+    rig.wait(0.25)
+    assert (host.open_requests, host.count_hosted()) == (1, 0)
+    pay(rig, asking)
+    rig.wait(0.25)
+    assert [rig.member(seat).core.count_hosted() for seat in Seat] == [1, 1, 0, 0]
+
+
 def test_a_committee_gives_nothing_for_a_ticket_that_was_never_saved(rig):
     asking = on_trust(rig)
     rig.until(lambda: rig.member(Seat.HOST_A).core.finished)

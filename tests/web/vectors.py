@@ -322,14 +322,9 @@ def _removals() -> Iterator[Case]:
         yield {"name": name, "data": encode(packed), **_outcome(read, packed)}
 
 
-def _working() -> Iterator[Case]:
-    for drawn in (0, 5, 9, 19, 60, 1250):
-        yield {"drawn": drawn, "result": roster.fewest_pairs(drawn)}
-
-
 def _seats(world: World) -> Iterator[Case]:
     machines = tuple(replace(each, capacity=30) for each in world.listing.machines)
-    for load in (0, 5, 6, roster.UNLIMITED):
+    for load in (0, 5, 600, roster.UNLIMITED):
         signed = world.federation.sign(replace(world.listing, machines=machines, load=load))
         yield {
             "roster": encode(signed),
@@ -471,6 +466,7 @@ def _replies(world: World) -> Iterator[Case]:
         crowd = polls.unpack_status(data)
         said = reply and encode(reply)
         status = {"anonymitySet": crowd.size, "lacksLedger": crowd.lacks_ledger}
+        status |= {"isFull": crowd.is_full}
         return {"reply": said, **status, "lacksPairs": crowd.lacks_pairs, "epoch": crowd.epoch}
 
     def carrying(content: object) -> bytes:
@@ -541,7 +537,6 @@ def _vectors(world: World) -> Case:
         "chains": [*_chains(world)],
         "amendments": [*_amendments(world)],
         "removals": [*_removals()],
-        "working": [*_working()],
         "seats": [*_seats(world)],
         "committees": [*_committees(world)],
         "tokenKeys": [*_token_keys(world)],

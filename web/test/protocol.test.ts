@@ -136,8 +136,6 @@ each("removals", vectors.removals, ({ data }) =>
   removalsIn(decode(PackedChanges, fromHex(data)), 10_000).sort(([a], [b]) => a - b),
 );
 
-each("the fewest pairs that work", vectors.working, ({ drawn }) => rosters.fewestPairs(drawn));
-
 each("the seats by which gateways open", vectors.seats, ({ roster }) => rosterOf(roster).seats);
 
 each("committees", vectors.committees, ({ seed, roster: hex }) => {

@@ -120,20 +120,25 @@ test("a session leaves a relay that the roster no longer lists", () => {
 test("a gateway cannot serve without the ledger, its pairs or our epoch", () => {
   const well = { reply: null, anonymitySet: 0, lacksLedger: false, lacksPairs: false, epoch: 7 };
   const fates = [{}, { epoch: 8 }, { epoch: 6 }, { lacksLedger: true }, { lacksPairs: true }];
-  const verdicts = fates.map((fate) => canServe({ ...well, ...fate }, 7));
+  const verdicts = fates.map((fate) => canServe({ ...well, ...fate, isFull: true }, 7));
   assert.deepEqual(verdicts, [true, true, false, false, false]);
 });
+
+function twoOpenOfThree() {
+  const wide = rosterOf();
+  const three = ["a", "b", "c"].map((key) => ({ ...item(roster.listed("gateway"), 0), key }));
+  wide.listed = wide.serving = (role) => (role === "gateway" ? three : roster.listed(role));
+  wide.isServing = () => true;
+  Object.defineProperty(wide, "seats", { value: 2 * config.rules.seatsPerGateway });
+  return wide;
+}
 
 for (const [anonymitySet, wanted] of [
   [BUSY_DAY_BATCH, ["c"]],
   [0, ["b"]],
 ] as const) {
   test(`only on a busy day do a lost gateway's clients go to the standby: ${anonymitySet}`, () => {
-    const wide = rosterOf();
-    const three = ["a", "b", "c"].map((key) => ({ ...item(roster.listed("gateway"), 0), key }));
-    wide.listed = wide.serving = (role) => (role === "gateway" ? three : roster.listed(role));
-    wide.isServing = () => true;
-    Object.defineProperty(wide, "seats", { value: 2 * config.rules.seatsPerGateway });
+    const wide = twoOpenOfThree();
     const probed = Array.from({ length: 30 }, () => {
       const session = new Session(wide, 0);
       session.place(wide, anonymitySet);
@@ -141,6 +146,27 @@ for (const [anonymitySet, wanted] of [
       return session.depart(wide, 1)[1]?.gateway.key;
     });
     assert.deepEqual([...new Set(probed)], wanted);
+  });
+}
+
+for (const [full, wanted] of [
+  ["a", "b"],
+  ["ab", "c"],
+  ["abc", "ab"],
+] as const) {
+  test(`a new session takes a standby only once every open gateway is full: ${full}`, () => {
+    const wide = twoOpenOfThree();
+    const found = Array.from({ length: 60 }, () => {
+      const session = new Session(wide, 0);
+      for (let words = 0; words < 4; words++)
+        session.place(wide, BUSY_DAY_BATCH, full.includes(session.route.gateway.key));
+      assert(session.isPlaced);
+      const { key } = session.route.gateway;
+      session.place(wide, BUSY_DAY_BATCH, true);
+      assert.equal(session.route.gateway.key, key);
+      return key;
+    });
+    assert.equal([...new Set(found)].sort().join(""), wanted);
   });
 }
 

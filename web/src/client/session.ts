@@ -12,6 +12,10 @@
  * and lingers for a random time, so that its end looks like a page being closed. On a busy one it
  * takes any open gateway. It also leaves a slow relay, which could be letting its polls into chosen
  * batches only.
+ *
+ * On a busy day, a new session passes over a gateway whose first word is that it is full. It tries the
+ * open ones in an order of its own, and a standby only after them all. So a gateway can turn sessions
+ * away, as it can by silence, but it cannot say where they go.
  */
 
 import type { Id } from "../base/bytes.ts";
@@ -41,7 +45,8 @@ export interface Route {
 export class Session {
   #rules: Rules;
   #lingerS = 0;
-  #isQuietDay = false;
+  #isQuietDay: boolean | undefined;
+  readonly #full = new Set<Id>(); // while it looks for room
   #movedAtS: number[] = []; // within the last deadline
   readonly #slowRelays = new Set<Id>();
   // Since our gateway was last heard from:
@@ -73,17 +78,27 @@ export class Session {
     this.endsAtS = Math.max(this.endsAtS, boundaryS + this.#lingerS);
   }
 
-  /** Our gateway has told us its anonymity set. Only the first time counts, and it revives nothing. */
-  place(roster: Roster, anonymitySet: number): void {
+  /** Our gateway has spoken. Only its first word counts, and that revives nothing. */
+  place(roster: Roster, anonymitySet: number, isFull = false): void {
     if (this.isPlaced || this.isOver) return;
-    this.isPlaced = true;
-    if (anonymitySet >= BUSY_DAY_BATCH) {
-      this.#settle({ ...this.route, gateway: this.#pickGateway(roster) });
-    } else {
-      this.#isQuietDay = true;
-      this.#lingerS = uniform() * LINGER_DEADLINES * this.#rules.deadlineS;
+    const [ours, isBusyDay] = [this.route.gateway, anonymitySet >= BUSY_DAY_BATCH];
+    let following = ours;
+    if (this.#isQuietDay === undefined) {
+      this.#isQuietDay = !isBusyDay;
+      if (isBusyDay) following = this.#pickGateway(roster);
+      else this.#lingerS = uniform() * LINGER_DEADLINES * this.#rules.deadlineS;
       this.endsAtS += this.#lingerS;
     }
+    if (following.key === ours.key && isFull && (isBusyDay || this.#full.size)) {
+      this.#full.add(ours.key);
+      const places = placesInLine(roster);
+      const others = roster.serving("gateway").filter(({ key }) => !this.#full.has(key));
+      following = shuffled(others, ({ key }) => places.get(key) ?? 0)[0] ?? ours;
+      // If all are full, an open one is as good as any.
+      if (!others.length) this.#settle({ ...this.route, gateway: this.#pickGateway(roster) });
+    }
+    if (following.key === ours.key) this.isPlaced = true;
+    else this.#settle({ ...this.route, gateway: following });
   }
 
   /**
@@ -192,7 +207,7 @@ export class Session {
     const places = placesInLine(roster);
     const rank = ({ key }: Machine) =>
       roster.isServing(key) ? (places.get(key) ?? 0) : Number.MAX_SAFE_INTEGER;
-    const isForLoad = this.isPlaced && !this.#isQuietDay;
+    const isForLoad = this.#isQuietDay === false;
     const isOpen = present && places.get(present.key) === 0;
     const standby = isForLoad && isOpen ? untried.find((each) => rank(each) === 1) : undefined;
     const best = standby ?? shuffled(untried, rank)[0] ?? shuffled(others)[0] ?? present;

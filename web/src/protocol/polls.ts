@@ -161,6 +161,8 @@ export interface Heard {
   readonly lacksPairs: boolean;
   /** The newest that the gateway knows. The relay can neither change nor hide it. */
   readonly epoch: number;
+  /** It has just turned newcomers away, for want of time of its own. */
+  readonly isFull: boolean;
 }
 
 /** For a client whose roster is of that epoch. A gateway behind it has lost the registries. */
@@ -221,13 +223,13 @@ export function packPoll(rules: Rules, poll: SignedPoll | null): Bytes {
 export function unpackReply(plaintext: Bytes): Heard {
   const { status, headers, content } = decodeResponse(plaintext);
   if (status !== 200) throw new PeerFault("the response is not a reply to a poll");
-  const found = /^(\d{1,6})(;busy)?(;no-ledger)?(;no-pairs)?(?:;e(\d{1,10}))?$/.exec(
+  const found = /^(\d{1,6})(;busy)?(;no-ledger)?(;no-pairs)?(?:;e(\d{1,10}))?(;full)?$/.exec(
     headers.get("status") ?? "",
   );
   const reply = content.length ? wire.decode(Reply, content) : null;
   const [anonymitySet, epoch] = [Number(found?.[1] ?? 0), Number(found?.[5] ?? 0)];
   const [lacksLedger, lacksPairs] = [Boolean(found?.[3]), Boolean(found?.[4])];
-  return { reply, anonymitySet, lacksLedger, lacksPairs, epoch };
+  return { reply, anonymitySet, lacksLedger, lacksPairs, epoch, isFull: Boolean(found?.[6]) };
 }
 
 /** The first moment after `nowS` on a clock that all share. */

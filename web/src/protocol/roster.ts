@@ -58,11 +58,10 @@ export const Listing = message({
   machines: list(Machine),
   pairs: list(tuple(count, count)),
   dealers: list(count),
-  working: count, // how many pairs take questions, until they are crowded
   groupCap: count,
   outside: list(tuple(count, Address)), // each punchable volunteer's, veiled
   forwarders: list(tuple(count, list(count))), // a host's, and then its spares
-  load: count, // in pairs, for gateways to open by; if unstated, those that work
+  load: count, // in seats, for gateways to open by; if unstated, all that there are
 });
 export type Listing = Of<typeof Listing>;
 
@@ -87,13 +86,7 @@ export const SignedRoster = message({
 
 const MOST_MEDIANS = 4;
 const UNLIMITED = 2 ** 32 - 1;
-const CROWDED = 1_000_000; // Versions from this number on put all pairs to work, up to `maxPairs`.
-const [FEW_PAIRS, AMPLE_PAIRS] = [8, 250];
-
-/** How many work however low the load is. Among fewer, colluders would have luckier epochs. */
-export function fewestPairs(drawn: number): number {
-  return Math.min(drawn, Math.max(FEW_PAIRS, Math.ceil(drawn / 2)), AMPLE_PAIRS);
-}
+const READY_PAIRS = 125; // or a quarter of all, if that is less
 
 function lowerMedian(values: readonly number[]): number {
   return [...values].sort((a, b) => a - b)[(values.length - 1) >> 1] ?? 0;
@@ -189,14 +182,12 @@ export class Roster {
 
   /** Those by which gateways open, with some for a sudden crowd however low the load is. */
   get seats(): number {
-    const load = Math.max(this.listing.load, Math.floor(fewestPairs(this.pairs.length) / 2));
-    const pairs = this.pairs.slice(0, this.listing.load === UNLIMITED ? this.working : load);
-    return believed(pairs.map(([a, b]) => Math.min(a.capacity, b.capacity)));
-  }
-
-  private get working(): number {
-    const wanted = this.latest.version.number >= CROWDED ? Infinity : this.listing.working;
-    return Math.min(Math.max(wanted, fewestPairs(this.pairs.length)), this.config.rules.maxPairs);
+    const { load } = this.listing;
+    const working = this.pairs.slice(0, this.config.rules.maxPairs);
+    const claims = working.map(([a, b]) => Math.min(a.capacity, b.capacity));
+    if (load === UNLIMITED) return believed(claims);
+    const ready = Math.min(Math.floor(working.length / 4), READY_PAIRS);
+    return Math.max(load, believed(claims.slice(0, ready)));
   }
 
   get certificate(): Certificate {
@@ -269,7 +260,7 @@ export class Roster {
   }
 
   workingPairs(): Pair<Machine>[] {
-    return this.pairs.filter((pair) => this.allows(pair)).slice(0, this.working);
+    return this.pairs.filter((pair) => this.allows(pair)).slice(0, this.config.rules.maxPairs);
   }
 
   checkFresh(nowS: number): void {
