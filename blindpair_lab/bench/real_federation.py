@@ -7,7 +7,6 @@ measured in the same way, on the same workload.
 import asyncio
 import contextlib
 import json
-import sys
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -17,6 +16,7 @@ from typing import Any
 import msgspec
 
 from blindpair.base.errors import BadInput, BlindpairError
+from blindpair_lab.bench import outside
 from blindpair_lab.bench.metered import Row
 from blindpair_lab.fleet import times
 from blindpair_lab.fleet.meter import Look, Meter, Metered, Window, count_serving, role_of
@@ -25,10 +25,8 @@ from blindpair_lab.local.plan import cores
 from blindpair_lab.local.processes import Process
 from blindpair_lab.local.timing import Timings
 from blindpair_lab.trial.asker import DRAW_AHEAD_S
-from blindpair_lab.trial.history import Record
 from blindpair_lab.trial.run import TIMINGS_FILE
 from blindpair_lab.workloads.traffic import Traffic, generate
-from blindpair_lab.workloads.workload import render
 
 FILLING_S = 45.0
 """By then the first answers have ended, so that as many end as begin."""
@@ -49,14 +47,15 @@ async def measure(
     """`program` runs some release's `blindpair`, and `options` are for its `trial`."""
     if traffic.seconds <= FILLING_S:
         raise BadInput(f"the load is steady only after {FILLING_S:g} s, so it must last longer")
-    layout, workload = Layout(folder / "trial"), folder / "workload.jsonl"
-    if layout.root.exists():
-        raise BadInput(f"{folder} holds an earlier run")
-    layout.root.parent.mkdir(parents=True, exist_ok=True)
-    workload.write_bytes(b"".join(map(render, generate(traffic, seed).events)))
-    command = [*program, "trial", str(workload), f"--out={layout.root}", *options]
+    layout, steady_s = outside.layout_in(folder), traffic.seconds - FILLING_S
     looks: list[Look] = []
-    core_s = await _run(command, layout, traffic.seconds - FILLING_S, looks)
+    meters: list[asyncio.Task[dict[str, float]]] = []
+
+    def meter(launcher: Process) -> None:
+        meters.append(asyncio.create_task(_meter(launcher, layout, steady_s, looks)))
+
+    await outside.play(folder, generate(traffic, seed), program, options, meter)
+    core_s = meters[0].result() if meters and meters[0].done() else {}
     figures = summarise(layout.root, core_s, FILLING_S, traffic.seconds)
     if (layout.root / TIMINGS_FILE).exists():
         (folder / times.TIMES_FILE).write_text(_times(layout.root, looks, traffic.seconds))
@@ -64,7 +63,7 @@ async def measure(
 
 
 def _times(trial: Path, looks: list[Look], until_s: float) -> str:
-    records = msgspec.json.Decoder(Record).decode_lines((trial / "history.jsonl").read_bytes())
+    records = outside.records_of(trial)
     timings = msgspec.json.decode((trial / TIMINGS_FILE).read_bytes(), type=Timings)
     window = Window(FILLING_S, until_s)
     return times.render(window, times.tables(window, records, timings, [Metered(cores(), looks)]))
@@ -72,9 +71,7 @@ def _times(trial: Path, looks: list[Look], until_s: float) -> str:
 
 def summarise(trial: Path, core_s: dict[str, float], from_s: float, until_s: float) -> Row:
     """`core_s` is what each role used between those times of the trial."""
-    if not (trial / "report.json").exists():
-        raise BlindpairError("the trial broke off")
-    report = json.loads((trial / "report.json").read_bytes())
+    report = outside.report_of(trial)
     records = map(json.loads, (trial / "history.jsonl").read_bytes().splitlines())
     answers = sum(_share_within(record, from_s, until_s) for record in records)
     if not answers:
@@ -94,26 +91,6 @@ def _share_within(record: dict[str, Any], from_s: float, until_s: float) -> floa
         return 0.0
     within = sum(len(each["text"]) for each in record["pieces"] if from_s <= each["at"] < until_s)
     return within / sum(len(each["text"]) for each in record["pieces"])
-
-
-async def _run(
-    command: list[str], layout: Layout, steady_s: float, looks: list[Look]
-) -> dict[str, float]:
-    trial = await asyncio.create_subprocess_exec(
-        *command, stdout=asyncio.subprocess.DEVNULL, stderr=asyncio.subprocess.PIPE
-    )
-    launcher, metering = Process.of(trial.pid), None
-    assert trial.stderr
-    try:
-        async for line in trial.stderr:
-            sys.stderr.write(line.decode(errors="replace"))
-            if line.startswith(b"Playing"):
-                metering = asyncio.create_task(_meter(launcher, layout, steady_s, looks))
-        return metering.result() if metering and metering.done() else {}
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            trial.terminate()
-        await trial.wait()
 
 
 async def _meter(

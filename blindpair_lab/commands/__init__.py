@@ -16,6 +16,7 @@ def register(app: typer.Typer) -> None:
     bench.app.command("gateway")(bench.bench_gateway)
     bench.app.command("collusion")(bench.bench_collusion)
     bench.app.command("exclusion")(bench.bench_exclusion)
+    bench.app.command("failures")(bench.bench_failures)
     bench.app.command("rests")(bench.bench_rests)
     bench.app.command("federation")(bench.bench_federation)
     bench.app.command("ledger")(bench.bench_ledger)

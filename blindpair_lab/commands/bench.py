@@ -175,7 +175,7 @@ def bench_federation(
     traffic = Traffic(rate, seconds, *shares, count, burst_share=0.05, lengths=(600, 300))
     out, seed = out.resolve(), announce_seed(seed)
     if real:
-        command = [str(program.absolute())] if program else [sys.executable, "-m", "blindpair"]
+        command = _command_of(program)
         options = [f"--volunteers={count}", f"--round-trip-ms={round_trip_ms}"]
         options += [f"--model={model}"]
         options += [f"--workers={workers}"] if workers else []
@@ -191,6 +191,42 @@ def bench_federation(
     typer.echo((out / STEADY_FILE).read_text(), nl=False)
     if violations:
         raise BlindpairError(f"promises were broken; see {page}")
+
+
+def bench_failures(
+    out: Annotated[Path, typer.Option(help="A new folder, for each trial's reports and nodes.")],
+    failures: Annotated[
+        list[str] | None, typer.Argument(help="gateway, host, tenth or everything.")
+    ] = None,
+    volunteers: Annotated[int, typer.Option(min=8)] = 20,
+    rate: Annotated[float, typer.Option(min=0.1, help="Questions a second.")] = 1.0,
+    seconds: Annotated[float, typer.Option(min=40, help="How long they keep coming.")] = 90,
+    round_trip_ms: Annotated[float, typer.Option(min=0)] = 20,
+    seed: WorkloadSeed = None,
+    program: Annotated[
+        Path | None, typer.Option(exists=True, dir_okay=False, help="Another release's blindpair.")
+    ] = None,
+) -> None:
+    """Kill real processes under load, and time what askers lose. Prints JSON for each failure."""
+    from blindpair_lab.bench.failures import FAILURES, measure
+    from blindpair_lab.workloads.traffic import Traffic
+
+    if not FAILURES.keys() >= set(failures or ()):
+        raise BadInput(f"the failures are: {', '.join(FAILURES)}")
+    traffic = Traffic(rate, seconds, burst_share=0, lengths=(600, 300))
+    options = [f"--volunteers={volunteers}", f"--round-trip-ms={round_trip_ms}"]
+    seed, is_broken = announce_seed(seed), False
+    for name in failures or FAILURES:
+        run = measure(name, out.resolve() / name, traffic, seed, _command_of(program), options)
+        figures = asyncio.run(run)
+        typer.echo(json.dumps(figures))
+        is_broken |= bool(figures["violations"])
+    if is_broken:
+        raise BlindpairError(f"promises were broken; see the reports under {out}")
+
+
+def _command_of(program: Path | None) -> list[str]:
+    return [str(program.absolute())] if program else [sys.executable, "-m", "blindpair"]
 
 
 def bench_collusion(
