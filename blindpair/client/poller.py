@@ -6,6 +6,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 from blindpair.base.errors import BlindpairError
@@ -224,16 +225,16 @@ class Poller:
             self._session.failed(route)
             return None
         else:
-            # A session that began with its question stays if that gets in, whoever else does not.
-            is_full = reply.is_busy if reply else status.is_full
-            return None if self._hear(route, status, is_full) else reply
+            if reply:  # A session that began with its question goes by what became of that.
+                status = replace(status, is_full=reply.is_busy)
+            return None if self._hear(route, status) else reply
         finally:
             pace_s = self._caller.paces_s.get(route.url, 0)
             self._session.paced(self._mirror.roster, route, at_s, pace_s)
             if self._now_s() - at_s > self._rules.poll_period_s:
                 self._session.slowed(self._mirror.roster, route)
 
-    def _hear(self, route: Route, status: GatewayStatus, is_full: bool) -> bool:
+    def _hear(self, route: Route, status: GatewayStatus) -> bool:
         """Returns whether the session has left that gateway to look for room."""
         self.statuses[route.gateway.key] = status
         self.presence.note_reply()
@@ -242,7 +243,7 @@ class Poller:
         if route.gateway.key != self.gateway:
             return False
         self._gateway_epoch, self._heard_at_s = status.epoch, clock.now_s()
-        return self._session.place(self._mirror.roster, status.size, is_full)
+        return self._session.place(self._mirror.roster, status.size, status.is_full)
 
     async def _send(self, route: Route, request: bytes) -> bytes:
         limit_s, size = self._reply_timeout_s, self._rules.poll_response_bytes

@@ -188,10 +188,8 @@ class Roster:
         of_dealers = [claims[position] for position in self.listing.dealers]
         self.pair_lottery = Lottery(self.pairs, of_pairs)
         self.dealer_lottery = Lottery(list(zip(self.dealers)), of_dealers)
-        self._kinds, self.seats = (
-            self.topology.by_kind(self.dealers),
-            self.seats_for(self.listing.load),
-        )
+        self._kinds = self.topology.by_kind(self.dealers)
+        self.seats = self.seats_for(self.listing.load)
         self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
         self.changes = Changes({}, set())
         self._steps: tuple[tuple[int, Changes], ...] = ()  # what each version that we saw added

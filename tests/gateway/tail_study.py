@@ -45,7 +45,6 @@ _PAIRS, _GATEWAYS, _SEATS = 1150, 4, 12
 _WARM_UP_S, _NEW_EPOCH_S, _LAST_ASK_S = 60, 270, 355
 _PREFILL_S, _REPLY_S, _DELIVERY_S = 0.9, 0.23, 2.0
 _CLIENT_DEADLINE_S = 88
-_FAULTS_PER_S = 0.0002  # for each attempt
 
 
 @dataclass(frozen=True)
@@ -67,6 +66,7 @@ class Scenario:
     )
     passes: bool = False  # over slow pairs
     haste: float = 1.0  # a pair with a colluder in it is so much faster
+    faults_per_s: float = 0.0002  # for each attempt
 
 
 _PEAK = Scenario(300, "300", (0.1448, 0.00136, 0.1807, 0.1947, -0.0977), 0.05, 0.005)
@@ -88,11 +88,12 @@ SCENARIOS = {
 
 
 @dataclass(eq=False)
-class _Asker:
+class Asker:
     holder: bytes
     asked_at_s: float
     missing: int
     shortlist: Shortlist
+    core: Core
     first: Committee | None = None
     place: int = 0
     refusals: int = 0  # in a row, with a hint
@@ -108,6 +109,7 @@ class _Asker:
 class _Job:
     manifest: Manifest
     name: bytes
+    core: Core
     at_s: float
     done: float = 1.0
     sent: list[int] = field(default_factory=lambda: [0, 0])
@@ -115,24 +117,27 @@ class _Job:
 
 
 class Model:
-    def __init__(self, scenario: Scenario, seed: int) -> None:
+    counted_from_s = _WARM_UP_S
+
+    def __init__(self, scenario: Scenario, seed: int, world: Rehearsal | None = None) -> None:
         self._scenario, self._random = scenario, Random(seed)
-        self._world = world = Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65)
-        self.core, world.deliver = world.core, self._take
-        self.core.stragglers = Stragglers() if scenario.passes else None
+        world = world or Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65)
+        self._world, self._cores, world.deliver = world, list(world.cores.values()), self._take
+        for core in self._cores:
+            core.stragglers = Stragglers() if scenario.passes else None
         self._token = mint(issuer_key()).token
         self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
         colluders = round(scenario.colluders * len(world.volunteers))
         self._colluders = set(self._random.sample(list(world.volunteers), colluders))
         self._loads: Counter[tuple[bytes, bytes]] = Counter()
-        self._askers: dict[bytes, _Asker] = {}
+        self._askers: dict[bytes, Asker] = {}
         self._jobs: dict[bytes, _Job] = {}
 
     @property
     def _now_s(self) -> float:
         return self._world.now_s
 
-    def run(self) -> dict[str, float]:
+    def _plan(self) -> None:
         end_s = _LAST_ASK_S + self._world.rules.deadline_s
         periods: dict[Callable[[], object], float]
         periods = {self._advertise: 1.0, self._tick: 1.65}
@@ -142,6 +147,9 @@ class Model:
         for _ in range(round(_LAST_ASK_S * self._scenario.rate / _GATEWAYS)):
             self._world.at(self._random.uniform(self._now_s + 1, _LAST_ASK_S), self._ask)
         self._world.at(_NEW_EPOCH_S, self._redraw)
+
+    def run(self) -> dict[str, float]:
+        self._plan()
         with (
             mock.patch.object(submissions, "verify", lambda _, holder, submit: TokenId(0, holder)),
             mock.patch.object(submissions, "verify_token", return_value=TokenId(0, b"")),
@@ -151,14 +159,13 @@ class Model:
             ),
         ):
             while self._world.play_next():
-                self._world.carry_out(self.core)
-                self._world.ledger.batches.clear()
+                pass
         return self._figures()
 
     def _figures(self) -> dict[str, float]:
-        asked = [each for each in self._askers.values() if each.asked_at_s > _WARM_UP_S]
+        asked = [each for each in self._askers.values() if each.asked_at_s > self.counted_from_s]
         times_s = np.array([min(each.took_s, 90) for each in asked if each.committees])
-        moves = self.core.totals.endings[Ending.REPLACED]
+        moves = sum(core.totals.endings[Ending.REPLACED] for core in self._cores)
         read = sum(any(map(self._is_read, each.committees)) for each in asked)
         drawn = sum(self._is_read(each.first) for each in asked if each.first)
         return {
@@ -178,11 +185,12 @@ class Model:
 
     def _ask(self) -> None:
         shortlist = Shortlist(self._world.directory.newest, self._random.randbytes(32))
-        asker = _Asker(self._random.randbytes(32), self._now_s, self._scenario.tokens, shortlist)
+        holder, tokens = self._random.randbytes(32), self._scenario.tokens
+        asker = Asker(holder, self._now_s, tokens, shortlist, self._cores[0])
         self._askers[asker.holder] = asker
         self._poll(asker)
 
-    def _poll(self, asker: _Asker) -> None:
+    def _poll(self, asker: Asker) -> None:
         left_s = int(asker.asked_at_s + _CLIENT_DEADLINE_S - self._now_s)
         is_refused = not asker.committees and asker.refusals >= MAX_COMMITTEES
         if left_s <= 0 or is_refused or not asker.missing:
@@ -203,13 +211,15 @@ class Model:
         given = 640 + self._scenario.tokens - asker.missing
         ask = Ask(choice.roster.epoch, 0, choice.committee, asker.missing, left_s, number, given)
         ask = structs.replace(ask, token=self._token)
-        reply = self.core.poll(asker.holder, Poll(fetch, asker.submit or ask), self._now_s)
-        self._hear(asker, choice, reply, left_s)
+        self._hear(asker, choice, self._say(asker, Poll(fetch, asker.submit or ask)), left_s)
+
+    def _say(self, asker: Asker, poll: Poll) -> Reply:
+        return asker.core.poll(asker.holder, poll, self._now_s)
 
     def _is_behind(self, job: _Job) -> bool:
-        return admission.is_behind(self.core.attempts[job.name], self._world.rules, self._now_s)
+        return admission.is_behind(job.core.attempts[job.name], self._world.rules, self._now_s)
 
-    def _hear(self, asker: _Asker, choice: Choice, reply: Reply, left_s: int) -> None:
+    def _hear(self, asker: Asker, choice: Choice, reply: Reply, left_s: int) -> None:
         if reply.stream and asker.submit:
             asker.reading, asker.submit = asker.submit.question.manifest, None
             asker.committees.append(choice.committee)
@@ -230,7 +240,7 @@ class Model:
             elif not asker.committees:
                 asker.refusals = MAX_COMMITTEES
 
-    def _seal(self, asker: _Asker, choice: Choice, offer: Offer, left_s: int) -> Submit:
+    def _seal(self, asker: Asker, choice: Choice, offer: Offer, left_s: int) -> Submit:
         job = Job(640 + self._scenario.tokens - asker.missing, asker.missing)
         model, epoch = self._world.model.digest, choice.roster.epoch
         terms = Terms(model, epoch, job, choice.committee, offer.nonces)
@@ -242,8 +252,8 @@ class Model:
 
     # Committees
 
-    def _start(self, manifest: Manifest) -> None:
-        job = _Job(manifest, manifest.id(), self._now_s + _PREFILL_S)
+    def _start(self, core: Core, manifest: Manifest) -> None:
+        job = _Job(manifest, manifest.id(), core, self._now_s + _PREFILL_S)
         self._jobs[job.name] = self._askers[manifest.holder].job = job
         self._loads[manifest.terms.committee.hosts] += 1
         for side in (0, 1):
@@ -264,13 +274,14 @@ class Model:
         job.done += elapsed_s / pace_s
         if self._random.random() < self._scenario.pauses_per_s * elapsed_s:
             job.at_s += 2
-        if self._random.random() < _FAULTS_PER_S * elapsed_s:
-            self.core.hear(host, Ended(job.name, Outcome.FULL), self._now_s)
+        if self._random.random() < self._scenario.faults_per_s * elapsed_s:
+            job.core.hear(host, Ended(job.name, Outcome.FULL), self._now_s)
+            self._world.carry_out(job.core)
             return
         start, job.sent[side] = job.sent[side], min(length, int(job.done))
         if count := job.sent[side] - start:
             sealed, marks = bytes(count * SEALED_TOKEN_BYTES), bytes(count * 32)
-            self.core.hear(host, Delivery(job.name, start, sealed, marks, b""), self._now_s)
+            job.core.hear(host, Delivery(job.name, start, sealed, marks, b""), self._now_s)
         if min(job.sent) == length:
             self._stop(job)
         elif job.sent[side] < length:
@@ -278,11 +289,14 @@ class Model:
             wait_s = min(wait_s, max(0, length - job.done) * pace_s + 0.02)
             self._world.at(self._now_s + wait_s, partial(self._deliver, job, side))
 
+    def _batch(self, hosts: tuple[bytes, bytes]) -> float:
+        """With what the other gateways would have sent."""
+        return self._loads[hosts] + self._scenario.rate * 50 / _PAIRS * (1 - 1 / _GATEWAYS)
+
     def _pair_s(self, hosts: tuple[bytes, bytes]) -> float:
         scenario = self._scenario
         better, worse = sorted(map(self._stolen, hosts))
-        others = scenario.rate * 50 / _PAIRS * (1 - 1 / _GATEWAYS)
-        factors = (scenario.wire, self._loads[hosts] + others, worse, better, worse**2)
+        factors = (scenario.wire, self._batch(hosts), worse, better, worse**2)
         pace_s = sum(a * b for a, b in zip(scenario.fit, factors, strict=True))
         own = (hosts[0][0] + hosts[1][0] - 255) / 104  # fixed, with a deviation of 1
         return pace_s * (1 + scenario.noise * (own + self._random.gauss(0, 2)))
@@ -310,19 +324,23 @@ class Model:
         for key in self._machines:
             is_timed = key in pairs and key not in self._colluders
             token_s = wire_s + 1.5 * max(0, self._pair_s(pairs[key]) - wire_s) if is_timed else 0
-            self.core.hear(
+            self._cores[0].hear(
                 key, structs.replace(advert, token_us=(int(1e6 * token_s), 0)), self._now_s
             )
 
     def _tick(self) -> None:
-        self.core.tick(self._now_s, int(self._now_s))
+        for core in self._cores:
+            core.tick(self._now_s, int(self._now_s))
+            self._world.carry_out(core)
+        self._world.ledger.batches.clear()
+        self._world.sent.clear()
 
     def _redraw(self) -> None:
         self._world.directory.add_roster(self._world.federation.roster(2).signed)
 
-    def _take(self, _: Core, message: FromGateway) -> None:
+    def _take(self, core: Core, message: FromGateway) -> None:
         if isinstance(message, Run) and message.part.seat is Seat.HOST_A:
-            self._start(message.part.manifest)
+            self._start(core, message.part.manifest)
         elif isinstance(message, Cancel) and message.manifest in self._jobs:
             self._stop(self._jobs[message.manifest])
 
