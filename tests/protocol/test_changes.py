@@ -19,7 +19,6 @@ CHANGES = st.builds(
     Changes,
     st.dictionaries(POSITIONS, st.sampled_from(Removal)),
     st.sets(st.tuples(POSITIONS, POSITIONS)),
-    st.just(False),  # A version's number says whether it is crowded.
 )
 
 
