@@ -191,8 +191,8 @@ def main(
 ) -> None:
     with ProcessPoolExecutor(cores) as pool:
         playing = {name: pool.map(partial(play, name), range(runs)) for name in names}
-        for name, results in playing.items():
-            results = list(results)
+        for name, played in playing.items():
+            results = list(played)
             rows = (f"{key} {' '.join(f'{r[key]:.2f}' for r in results)}" for key in results[0])
             typer.echo(f"{name}: {'; '.join(rows)}")
 
