@@ -359,8 +359,8 @@ class Server:
             request = await self._beyond_heartbeats(link, presence, rate_limit)
             self._attendance.require_current(presence)
             match request:
-                case heartbeat.Heartbeat(draining, config_version, fullness, newest):
-                    self._attendance.hear(presence, draining, config_version, fullness)
+                case heartbeat.Heartbeat(draining, config_version, hosted, newest):
+                    self._attendance.hear(presence, draining, config_version, hosted)
                     presence.lent_gb = request.lent_gb
                     if request.enrolment:
                         is_new = request.enrolment != presence.enrolment
@@ -404,7 +404,7 @@ class Server:
                 others.append(frame)
                 return math.inf
             attendance.require_current(presence)
-            attendance.hear(presence, beat.draining, beat.config_version, beat.fullness)
+            attendance.hear(presence, beat.draining, beat.config_version, beat.hosted)
             presence.lent_gb, last_beat = beat.lent_gb, frame
             return rate_limit.charge(1)
 
