@@ -2,11 +2,21 @@
 
 import typer
 
-from blindpair_lab.commands import bench, fleet, models, network, odds, simulation, sizing, trial
+from blindpair_lab.commands import network
+
+_PANEL = "A network on this machine"
+
+
+def register_network(app: typer.Typer) -> None:
+    """Every copy of `blindpair` has these. No attacker's code is loaded until one of them runs."""
+    for command in (network.demo, network.up, network.down, network.status, network.amend):
+        app.command(rich_help_panel=_PANEL)(command)
 
 
 def register(app: typer.Typer) -> None:
     """Add them to `blindpair`, which finds this function through an entry point."""
+    from blindpair_lab.commands import bench, fleet, models, odds, simulation, sizing, trial
+
     app.command()(models.quantise)
     app.command()(models.train)
     app.command("import")(models.import_checkpoint)
@@ -31,14 +41,5 @@ def register(app: typer.Typer) -> None:
     bench.app.command("soak")(sizing.bench_soak)
     app.add_typer(bench.app, name="bench")
     app.add_typer(fleet.app, name="fleet")
-    for command in (
-        network.demo,
-        network.up,
-        network.down,
-        network.status,
-        network.amend,
-        trial.workload,
-        trial.trial,
-        simulation.simulate,
-    ):
-        app.command(rich_help_panel="A network on this machine")(command)
+    for command in (trial.workload, trial.trial, simulation.simulate):
+        app.command(rich_help_panel=_PANEL)(command)

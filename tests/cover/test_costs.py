@@ -22,7 +22,7 @@ def counts(floor: float, allowed: float) -> list[int]:
 
 def test_a_small_federation_is_told_that_cover_is_dear() -> None:
     few, many = (Costs.of(Federation().populate(count).roster(), 1) for count in (4, 400))
-    assert [forecasts.monthly_gb(each) for each in (few, many)] == [0, 0]
+    assert [forecasts.monthly_gb(each) for each in (few, many)] == [4353, 72]
 
 
 @pytest.mark.parametrize("dearer", [1, 7.5])

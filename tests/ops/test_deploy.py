@@ -69,6 +69,16 @@ def test_the_groups_service_hides_invitations_that_are_made_after_it_starts() ->
     assert surely_hidden == {"signing.key", "invitations"}
 
 
+@pytest.mark.parametrize("name", ["blindpair.service", "blindpair-volunteer.service", "*.timer"])
+def test_what_starts_at_boot_waits_for_the_clock_to_be_set(name: str) -> None:
+    """By systemd.special(7), the target delays nothing unless some service holds it."""
+    units = [path.read_text() for path in (ROOT / "deploy/systemd").glob(name)]
+    assert units
+    for unit in units:
+        assert re.search(r"(?m)^Wants=.*\bsystemd-time-wait-sync\.service", unit)
+        assert re.search(r"(?m)^After=.*\btime-sync\.target", unit)
+
+
 @pytest.fixture(scope="module")
 def dist(tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("dist")

@@ -55,7 +55,7 @@ app.add_typer(amend.app, name="amendment", rich_help_panel="A real federation")
 app.add_typer(office.app, name="office", rich_help_panel="A real federation")
 for _role, _help in machine.ROLES.items():
     app.command(_role, help=_help, rich_help_panel="Roles")(machine.role_command(_role))
-# The lab is a package of its own, so that a volunteer installs no attacker. It adds its commands.
+# Nothing here imports the lab, so that no real node runs its attackers. It adds its own commands.
 for _extension in entry_points(group="blindpair.commands"):
     _extension.load()(app)
 
