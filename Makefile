@@ -24,11 +24,14 @@ install: .venv/.package
 # What volunteers and groups install. It holds the compiled kernel, for this kind of processor.
 # It is built from a source archive, which leaves out whatever an earlier build left in the tree.
 # An asker can install that archive on any processor, with no compiler.
+# `make wheel FOR=aarch64` makes it for 64-bit ARM (Debian: apt install gcc-aarch64-linux-gnu libc6-dev-arm64-cross).
 DIST ?= dist
+FOR ?= $(shell uname -m)
+CROSS := $(if $(filter-out $(shell uname -m),$(FOR)),_PYTHON_HOST_PLATFORM=linux-$(FOR) CFLAGS=-O3 CC=$(FOR)-linux-gnu-gcc LDSHARED="$(FOR)-linux-gnu-gcc -shared")
 wheel: .venv/.run-requirements
 	mkdir -p $(DIST) && rm -f $(DIST)/blindpair-*
 	$(BIN)/python -c 'from setuptools.build_meta import build_sdist; build_sdist("$(DIST)")' >/dev/null
-	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --no-cache-dir --wheel-dir $(DIST) $(DIST)/blindpair-*.tar.gz
+	$(CROSS) $(BIN)/pip wheel --quiet --no-deps --no-build-isolation --no-cache-dir --wheel-dir $(DIST) $(DIST)/blindpair-*.tar.gz
 	@$(BIN)/python -m zipfile --list $(DIST)/blindpair-*.whl | grep -q $(BUILT_KERNEL) \
 		|| { rm $(DIST)/blindpair-*.whl; $(NO_KERNEL); }
 	@ls $(DIST)/blindpair-*

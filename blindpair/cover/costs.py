@@ -6,6 +6,8 @@ then nobody could ask until the next month. The figures are from journal/what-a-
 """
 
 import math
+from collections import Counter
+from collections.abc import Iterable
 from typing import NamedTuple, Self
 
 from blindpair.cover.pacing import STANDBY_SHARE, useful_floor
@@ -26,7 +28,7 @@ MONTH_S = 31 * 86400
 class Costs(NamedTuple):
     rules: Rules
     dearer: float  # the bytes of an answer, against one of `tiny`
-    volunteers: int  # who share the work
+    volunteers: int  # the busiest does as much as if so many shared the work evenly
     lent_gb: int = UNLIMITED  # a month, by the usual one
     open_gateways: int = 1
     standby_gateways: int = 0
@@ -34,13 +36,15 @@ class Costs(NamedTuple):
     @classmethod
     def of(cls, roster: Roster, dearer: float) -> Self:
         gateways, opened = len(roster.serving(Role.GATEWAY)), open_count(roster)
-        seated = max(len(Seat), sum(map(roster.is_serving, roster.seated)))
+        seated = Counter(roster[key].group for key in roster.seated if roster.is_serving(key))
         counts = min(opened, max(1, gateways)), max(0, gateways - opened)
-        return cls(roster.config.rules, dearer, seated, roster.listing.lent_gb, *counts)
+        return cls(
+            roster.config.rules, dearer, _sharing(seated.values()), roster.listing.lent_gb, *counts
+        )
 
     @property
     def question_gb(self) -> float:
-        """What one adds for the average volunteer."""
+        """What one adds for the busiest volunteer."""
         return self.dearer * _ANSWER_GB / self.volunteers
 
     @property
@@ -62,7 +66,7 @@ class Costs(NamedTuple):
 
     @property
     def cover_gb(self) -> float:
-        """In a month, for the average volunteer."""
+        """In a month, for that volunteer."""
         return self._monthly_gb(self.sent)
 
     @property
@@ -73,6 +77,12 @@ class Costs(NamedTuple):
 
     def _monthly_gb(self, in_each_batch: float) -> float:
         return in_each_batch * MONTH_S / self.rules.batch_s * self.question_gb
+
+
+def _sharing(group_sizes: Iterable[int]) -> int:
+    """A group has at most one seat in a committee, so large ones leave more to the others."""
+    sizes, seats = sorted(group_sizes, reverse=True), len(Seat)
+    return max(seats, min(seats * sum(sizes[big:]) // (seats - big) for big in range(seats)))
 
 
 def dearness_of(model: Model) -> float:

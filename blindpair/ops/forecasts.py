@@ -24,8 +24,8 @@ from blindpair.protocol.config import Config, Role, model_to_run
 from blindpair.protocol.roster import Roster, decode_signed_roster
 
 _IDLE_GB = 28  # a month
-_BUSIEST = 1.25  # times the average: hosts move more than dealers, and seats are not shared evenly
-_SIZES = (5, 12, 30, 100, 2500)
+_BUSIEST = 1.25  # a margin: hosts move more than dealers, and draws are not even
+_SIZES = (4, 12, 30, 100, 2500)
 
 HIDING = (
     "Cover catches volunteers who forge answers together. It hides askers only a little: other "
@@ -61,7 +61,7 @@ def for_volunteer(costs: Costs, quota: Quota) -> str:
     costs = costs._replace(lent_gb=max(costs.lent_gb, quota.told_gb))  # Others may follow it.
     expected = math.ceil(monthly_gb(costs) * Hours.parse(quota.hours).share)
     lines = [
-        f"Data: shared among {costs.volunteers} volunteers, expect up to {expected:,} GB a month, "
+        f"Data: in this federation, expect up to {expected:,} GB a month, "
         f"and {_BUSIEST * 1000 * costs.question_gb:,.2f} GB for each 1,000 questions asked."
     ]
     if not quota.monthly_gb:

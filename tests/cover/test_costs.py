@@ -7,9 +7,13 @@ import pytest
 from blindpair.cover.costs import MONTH_S, Costs
 from blindpair.cover.pacing import Pacer, Quota, share_with_cover
 from blindpair.ops import forecasts, quota
+from blindpair.protocol.config import Role
+from blindpair.protocol.directory import Directory
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import UNLIMITED
-from tests.support.federation import Federation
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.outlook import Outlook
+from tests.support.federation import Federation, operator_of
 
 RULES = Federation().config.rules
 BATCHES = 100_000
@@ -23,6 +27,27 @@ def counts(floor: float, allowed: float) -> list[int]:
 def test_a_small_federation_is_told_that_cover_is_dear() -> None:
     few, many = (Costs.of(Federation().populate(count).roster(), 1) for count in (4, 400))
     assert [forecasts.monthly_gb(each) for each in (few, many)] == [4353, 72]
+
+
+def test_a_groups_only_volunteer_is_told_that_it_sits_on_every_committee() -> None:
+    federation = Federation().populate(4)
+    alone = Costs.of(federation.roster(), 1)
+    for _ in range(3):
+        federation.add(Role.VOLUNTEER, operator_of(0), address="x:1")
+    assert len(federation.roster().seated) > 4
+    assert Costs.of(federation.roster(), 1).question_gb == alone.question_gb
+
+
+def test_a_listing_has_what_the_median_seated_volunteer_lends() -> None:
+    federation = Federation().populate(8)
+    directory = Directory(federation.config)
+    directory.add_roster(federation.sign(federation.listing()))
+    made_up = [federation.add(Role.VOLUNTEER, f"gate/x{n}", address=f"x:{n}") for n in range(1, 20)]
+    outlook, caps = Outlook(Attendance(directory, 0)), iter([1, 1, 1, 50, 60, 70, 80, UNLIMITED])
+    for machine in (each for each in federation.machines if each.role is Role.VOLUNTEER):
+        presence = outlook.attendance.join(machine.key, federation.enrolment(machine))
+        presence.reachable, presence.lent_gb = True, 1 if machine in made_up else next(caps)
+    assert outlook.vote(0).lent_gb == (60,)
 
 
 @pytest.mark.parametrize("dearer", [1, 7.5])

@@ -190,12 +190,14 @@ def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
     assert "can call it, so this machine will host and deal" in apart.said("ana")
     assert "through your router, so this machine will host and deal" in apart.said(BEHIND_NAT)
-    assert re.search(r"with \d volunteers, expect about \d+ GB a month", apart.said("ana"))
+    told = r"expect up to \d+ GB a month.*never move more than 300 GB.*Joining"
+    assert re.search(told, apart.said("ana"), re.DOTALL)
     assert not apart.status(BEHIND_NAT).problems
     apart.stop(BEHIND_NAT)
     assert "not running" in apart.status(BEHIND_NAT).problems["volunteer"]
+    earned = f", earned {_audit(apart).paid}.\n"
     assert apart.said(BEHIND_NAT).endswith(
-        (" Hosted 0, dealt for 1.\n", " Hosted 1, dealt for 0.\n")
+        (f" Hosted 0, dealt for 1{earned}", f" Hosted 1, dealt for 0{earned}")
     )
     apart.join(BEHIND_NAT)
 
@@ -294,6 +296,26 @@ def test_a_volunteer_leaves_at_its_data_cap_and_remembers_why(apart: Apart) -> N
     wait_until(lambda: "Paused" in apart.said("gus").rpartition("Stopped")[2])
     assert "Checking" not in apart.said("gus").rpartition("Stopped")[2]
     apart.stop("gus")
+
+
+def test_limits_change_while_it_lends_and_the_roster_hears_of_its_cap(apart: Apart) -> None:
+    def change(person: str, *limits: object) -> str:
+        return command("join", "--dir", apart.root / person, *limits)
+
+    def lent_gb() -> int:
+        return asyncio.run(Office(apart.root / "office").roster()).listing.lent_gb
+
+    assert lent_gb() == 300
+    for person in PEOPLE[:3]:
+        assert "120 GB a month" in change(person, "--monthly-gb", 120)
+    wait_until(lambda: lent_gb() == 120)
+    assert "Finishing" not in apart.said("ana"), "a new cap ended its shift"
+    change("ana", "--hours", time.strftime("%A", time.localtime(time.time() + 3 * 86400)))
+    wait_until(lambda: "Paused until" in apart.said("ana").partition("Finishing")[2])
+    change("ana", "--hours", "0-24", "--upload-mbit-s", 20)
+    wait_until(lambda: "Serving." in apart.said("ana").partition("Paused until")[2])
+    assert "down and 20 up, 120 GB" in " ".join(apart.status("ana").notes)
+    wait_until(lambda: not apart.status().problems)
 
 
 def test_later_rotations_clear_the_first_keys_records(apart: Apart) -> None:

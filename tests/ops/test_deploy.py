@@ -3,10 +3,12 @@
 import asyncio
 import json
 import os
+import platform
 import re
 import subprocess
 import sysconfig
 import venv
+import zipfile
 from collections.abc import Callable
 from importlib.metadata import version
 from pathlib import Path
@@ -91,7 +93,7 @@ def installed(file: Path, folder: Path) -> tuple[Callable[..., str], Path]:
     venv.create(fresh := folder / "fresh", symlinks=True)
     (packages,) = fresh.glob("lib/*/site-packages")
     borrowed = Path(sysconfig.get_path("purelib")).iterdir()
-    for path in (each for each in borrowed if "blindpair" not in each.name):
+    for path in (each for each in borrowed if not re.search("blindpair|scipy|psutil", each.name)):
         (packages / path.name).symlink_to(path)
 
     def run(*command: object) -> str:
@@ -121,6 +123,21 @@ def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(
     assert run("blindpair", "reference", "--seed", 1, "--max-tokens", 8, "Hello?") == expected
     assert run("python", "-c", _USE_KERNEL).startswith(str(packages))
     assert "trial" not in run("blindpair", "--help")
+
+
+def test_the_wheels_demo_reaches_an_exact_answer_with_no_other_program(
+    dist: Path, tmp_path: Path
+) -> None:
+    run, _ = installed(next(dist.glob("*.whl")), tmp_path)
+    assert "tokens equal the plaintext reference" in run("blindpair", "demo")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="on ARM it is the usual wheel")
+def test_a_wheel_for_arm_is_made_on_another_processor(tmp_path: Path) -> None:
+    making = ["make", "wheel", "FOR=aarch64", f"DIST={tmp_path}"]
+    subprocess.run(making, cwd=ROOT, check=True, capture_output=True)
+    with zipfile.ZipFile(next(tmp_path.glob("*-linux_aarch64.whl"))) as wheel:
+        assert wheel.read("blindpair/mpc/kernel/_kernel.abi3.so")[18] == 183  # ELF's EM_AARCH64
 
 
 async def test_the_source_archive_installs_with_no_compiler_and_can_ask(

@@ -1,7 +1,9 @@
 """A volunteer's hours and data cap, and what anyone is told of a full disk."""
 
 import asyncio
+import contextlib
 import math
+import signal
 import time
 from pathlib import Path
 
@@ -92,6 +94,28 @@ def test_a_wrong_clock_does_not_forget_the_months_data() -> None:
     used = Usage(month="2027-01", month_bytes=5)
     assert used.in_month("1970-01").in_month("2027-01").month_bytes == 5
     assert used.in_month("2027-02").month_bytes == 0
+
+
+@pytest.mark.parametrize(
+    ("signals", "cancellations"),
+    [("HUP HUP HUP", 1), ("INT HUP", 1), ("HUP TERM", 1), ("HUP INT INT", 2), ("TERM TERM", 2)],
+)
+def test_a_terminal_that_closes_never_cuts_the_work_short(signals: str, cancellations: int) -> None:
+    async def work() -> None:
+        for name in signals.split():
+            signal.raise_signal(signal.Signals[f"SIG{name}"])
+            with contextlib.suppress(asyncio.CancelledError):
+                for _ in range(10):  # turns of the loop, in which it is heard
+                    await asyncio.sleep(0)
+        counted.append(asyncio.current_task().cancelling())  # type: ignore[union-attr]
+
+    counted: list[int] = []
+    earlier = signal.signal(signal.SIGHUP, signal.SIG_DFL)  # The tests may run under nohup.
+    try:
+        asyncio.run(roles.until_signalled(work()))
+    finally:
+        signal.signal(signal.SIGHUP, earlier)
+    assert counted == [cancellations]
 
 
 def test_a_full_disk_is_named_in_the_log_the_last_words_and_the_status(

@@ -77,3 +77,25 @@ def test_a_frozen_volunteer_is_not_called_well(apart, ana):
     os.utime(usage, (0, 0))
     with held_by_a_frozen_process(ana):
         assert apart.status("ana").problems, "it is called well"
+
+
+def test_a_lost_limit_is_never_taken_for_its_default(apart, ana):
+    """Nor is a lost count of the month's data taken for none."""
+    limits = {"cores": 0.5, "memory_mb": 400, "download_mbit_s": 9, "upload_mbit_s": 8}
+    limits |= {"monthly_gb": 7, "hours": "22-6"}
+    volunteering.set_up(ana, None, "", 0, limits)
+    kept, used = volunteering.read_limits(ana)[1], quota.Usage(month="2027-01", month_bytes=5)
+    quota.save_usage(ana, used)
+    for name in ("settings.toml", "quota.toml", "usage.json"):
+        whole = (ana / name).read_bytes()
+        for damage in (b"", bytes(len(whole))):
+            (ana / name).write_bytes(damage)
+            with pytest.raises(BadInput, match=f"{name}.*again"):
+                volunteering.set_up(ana, None, "", 0, {})
+            assert (ana / name).read_bytes() == damage
+        volunteering.set_up(ana, None, "", 0, limits)
+        settings, found = volunteering.read_limits(ana)
+        assert (settings.cores, settings.upload_mbit_s, found) == (0.5, 8, kept)
+    quota.save_usage(ana, used, is_synced=True)
+    volunteering.set_up(ana, None, "", 0, {})
+    assert quota.read_usage(ana) == used
