@@ -146,12 +146,11 @@ class Link:
                 parts = [parts[0][-size:]]
             except OSError:
                 pass  # `_write` will meet that too, and knows what it means
+        is_first = not self._unsent
         self._unsent += map(memoryview, parts)
         self._unsent_bytes += size
-        if self._slots:
-            self._watch_for_room()
-        elif not self._is_writing:
-            self._write()
+        if is_first:
+            when_allowed(self._slots, self._write)
 
     async def send(self, frame: Buffer, timeout_s: float = IDLE_TIMEOUT_S) -> None:
         """Send, and wait while the peer is behind."""
@@ -182,8 +181,6 @@ class Link:
         offered to `answer`. Between two exchanges a host's caches go cold, and each Python call
         then costs it microseconds (journal/a-short-path-for-exchanges.md).
         """
-        if self._slots:  # whose instants are for moving bytes, and for no other work
-            return await self._hand_over_in_task(take, max_bytes)
         pause: asyncio.Future[float] = self._loop.create_future()
 
         def take_frames(whole: bytes | None = None) -> None:
@@ -199,21 +196,26 @@ class Link:
                 pause.exception()  # Or asyncio logs it, if our caller is cancelled just now.
             self._wake()
 
+        def take_soon() -> None:
+            self._loop.call_soon(take_if_awaited)
+
+        def take_if_awaited() -> None:
+            is_awaited = self._on_frame is take_soon and not pause.done()
+            if is_awaited and self._missing_bytes() <= 0:
+                take_frames()
+
         self._max_bytes = max_bytes
         if self._missing_bytes() <= 0:
             take_frames()
-        if not pause.done():
+        if not pause.done() and self._slots:  # whose instants are for moving bytes, and no more
+            await self._listen(take_soon, _QUIET_S)
+            if self._is_closing and not pause.done() and self._missing_bytes() <= 0:
+                take_frames()  # They came just before the end.
+        elif not pause.done():
             await self._listen(take_frames, _QUIET_S, answer, take_frames)
         if not pause.done() and self._is_closing:
             raise self._fail(Unavailable("the peer left"))
         return pause.result() if pause.done() else 0.0
-
-    async def _hand_over_in_task(self, take: Taker, max_bytes: int) -> float:
-        """Frames that are held are received without yielding, so a flood would starve others."""
-        for _ in range(_FRAMES_A_TURN):
-            if pause_s := take(await self.receive(_QUIET_S, max_bytes)):
-                break
-        return pause_s
 
     async def call(self, request: object, decode: Decoder[T], timeout_s: float) -> T:
         """Send a message and return the reply."""
@@ -250,6 +252,11 @@ class Link:
         if self._slots and not self._is_closing:
             self._slots.remove_reader(self._descriptor)
             self._slots, self._watcher = None, self._loop
+
+    def set_patient(self, is_patient: bool) -> None:
+        """As `SlotScheduler.set_patient`. But a frame that has begun to come is read promptly."""
+        if self._slots and not self._is_closing:
+            self._slots.set_patient(self._descriptor, is_patient and not self._held)
 
     def break_if_unacknowledged(self, after_s: float) -> None:
         """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
@@ -324,14 +331,15 @@ class Link:
 
     def _go_on_reading(self) -> None:
         """Nothing tells a reader that it was called for the last time."""
-        if self._arrival and not (self._arrival.done() or self._slots):
+        if self._arrival and not self._arrival.done():
             self._when_readable(self._read)
 
     def _read(self) -> None:
         if self._arrival is None or self._arrival.done():
             self._watcher.remove_reader(self._descriptor)
             return
-        self._loop.call_soon(self._go_on_reading)
+        if not self._slots:
+            self._loop.call_soon(self._go_on_reading)
         started_s, is_whole = time.monotonic(), False
         ahead_bytes = self._max_bytes if self._slots else 0
         try:
@@ -357,6 +365,8 @@ class Link:
         self.reading_s += time.monotonic() - started_s
         if is_whole:
             self._on_frame()
+        elif self._held:
+            self.set_patient(False)
         if self._held or self._low_water_bytes > 1:
             self._expect_the_rest()
 
@@ -448,6 +458,7 @@ class Link:
     # Ending
 
     def _end(self) -> None:
+        self.set_patient(False)
         self._is_closing, self._can_write = True, False
         self._has_caught_up.set()
         self._wake()

@@ -135,6 +135,9 @@ class Volunteer:
         standing = {it for it in self._standing if not self._complaints.has_caught((it.key,))}
         return standing.union(self._dealing.summoners, self._complaints.awaited, *in_use)
 
+    def hurried_feeds(self) -> set[Channel]:
+        return self._hosting.hurried_feeds() | self._dealing.hurried_feeds()
+
     def read_directory(self) -> None:
         self._standing = set(standing_channels(self._directory, self._own.signer.public))
         self._advertiser.read_directory()

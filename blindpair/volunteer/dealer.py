@@ -11,6 +11,7 @@ from blindpair.protocol.heartbeat import SUMMONS_S
 from blindpair.protocol.log import witnesses
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
 from blindpair.volunteer.complaints import Complaints
+from blindpair.volunteer.haste import Haste
 
 
 @dataclass(repr=False)
@@ -19,6 +20,7 @@ class Deal:
     host: Channel
     dealer: Dealer
     chunks: Iterator[Chunk]
+    haste: Haste
     sent: int = 0
     limit: int = 0
     is_complete: bool = False
@@ -69,7 +71,8 @@ class Dealing:
         context, host = self._context, request.feed
         model, job = request.model, request.terms.job
         dealer = context.engine.make_dealer(model, job, master, request.id, context.signer)
-        self._deals[request.id] = Deal(request, host, dealer, dealer.chunks(request.seat.side))
+        chunks, haste = dealer.chunks(request.seat.side), Haste(request.started_at_s)
+        self._deals[request.id] = Deal(request, host, dealer, chunks, haste)
         context.outbox.send(host, Ready(request.id))
 
     def stop(self, request: Request) -> int:
@@ -85,10 +88,15 @@ class Dealing:
             return  # it has ended here, or not yet begun
         if isinstance(message, Want):
             deal.limit = max(deal.limit, message.limit)
+            deal.haste.note_want(self._context.clock.now_s())
         else:
             self._context.end(
                 deal.request, Outcome.FINISHED if message.is_finished else Outcome.ABANDONED
             )
+
+    def hurried_feeds(self) -> set[Channel]:
+        now_s, deals = self._context.clock.now_s(), self._deals.values()
+        return {it.host for it in deals if it.haste.is_hurried(it.limit, it.sent, now_s)}
 
     def next_order(self, host: Channel) -> Order | None:
         owed = (deal for deal in self._deals.values() if deal.host == host and deal.is_owed)

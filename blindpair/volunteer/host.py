@@ -33,6 +33,7 @@ from blindpair.protocol.notices import DealersConflict
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
 from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.disputes import Disputes
+from blindpair.volunteer.haste import Haste
 from blindpair.volunteer.pace import OVERHEAD_S, Pace, Promise
 
 # These are for a member that answers pings and does no work; a frozen one is caught far sooner.
@@ -55,6 +56,7 @@ class Hosted:
         self._context, self.record = context, record
         self._reply_key = reply_key(request.id, secrets.seed, secrets.input_key)
         self._chunks_fed = self._chunks_asked = self._tokens_sent = 0
+        self._haste, self.has_asked = Haste(request.started_at_s), True  # for all that it wants
         self._unsent = bytearray()
         self._transcripts: list[Transcript] = []
         self._starved_at_s = self._progressed_at_s = request.started_at_s
@@ -71,18 +73,24 @@ class Hosted:
     def tokens_sent(self) -> int:
         return self._tokens_sent
 
-    def note_turn(self) -> None:
+    def is_hurried(self, now_s: float) -> bool:
+        return self._haste.is_hurried(self._chunks_asked, self._chunks_fed, now_s)
+
+    def note_turn(self, now_s: float) -> None:
         """Tokens are too rare to go by: a long prompt gives none, and a lot only at its end."""
-        self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
+        self._starved_at_s = self._progressed_at_s = now_s
 
     def want(self, limit: int) -> None:
         if limit > self._chunks_asked:
+            self._haste.note_want(now_s := self._context.clock.now_s())
             if not self.is_starved:
-                self._starved_at_s = self._context.clock.now_s()
-            self._chunks_asked = limit
-            self.ask_dealer()
+                self._starved_at_s = now_s
+            self._chunks_asked, self.has_asked = limit, False
+            if self.is_hurried(now_s):
+                self.ask_dealer()
 
     def ask_dealer(self) -> None:
+        self.has_asked = True
         self._context.outbox.send(self.dealer, Want(self.request.id, self._chunks_asked))
         self._context.watch.spare_ping(self.dealer)
 
@@ -220,9 +228,10 @@ class Hosting:
         self.send_frame(partner)  # before all else, since the partner is waiting for it
         engine.idle()
         pace.worked_s += real_s() - began_at_s
+        now_s = self._context.clock.now_s()
         for manifest in engine.begun:
             if hosted := self._hosted.get(manifest):
-                hosted.note_turn()
+                hosted.note_turn(now_s)
                 hosted.want(engine.wanted(manifest))
         for event in events:
             if not isinstance(event, Released):
@@ -235,6 +244,10 @@ class Hosting:
         drafts = [draft for hosted in its_own if (draft := hosted.take_tokens())]
         signed = Tokens.signed_together(self._context.signer, drafts)
         return [each for each in signed if not self._context.teller.holds_back(gateway, each)]
+
+    def hurried_feeds(self) -> set[Channel]:
+        now_s = self._context.clock.now_s()
+        return {hosted.dealer for hosted in self._hosted.values() if hosted.is_hurried(now_s)}
 
     def greet_dealer(self, dealer: Channel) -> None:
         self._complaints.note_link(dealer)
@@ -271,6 +284,8 @@ class Hosting:
 
     def tick(self) -> None:
         for hosted in list(self._hosted.values()):
+            if not hosted.has_asked:
+                hosted.ask_dealer()
             self._note_absent_dealer(hosted.request)
             excused_until_s = self._excused_until_s.get(hosted.partner, 0.0)
             if (suspect := hosted.late_member(excused_until_s)) is not None:

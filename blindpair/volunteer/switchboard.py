@@ -150,6 +150,13 @@ class Switchboard:
                     self.core.note_life(channel)
             read_bytes = {link: link.read_bytes for link in feeds.values()}
             self.core.tick()
+            self._sort_feeds()
+            self.slots.read_patient()
+
+    def _sort_feeds(self) -> None:
+        hurried = self.core.hurried_feeds()
+        for channel, link in self._links.items():
+            link.set_patient(channel not in hurried)
 
     async def _follow(self) -> None:
         while True:
@@ -220,6 +227,7 @@ class Switchboard:
         self.core.receive(channel, data)
         if channel.peer is Peer.GATEWAY:
             self._announce()
+            self._sort_feeds()
         elif channel.peer is Peer.FED_HOST:
             self._demand[channel].set()
 

@@ -228,6 +228,9 @@ class Link(links.Link):
     def leave_slots(self) -> None:
         """Computing takes no time here, so there is nothing to hide."""
 
+    def set_patient(self, is_patient: bool) -> None:
+        """Nor are there any instants to wait for."""
+
     def pace(self, bytes_per_s: float) -> None:
         """These wires have no routers to queue in."""
 
@@ -268,7 +271,10 @@ class Link(links.Link):
             self.post(reply)
             return 0.0
 
-        return await self._hand_over_in_task(answer_or_take, max_bytes)
+        for _ in range(links._FRAMES_A_TURN):
+            if pause_s := answer_or_take(await self.receive(links._QUIET_S, max_bytes)):
+                break
+        return pause_s
 
     async def _wait(self, timeout_s: float) -> None:
         self._arrival = self._process.create_future()
