@@ -151,7 +151,8 @@ class Switchboard:
             read_bytes = {link: link.read_bytes for link in feeds.values()}
             self.core.tick()
             self._sort_feeds()
-            self.slots.read_patient()
+            if self.slots:
+                self.slots.read_patient()
 
     def _sort_feeds(self) -> None:
         hurried = self.core.hurried_feeds()

@@ -15,6 +15,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.links import MAX_FRAME_BYTES, Link, Links, split_address
 from blindpair.net.slots import MARGIN_S, PERIOD_S, SlotScheduler
+from blindpair.net.sockets import at_instant
 from blindpair.volunteer import switchboard
 from blindpair.volunteer.channels import Peer
 from tests.support.committee import LiveCommittee
@@ -102,6 +103,60 @@ async def test_a_caller_who_is_let_off_it_is_served_at_once(
                 link.post(frame)
                 assert await link.receive() == frame
             assert (spy.within, spy.outside) == ({"do_handshake", "read"}, {"read", "write"})
+
+
+@contextlib.asynccontextmanager
+async def _patient_link(taken: list[bytes]):
+    """Yields a caller's link, and the far end of it, which puts its frames in `taken`."""
+    slots, accepted = SlotScheduler(), asyncio.get_running_loop().create_future()
+
+    async def listen(link: Link) -> None:
+        link.set_patient(True)
+        accepted.set_result(link)
+        with contextlib.suppress(Unavailable):
+            while True:
+                await link.hand_over(lambda frame: taken.append(frame) or 0.0, MAX_FRAME_BYTES)
+        taken.append(b"the end")
+
+    async with Links(SERVER).serve("127.0.0.1:0", listen, slots) as port:
+        with await Links(CLIENT).dial(f"127.0.0.1:{port}", SERVER.public) as link:
+            yield link, await accepted, slots
+    assert not slots._patient  # or the next socket of that number would never be read
+
+
+@pytest.mark.parametrize("is_hurried", [False, True])
+async def test_a_patient_link_is_read_only_with_the_others_or_once_it_is_hurried(
+    is_hurried: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    spy, taken = Spy(monkeypatch, server_side=True), []
+    async with _patient_link(taken) as (link, far_end, slots):
+        link.post(b"first")
+        for _ in range(3):
+            await at_instant(slots, list)
+        assert taken == []
+        far_end.set_patient(False) if is_hurried else slots.read_patient()
+        await eventually(lambda: taken == [b"first"])
+    assert spy.outside == set()
+
+
+async def test_a_patient_link_loses_no_frame_before_its_end() -> None:
+    taken, frames = [], [bytes([n]) for n in range(20)]
+    async with _patient_link(taken) as (link, _, slots):
+        for frame in frames:
+            link.post(frame)
+        link.close()
+        await eventually(lambda: slots.read_patient() or taken == [*frames, b"the end"])
+
+
+async def test_a_frame_that_has_begun_to_come_is_read_to_its_end() -> None:
+    taken = []
+    async with _patient_link(taken) as (link, far_end, slots):
+        link._connection.write((10).to_bytes(4) + b"begun")
+        await eventually(lambda: slots.read_patient() or far_end.read_bytes)
+        far_end.set_patient(True)
+        await at_instant(slots, list)
+        link._connection.write(b", end")
+        await eventually(lambda: taken == [b"begun, end"])
 
 
 @pytest.mark.parametrize("defended", [True, False])
