@@ -14,6 +14,7 @@ import ipaddress
 import math
 import socket
 import ssl
+import struct
 import sys
 import time
 from collections import deque
@@ -57,6 +58,7 @@ _FRAMES_A_TURN = 8
 _TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
 _BEHIND_BYTES = 2**16
 _SO_MAX_PACING_RATE = 47  # Python has no name for it
+_RETRANSMITTED = struct.Struct("100xI")  # in Linux's `tcp_info`
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 
 
@@ -68,6 +70,9 @@ class Traffic:
     def count(self, frame_bytes: int) -> None:
         # TLS, TCP and IP headers, and the acknowledgements that come back.
         self.total_bytes += frame_bytes + frame_bytes // 16 + 130
+
+    def count_datagram(self, size_bytes: int) -> None:
+        self.total_bytes += size_bytes + 48
 
 
 traffic = Traffic()
@@ -102,6 +107,7 @@ class Link:
 
     def __init__(self, connection: ssl.SSLSocket, peer: bytes, slots: SlotScheduler | None) -> None:
         self.peer = peer
+        self.detour: Callable[[bytes], None] | None = None  # if set, it gets all that is posted
         self._connection, self._descriptor = connection, connection.fileno()
         self._loop = asyncio.get_running_loop()
         self._slots, self._watcher = slots, watcher(slots)
@@ -128,8 +134,13 @@ class Link:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def post(self, frame: Buffer, backlog_bytes: int = 2 * MAX_FRAME_BYTES) -> None:
+    def post(
+        self, frame: Buffer, backlog_bytes: int = 2 * MAX_FRAME_BYTES, is_direct: bool = False
+    ) -> None:
         """Send without waiting. A peer that has fallen `backlog_bytes` behind loses the link."""
+        if self.detour and not is_direct:
+            self.detour(bytes(frame))
+            return
         if not self._can_write:
             raise Unavailable("the link is closed")
         if self._unsent_bytes > backlog_bytes:
@@ -259,6 +270,15 @@ class Link:
         """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
         if sys.platform == "linux" and bytes_per_s < 2**31 and self._can_write:
             self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
+
+    def retransmitted(self) -> int:
+        """How many packets so far. Only Linux says."""
+        if sys.platform == "linux" and self._can_write:
+            info = self._connection.getsockopt(
+                socket.IPPROTO_TCP, socket.TCP_INFO, _RETRANSMITTED.size
+            )
+            return int(_RETRANSMITTED.unpack(info)[0])
+        return 0
 
     def _tune(self, level: int, option: str, value: int) -> None:
         """Not every system has every option, and a link works without them."""

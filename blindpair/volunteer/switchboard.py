@@ -11,13 +11,15 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import cache, partial
 
 from prometheus_client import Counter
 
 from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.net.links import MAX_FRAME_BYTES, Link
+from blindpair.net.bypass import MARK
+from blindpair.net.datagrams import Detour, Port
+from blindpair.net.links import MAX_FRAME_BYTES, Link, Taker
 from blindpair.net.member import Member, background
 from blindpair.net.slots import SlotScheduler
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, decode_hello
@@ -67,6 +69,8 @@ class Switchboard:
         directory = member.follower.directory
         self.forwarding = Forwarding(member.signer.public, directory, throttle, self.slots)
         self._links: dict[Channel, Link] = {}
+        self._detours: dict[Channel, Detour] = {}  # one for each partner's link
+        self._port_at = cache(partial(Port, number=whereabouts.own_port))
         self._dialling: set[Channel] = set()
         self._news = asyncio.Event()  # the core may want other links now
         self._demand: defaultdict[Channel, asyncio.Event] = defaultdict(asyncio.Event)
@@ -86,6 +90,8 @@ class Switchboard:
                 pass  # its reader will tell the core
 
     def close(self, channel: Channel) -> None:
+        if detour := self._detours.pop(channel, None):
+            detour.close()
         if link := self._links.pop(channel, None):
             link.close()
 
@@ -149,6 +155,8 @@ class Switchboard:
                 if link.read_bytes > read_bytes.get(link, 0):
                     self.core.note_life(channel)
             read_bytes = {link: link.read_bytes for link in feeds.values()}
+            for detour in self._detours.values():
+                detour.look_for_loss()
             self.core.tick()
 
     async def _follow(self) -> None:
@@ -195,9 +203,13 @@ class Switchboard:
     async def _read(self, channel: Channel, link: Link) -> None:
         received = _RECEIVED.labels(channel.peer.name.lower())
 
-        def take(data: bytes) -> float:
+        def take(data: bytes, is_inner: bool = False) -> float:
             if self._links.get(channel) is not link:
                 raise Unavailable("the link has been closed or replaced")
+            if detour and data[:1] == MARK and not is_inner:
+                if (pause_s := detour.take_message(data)) is not None:
+                    return pause_s
+                return self._throttle.rest_after_reading(channel.peer, len(data))
             # The short path keeps no accounts. But each token's last exchange comes this way.
             size_bytes = len(data) + link.answered_bytes
             received.inc(size_bytes)
@@ -209,12 +221,29 @@ class Switchboard:
             link.reading_s = 0.0
             return self._throttle.rest_after_reading(channel.peer, size_bytes, took_s)
 
-        answer = partial(self.core.answer, channel) if channel.peer in PARTNERS else None
+        answer = detour = None
+        if channel.peer in PARTNERS and self._links.get(channel) is link:
+            answer = partial(self.core.answer, channel)
+            detour = self._add_detour(channel, link, partial(take, is_inner=True))
         while True:
             pause_s = await link.hand_over(take, _MAX_BYTES[channel.peer], answer)
             if self._links.get(channel) is link:
                 self.core.note_rest(channel, pause_s)
             await asyncio.sleep(pause_s)
+
+    def _add_detour(self, partner: Channel, link: Link, take: Taker) -> Detour:
+        def answer_or_take(data: bytes) -> float:
+            if reply := self.core.answer(partner, data):
+                link.answered_bytes += len(data)
+                self.send(partner, reply)
+                return 0.0
+            if (pause_s := take(data)) and self._links.get(partner) is link:
+                self.core.note_rest(partner, pause_s)
+            return pause_s
+
+        port, note_sent = self._port_at(link.near_end[0]), self._throttle.note_sent
+        self._detours[partner] = Detour(link, port, _PARTNER_FRAME_BYTES, answer_or_take, note_sent)
+        return self._detours[partner]
 
     def _hand_over(self, channel: Channel, data: bytes) -> None:
         self.core.receive(channel, data)

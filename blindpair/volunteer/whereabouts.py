@@ -32,7 +32,7 @@ class Whereabouts:
     def __init__(self, member: Member, listen: str, *, open_router: bool) -> None:
         self._member, self.addresses = member, AddressBook(member.follower)
         member.follower.errands.append(self.addresses.keep_asking)
-        own_port = split_address(listen)[1] if listen else 0
+        self.own_port = own_port = split_address(listen)[1] if listen else 0
         self._mapper = (
             PortMapper(own_port, self._ask_for_probes) if listen and open_router else None
         )

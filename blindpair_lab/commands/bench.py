@@ -162,8 +162,6 @@ def bench_federation(
 ) -> None:
     """Load a whole federation with 600 + 300 tokens a question. Prints the steady figures."""
     from blindpair_lab.bench import federation, real_federation
-    from blindpair_lab.fleet.times import TIMES_FILE
-    from blindpair_lab.fleet.verdict import STEADY_FILE
     from blindpair_lab.local.plan import usual_volunteers
     from blindpair_lab.workloads.traffic import Traffic
 
@@ -180,17 +178,30 @@ def bench_federation(
         options += [f"--model={model}"]
         options += [f"--workers={workers}"] if workers else []
         options += [] if program else ["--timed"]
-        figures = asyncio.run(real_federation.measure(out, traffic, seed, command, options))
-        (out / STEADY_FILE).write_text(json.dumps(figures) + "\n")
-        violations, page = figures["violations"], out / "trial" / "report.html"
+        print_steady(
+            out, asyncio.run(real_federation.measure(out, traffic, seed, command, options))
+        )
     else:
         report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
-        violations, page = report.broken, out / "report.html"
+        _print_results(out, out / "report.html" if report.broken else None)
+
+
+def print_steady(out: Path, figures: dict[str, object]) -> None:
+    from blindpair_lab.fleet.verdict import STEADY_FILE
+
+    (out / STEADY_FILE).write_text(json.dumps(figures) + "\n")
+    _print_results(out, out / "trial" / "report.html" if figures["violations"] else None)
+
+
+def _print_results(out: Path, page_of_violations: Path | None) -> None:
+    from blindpair_lab.fleet.times import TIMES_FILE
+    from blindpair_lab.fleet.verdict import STEADY_FILE
+
     if (out / TIMES_FILE).exists():
         typer.echo((out / TIMES_FILE).read_text(), err=True)
     typer.echo((out / STEADY_FILE).read_text(), nl=False)
-    if violations:
-        raise BlindpairError(f"promises were broken; see {page}")
+    if page_of_violations:
+        raise BlindpairError(f"promises were broken; see {page_of_violations}")
 
 
 def bench_failures(

@@ -32,13 +32,23 @@ def bench_idle(out: Out) -> None:
     _print([asyncio.run(idle.measure(out))])
 
 
-def bench_homes(out: Out, seconds: Seconds = 180, seed: WorkloadSeed = None) -> None:
-    """Overload volunteers that are 50 ms apart and have 20 Mbit/s up, at several lengths."""
-    import asyncio
+def bench_homes(
+    out: Out,
+    homes: Annotated[int, typer.Option(min=8, help="About four suit a core.")] = 24,
+    rate: Annotated[float, typer.Option(help="Questions a second for each home.")] = 0.08,
+    seconds: Seconds = 180,
+    seed: WorkloadSeed = None,
+    program: Annotated[
+        Path | None, typer.Option(exists=True, dir_okay=False, help="Another commit's blindpair.")
+    ] = None,
+) -> None:
+    """Load homes of 50 ms, 20 Mbit/s up and 0.5% loss, half behind NAT. Needs root. Prints JSON."""
+    from blindpair_lab.bench.homes import measure, traffic_for
+    from blindpair_lab.commands.bench import print_steady
 
-    from blindpair_lab.bench import homes
-
-    _print(asyncio.run(homes.measure(out, seconds, announce_seed(seed))))
+    command = [str(program.absolute())] if program else [sys.executable, "-m", "blindpair"]
+    out, traffic = out.resolve(), traffic_for(homes, rate, seconds)
+    print_steady(out, measure(out, traffic, announce_seed(seed), command))
 
 
 def bench_overload(

@@ -234,7 +234,7 @@ class Link(links.Link):
     def break_if_unacknowledged(self, limit_s: float) -> None:
         self._patience_s = limit_s
 
-    def post(self, frame: Buffer, backlog_bytes: int = 0) -> None:
+    def post(self, frame: Buffer, backlog_bytes: int = 0, is_direct: bool = False) -> None:
         if self.is_closed:
             raise Unavailable("the link is closed")
         self._transmit(bytes(frame))
