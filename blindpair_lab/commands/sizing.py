@@ -34,7 +34,7 @@ def bench_idle(out: Out) -> None:
 
 def bench_homes(
     out: Out,
-    homes: Annotated[int, typer.Option(min=8, help="About four suit a core.")] = 24,
+    homes: Annotated[int, typer.Option(min=8, help="Two suit a core.")] = 24,
     rate: Annotated[float, typer.Option(help="Questions a second for each home.")] = 0.08,
     seconds: Seconds = 180,
     seed: WorkloadSeed = None,
