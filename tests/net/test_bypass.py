@@ -25,9 +25,10 @@ class Pair:
         self.now_s, self.one_way_s, self.sizes = 0.0, 0.025, sizes
         self.random = random.Random(seed)
         self.fate: Callable[[int, bytes], list[float]] = lambda side, data: [self.one_way_s]
-        self.bytes, self.datagrams = Counter(), []
+        self.bytes, self.datagrams = Counter[str](), list[tuple[int, int, bytes]]()
         self.sent, self.taken = [0, 0], [0, 0]
-        self._events, self._order, self._link_at_s = [], itertools.count(), [0.0, 0.0]
+        self._events: list[tuple[float, int, int, Callable[[float], object]]] = []
+        self._order, self._link_at_s = itertools.count(), [0.0, 0.0]
         self.ends = [
             Bypass(port, partial(self._post, at), partial(self._send, at), self.random.randbytes)
             for at, port in enumerate(PORTS)
@@ -170,7 +171,7 @@ def test_a_repeat_from_another_port_diverts_nothing_and_is_not_answered() -> Non
 
 
 def alone(port: int = 53) -> tuple[Bypass, list[bytes], list[int]]:
-    posted, ports = [], []
+    posted, ports = list[bytes](), list[int]()
     end = Bypass(1, posted.append, lambda _, port: ports.append(port), random.randbytes)
     end.take_message(MARK + encode(Opened(port, bytes(32))), 0)
     return end, posted, ports
