@@ -121,6 +121,7 @@ class Link:
         self._take: Callable[[bytes], object] | None = None  # for a frame that is one whole record
         self._low_water_bytes = 1
         self._may_be_amid_record = False
+        self._may_be_reset = False  # It was not, if we could write since the reader was called.
         self._arrival: asyncio.Future[None] | None = None
 
         self._unsent: deque[memoryview] = deque()
@@ -153,6 +154,7 @@ class Link:
         if len(parts) == 1 and not (self._unsent or self._slots):  # it need not queue
             try:
                 if not (size := size - self._connection.write(parts[0])):
+                    self._may_be_reset = False
                     return
                 parts = [parts[0][-size:]]
             except OSError:
@@ -207,21 +209,11 @@ class Link:
                 pause.exception()  # Or asyncio logs it, if our caller is cancelled just now.
             self._wake()
 
-        def take_soon() -> None:
-            self._loop.call_soon(take_if_awaited)
-
-        def take_if_awaited() -> None:
-            is_awaited = self._on_frame is take_soon and not pause.done()
-            if is_awaited and self._missing_bytes() <= 0:
-                take_frames()
-
         self._max_bytes = max_bytes
         if self._missing_bytes() <= 0:
             take_frames()
-        if not pause.done() and self._slots:  # whose instants are for moving bytes, and no more
-            await self._listen(take_soon, _QUIET_S)
-            if self._is_closing and not pause.done() and self._missing_bytes() <= 0:
-                take_frames()  # They came just before the end.
+        if not pause.done() and self._slots:
+            await self._listen_at_instants(take_frames, pause)
         elif not pause.done():
             await self._listen(take_frames, _QUIET_S, answer, take_frames)
         if not pause.done() and self._is_closing:
@@ -337,6 +329,25 @@ class Link:
             alarm.cancel()
             self._on_frame, self._take = _nothing, None
 
+    async def _listen_at_instants(
+        self, take_frames: Callable[[], None], pause: asyncio.Future[float]
+    ) -> None:
+        """Frames are taken after each instant, which is for moving bytes and for no other work."""
+
+        def take_if_whole() -> None:
+            if not pause.done() and self._missing_bytes() <= 0:
+                take_frames()
+
+        def take_if_awaited() -> None:
+            if self._on_frame is take_soon:
+                take_if_whole()
+
+        def take_soon() -> None:
+            self._loop.call_soon(take_if_awaited)
+
+        await self._listen(take_soon, _QUIET_S)
+        take_if_whole()  # Some may have come just before the end.
+
     def _wake(self) -> None:
         if self._arrival and not self._arrival.done():
             self._arrival.set_result(None)
@@ -358,8 +369,12 @@ class Link:
         if self._arrival is None or self._arrival.done():
             self._watcher.remove_reader(self._descriptor)
             return
-        if not self._slots:
+        self._may_be_reset = True
+        self._read_records()
+        if self._may_be_reset and not self._slots:
             self._loop.call_soon(self._go_on_reading)
+
+    def _read_records(self) -> None:
         started_s, is_whole = time.monotonic(), False
         ahead_bytes = self._max_bytes if self._slots else 0
         try:
