@@ -106,11 +106,11 @@ async def test_a_caller_who_is_let_off_it_is_served_at_once(
 
 
 @contextlib.asynccontextmanager
-async def _patient_link(taken: list[bytes]):
+async def _patient_link(taken):
     """Yields a caller's link, and the far end of it, which puts its frames in `taken`."""
     slots, accepted = SlotScheduler(), asyncio.get_running_loop().create_future()
 
-    async def listen(link: Link) -> None:
+    async def listen(link):
         link.set_patient(True)
         accepted.set_result(link)
         with contextlib.suppress(Unavailable):
@@ -126,8 +126,8 @@ async def _patient_link(taken: list[bytes]):
 
 @pytest.mark.parametrize("is_hurried", [False, True])
 async def test_a_patient_link_is_read_only_with_the_others_or_once_it_is_hurried(
-    is_hurried: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
+    is_hurried, monkeypatch
+):
     spy, taken = Spy(monkeypatch, server_side=True), []
     async with _patient_link(taken) as (link, far_end, slots):
         link.post(b"first")
@@ -139,7 +139,7 @@ async def test_a_patient_link_is_read_only_with_the_others_or_once_it_is_hurried
     assert spy.outside == set()
 
 
-async def test_a_patient_link_loses_no_frame_before_its_end() -> None:
+async def test_a_patient_link_loses_no_frame_before_its_end():
     taken, frames = [], [bytes([n]) for n in range(20)]
     async with _patient_link(taken) as (link, _, slots):
         for frame in frames:
@@ -148,7 +148,7 @@ async def test_a_patient_link_loses_no_frame_before_its_end() -> None:
         await eventually(lambda: slots.read_patient() or taken == [*frames, b"the end"])
 
 
-async def test_a_frame_that_has_begun_to_come_is_read_to_its_end() -> None:
+async def test_a_frame_that_has_begun_to_come_is_read_to_its_end():
     taken = []
     async with _patient_link(taken) as (link, far_end, slots):
         link._connection.write((10).to_bytes(4) + b"begun")
