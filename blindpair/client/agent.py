@@ -126,7 +126,8 @@ class Agent:
     def _ready(self) -> Ready:
         self._forget_old()
         rules, inherited = self._client.mirror.config.rules, self._client.keepsakes.inherited()
-        ready = Ready(rules, self._client.hides_in_s, {}, {}, inherited)
+        folder = str(self._client.mirror.folder.absolute())
+        ready = Ready(rules, self._client.hides_in_s, {}, {}, inherited, folder)
         for answer in (it for it in self._unread if it.is_outdated):
             (ready.failed if answer.has_failed else ready.kept)[answer.order.request] = answer.rules
         return ready

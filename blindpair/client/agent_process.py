@@ -88,10 +88,9 @@ def _latest_code() -> str:
 async def _warm_up(worker: Worker, mirror: Mirror) -> None:
     """A first replay loads the model, which a question has no time for on a slow device."""
     if (rules := mirror.config.rules).is_replayed:
-        with contextlib.suppress(Unavailable):
-            await worker(
-                await mirror.model_file(rules.model_digest), Query(model_card(rules), "?", 0, 1)
-            )
+        with contextlib.suppress(BlindpairError):  # A question will meet the same, and say so.
+            file = await mirror.model_file(rules.model_digest)
+            await worker(file, Query(model_card(rules, mirror.folder), "?", 0, 1))
 
 
 async def _keep_stocked(client: Client) -> None:

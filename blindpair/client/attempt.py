@@ -54,7 +54,7 @@ class Attempt:
         self.start, self.stop, self.choice = len(given), stop, choice
         self.question, self.manifest = sealed.question, sealed.question.manifest.id()
         self._reply_keys, self._holder = sealed.reply_keys, holder
-        self._tag_openings = sealed.tag_openings
+        self._tag_openings, self._token_bytes = sealed.tag_openings, query.token_bytes
         exposure = partial(expose, self.manifest, holder, master, sealed.input_key, judges)
         self._expose = exposure if query.is_canary else lambda: None
         self.is_spoilt = False  # by a wrong token, after which nothing more is read
@@ -84,7 +84,7 @@ class Attempt:
                 self.is_spoilt, self.is_forged, self.objection = True, True, self._expose()
                 break
             text += token
-        return text
+        return text[: len(text) - len(text) % self._token_bytes]  # A retry begins at a whole one.
 
     def _unmask(self, index: int, masked: int) -> str | None:
         try:

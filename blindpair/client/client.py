@@ -20,7 +20,15 @@ from typing import Self
 from blindpair.base.errors import ModelFault, Refused, Unavailable
 from blindpair.client import replays
 from blindpair.client.departure import Departure, Sessions
-from blindpair.client.events import Accepted, AnonymitySet, Attempting, BadToken, Event, Piece
+from blindpair.client.events import (
+    Accepted,
+    AnonymitySet,
+    Attempting,
+    BadToken,
+    Event,
+    Piece,
+    in_tokens,
+)
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
@@ -156,7 +164,15 @@ class Client:
             hides=not now,
             sent=sent,
         )
-        asked = Asked(prompt, drawn_seed, max_tokens, temperature, canary is not None, on_rules)
+        asked = Asked(
+            prompt,
+            drawn_seed,
+            max_tokens,
+            temperature,
+            canary is not None,
+            on_rules,
+            self.mirror.folder,
+        )
 
         async def fresh_query() -> Query:
             with _as_refusal():
@@ -267,7 +283,7 @@ class Client:
                 events.insert(0, AnonymitySet(poller.status.size))
                 has_told_set = True
             for event in events:
-                departure.report(event)
+                departure.report(in_tokens(event, question.query.token_bytes))
             changed.set()
 
         poller, is_resumable = None, True

@@ -211,7 +211,9 @@ class Endpoint:
         if body is None:
             raise TooMuchText(kind.source, ready.rules, "the request is far longer")
         name = digest("a request to serve", request.path.encode(), body)
-        read = partial(kind, body, trims=self._trims, in_parts=self._in_parts)
+        read = partial(
+            kind, body, trims=self._trims, in_parts=self._in_parts, folder=Path(ready.folder)
+        )
         # One that is paid for and is sent again must not be lost to a change of model.
         try:
             inquiry = read(rules := ready.kept.get(name, ready.rules), time.time())

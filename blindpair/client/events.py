@@ -1,5 +1,7 @@
 """What an ask gives its caller: pieces of the answer, news of its progress, or an error."""
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import Message
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.protocol import lengths
@@ -157,3 +159,19 @@ def error_for(refusal: Refusal, parts: int = 0) -> Refused:
     if refusal.reason is Reason.TOO_LONG:
         return TooLong(lengths.round_down(refusal.fits), retry_after_s, parts, refusal.prompt_fits)
     return Refused(_COMPLAINTS[refusal.reason], retry_after_s)
+
+
+def in_tokens(event: Event, token_bytes: int) -> Event:
+    """A request counts bytes, and an imported model's token has two."""
+    places = {"start", "stop", "index", "length"}.intersection(event.__struct_fields__)
+    return replace(event, **{name: getattr(event, name) // token_bytes for name in places})
+
+
+def error_in_tokens(error: BlindpairError, token_bytes: int) -> BlindpairError:
+    if token_bytes == 1 or not isinstance(error, TooLong):
+        return error
+    if error.fits:
+        return TooLong(error.fits // token_bytes, error.retry_after_s, error.parts)
+    most = error.prompt_fits // token_bytes
+    what = f"only a prompt of up to {most} tokens" if most else "no answer to this prompt"
+    return Refused(f"{what} would finish in time", error.retry_after_s)

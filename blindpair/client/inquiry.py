@@ -5,6 +5,7 @@
 
 import secrets
 from abc import ABC, abstractmethod
+from pathlib import Path
 from typing import ClassVar
 
 from blindpair.client import chats
@@ -19,7 +20,8 @@ from blindpair.client.parameters import (
     one_of,
 )
 from blindpair.model import tokenizer
-from blindpair.protocol.config import Rules
+from blindpair.model.checkpoint.text import Tokenizer
+from blindpair.protocol.config import Rules, model_card
 from blindpair.protocol.lengths import ANSWER_LENGTHS, USUAL_MAX_TOKENS, round_down
 
 _MOST_STOPS = 64  # OpenAI takes four, but programs for local models send more.
@@ -41,14 +43,17 @@ class Inquiry(ABC):
         *,
         trims: bool = False,
         in_parts: bool = False,
+        folder: Path = Path(),
     ) -> None:
+        """`folder` is where an imported model is installed."""
+        self._alphabet = model_card(rules, folder).alphabet
         self._rules, self._id, self._created_at_s = rules, secrets.token_hex(12), int(now_s)
         self._parameters = it = Parameters(body)
         if it.take("model", str, rules.model_name) != rules.model_name:
             raise UnknownModel(rules.model_name)
         self._notes: Json = {}
         self.prompt, self.max_tokens = self._fit(self._read_turns(), trims)
-        tokenizer.encode(self.prompt, self.max_tokens, rules.longest_prompt)
+        self._alphabet.encode(self.prompt, self.max_tokens, rules.longest_prompt)
         self.seed = it.require("seed", int) if "seed" in it.given else None
         self.temperature = it.take("temperature", float, 1) if rules.has_temperature else 1
         self.is_streamed = it.take("stream", bool, False)
@@ -56,7 +61,7 @@ class Inquiry(ABC):
         self._stops = _stops(it)
         self._streams_usage = it.take("stream_options", Json, {}).get("include_usage") is True
 
-        self._speller, self._is_stopped = tokenizer.Speller(rules.alphabet), False
+        self._speller, self._is_stopped = self._alphabet.speller(), False
         self._text = ""  # that has been given
         self._held = ""  # It may turn out to begin a stop.
         self._made = 0  # tokens, up to the end token or the end of a stop
@@ -138,26 +143,41 @@ class Inquiry(ABC):
 
     def _count_tokens(self) -> tuple[int, int]:
         """The prompt's, and the answer's."""
-        return len(self._rules.alphabet.split(self.prompt.encode())), self._made
+        return self._alphabet.count(self.prompt), self._made
 
     def _fit(self, turns: list[chats.Turn], trims: bool) -> tuple[str, int]:
         """The prompt, and the answer's length."""
         it, longest, kept = self._parameters, self._rules.longest_prompt, turns
-        wanted = _wanted_tokens(it)
+        wanted, usual = _wanted_tokens(it), self._rules.usual_max_tokens
         truncation = it.take("truncation", str, "auto" if trims else "disabled")
         if one_of(truncation, ("auto", "disabled"), "truncation") == "auto":
-            kept = chats.trim(turns, tokenizer.prompt_room(wanted or USUAL_MAX_TOKENS, longest))
+            kept = self._trim(turns, wanted or usual)
         self._notes["dropped_messages"] = len(turns) - len(kept)
         if not (prompt := chats.as_prompt(kept)):
             raise bad(self.source, "invalid_value", "is empty")
         # Or a chat's answers would grow shorter and shorter, with no word of why.
-        least = USUAL_MAX_TOKENS if (can_trim := chats.has_history(kept)) else 1
-        self._require_room(len(prompt.encode()), wanted or least, can_trim)
+        least = usual if (can_trim := chats.has_history(kept)) else 1
+        self._require_room(prompt, wanted or least, can_trim)
+        if isinstance(self._alphabet, Tokenizer):
+            return prompt, wanted or min(usual, self._alphabet.room(prompt))
         return prompt, wanted or _usual_max_tokens(prompt, longest)
 
-    def _require_room(self, size: int, max_tokens: int, can_trim: bool) -> None:
+    def _trim(self, turns: list[chats.Turn], max_tokens: int) -> list[chats.Turn]:
         longest = self._rules.longest_prompt
-        if (excess := size - tokenizer.prompt_room(max_tokens, longest)) > 0:
+        kept = chats.trim(turns, tokenizer.prompt_room(max_tokens, longest))
+        while not self._alphabet.fits(prompt := chats.as_prompt(kept), max_tokens, longest):
+            if (fewer := chats.trim(kept, len(prompt.encode()) - 1)) == kept:
+                break
+            kept = fewer
+        return kept
+
+    def _require_room(self, prompt: str, max_tokens: int, can_trim: bool) -> None:
+        longest, size = self._rules.longest_prompt, len(prompt.encode())
+        room = tokenizer.prompt_room(max_tokens, longest)
+        if isinstance(self._alphabet, Tokenizer):
+            longest, size = None, self._alphabet.count(prompt)
+            room = self._alphabet.prompt_room(max_tokens)
+        if (excess := size - room) > 0:
             answer = "" if longest else f" and {max_tokens} for the answer"
             remedy = ', or send "truncation": "auto" to drop the oldest messages' * can_trim
             complaint = f"the request needs {size} for its text{answer}: cut at least {excess}"

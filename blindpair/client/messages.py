@@ -96,6 +96,7 @@ class Ready(Message, tag="ready"):
     kept: dict[bytes, Rules]  # Its answer can be had again.
     failed: dict[bytes, Rules]  # It may go on with its credit.
     inherited: frozenset[bytes] = frozenset()  # what a killed agent had paid for, by `name_of_sent`
+    folder: str = ""  # where an imported model is installed
 
 
 class Text(Message, tag="text"):

@@ -19,7 +19,14 @@ from blindpair.net.calls import Caller, Rejected
 from blindpair.net.files import Files
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import background
-from blindpair.protocol.config import MOST_REPLAYED_BYTES, Config, Group, Rules, decode_config
+from blindpair.protocol.config import (
+    MOST_REPLAYED_BYTES,
+    Config,
+    Group,
+    Rules,
+    decode_config,
+    model_card,
+)
 from blindpair.protocol.directory import MAX_EPOCHS
 from blindpair.protocol.patches import PATCH_PATH, patched
 from blindpair.protocol.roster import (
@@ -80,6 +87,7 @@ class Mirror:
         self._roster: Roster | None = None
         self._relays: defaultdict[str, _Relay] = defaultdict(_Relay)  # by group
         self._downloaded: asyncio.Event | None = None  # set when the latest download ends
+        self.folder = Path(config_file).parent  # where an imported model is installed
         self._model_digest, self._model_file = b"", b""
         self._fetching_model = asyncio.Lock()
 
@@ -120,8 +128,14 @@ class Mirror:
                 break
         return self.roster
 
-    async def model_file(self, digest: bytes) -> bytes:
-        """It waits a while for a download, but starts none: that would date a question."""
+    async def model_file(self, digest: bytes) -> bytes | Path:
+        """It waits a while for a download, but starts none: that would date a question.
+
+        For an imported model it gives the folder in which that is installed.
+        """
+        if (rules := self.recent_rules(digest)) and rules.imported:
+            await asyncio.to_thread(_open_installed, rules, self.folder)
+            return self.folder
         try:
             async with asyncio.timeout(_MODEL_PATIENCE_S), self._fetching_model:
                 if digest == self._model_digest:
@@ -157,7 +171,10 @@ class Mirror:
     async def fetch_model(self) -> None:
         """Every client does so, whether or not it will ask."""
         digest = self.config.rules.model_digest
-        is_lacking = self.config.rules.is_replayed and digest != self._model_digest
+        if self.config.rules.imported:  # To load its tokenizer at a question would delay a poll.
+            with contextlib.suppress(BlindpairError):  # That question will say why.
+                await asyncio.to_thread(_open_installed, self.config.rules, self.folder)
+        is_lacking = self.config.rules.is_fetched and digest != self._model_digest
         if is_lacking and not self._fetching_model.locked():
             async with self._fetching_model:
                 if file := await self._find_model(digest):
@@ -284,6 +301,12 @@ class Mirror:
             self._roster.amend(roster.signed.certificate)
         else:
             raise Unavailable("the mirror is behind")
+
+
+def _open_installed(rules: Rules, folder: Path) -> None:
+    """Raises `NotInstalled`, or `BadInput` without the tokenizer library. It is slow once."""
+    catalogue.installed(rules.model_digest, Files(folder).path(rules.model_digest))
+    model_card(rules, folder).alphabet.count("")
 
 
 def _save(path: Path, config: Config) -> None:

@@ -66,7 +66,8 @@ class TooMuchText(BadParameter):
     """Libraries know it by its message alone: LiteLLM by the start, and LangChain by the end."""
 
     def __init__(self, name: str, rules: Rules, complaint: str) -> None:
-        most_tokens = rules.longest_prompt or CONTEXT_TOKENS
+        own = rules.imported.context if rules.imported else rules.longest_prompt
+        most_tokens = own or CONTEXT_TOKENS
         message = f"This model's maximum context length is {most_tokens} tokens, and {complaint}"
         code = "context_length_exceeded"
         super().__init__(name, code, f"{message} ({code})")

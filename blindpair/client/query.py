@@ -1,9 +1,10 @@
 """What is asked: everything that decides an answer."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 
-from blindpair.model import reference, tokenizer
-from blindpair.model.model import Model
+from blindpair.model import reference
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.asker import Asker
 from blindpair.protocol import lengths
 from blindpair.protocol.config import ModelCard
@@ -17,7 +18,7 @@ class Query:
     No person's question is one.
     """
 
-    model: Model | ModelCard = field(compare=False)
+    model: AnyModel | ModelCard = field(compare=False)
     prompt: str
     seed: int
     max_tokens: int
@@ -25,7 +26,7 @@ class Query:
     is_canary: bool = False
 
     def __post_init__(self) -> None:
-        tokenizer.encode(self.prompt, self.max_tokens, self.model.longest_prompt)
+        _ = self.length
         reference.check_temperature(self.temperature, self.model.has_temperature)
 
     def may_follow(self, earlier: "Query") -> bool:
@@ -40,7 +41,7 @@ class Query:
         return is_alike and (self.seed, self.is_canary) == (earlier.seed, earlier.is_canary)
 
     def is_fitted_from(self, prompt: str, max_tokens: int) -> bool:
-        if len(prompt.encode()) > tokenizer.prompt_room(max_tokens, self.model.longest_prompt):
+        if not self.model.alphabet.fits(prompt, max_tokens, self.model.longest_prompt):
             whole, part = prompt.strip(), self.prompt.strip()
             return bool(part) and (whole.startswith(part) or whole.endswith(part))
         return (self.prompt, self.max_tokens) == (prompt, max_tokens)
@@ -49,14 +50,25 @@ class Query:
         return self == other and self.model.digest == other.model.digest
 
     @property
+    def token_bytes(self) -> int:
+        """`max_tokens` counts the model's own tokens. Every other length counts their bytes."""
+        return self.model.alphabet.token_bytes
+
+    @cached_property
     def length(self) -> int:
         """What the network is asked for. Only the client knows how much of it is padding."""
-        return lengths.round_up(self.max_tokens)
+        longest = self.model.alphabet.longest_answer(self._prompt_length)
+        return min(lengths.round_up(self.token_bytes * self.max_tokens), longest)
+
+    @cached_property
+    def _prompt_length(self) -> int:
+        model = self.model
+        return len(model.alphabet.encode(self.prompt, self.max_tokens, model.longest_prompt))
 
     def input_length(self, given: str) -> int:
-        return tokenizer.padded_length(len(self.prompt.encode())) + len(given)
+        return self._prompt_length + len(given)
 
     def asker(self, given: str, stop: int, master: bytes) -> Asker:
         alphabet, most = self.model.alphabet, self.max_tokens
-        spare = stop - most
+        spare = stop - self.token_bytes * most
         return Asker(alphabet, self.prompt, self.seed, most, given, master, spare, self.temperature)

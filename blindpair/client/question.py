@@ -5,13 +5,13 @@ There is no I/O here. Each try calls `begin`, `next_piece` as replies come, and 
 
 from collections.abc import Callable
 
+from blindpair.client import events
 from blindpair.client.book import Book
 from blindpair.client.events import Piece
 from blindpair.client.query import Query
 from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
-from blindpair.model.tokenizer import Speller
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.tickets import MARK_BYTES, own_mark
 
@@ -73,7 +73,7 @@ class Question:
         `given` is where the last try's pieces stopped, if the same reader goes on with this one.
         """
         if not given:
-            self._given, self._speller = 0, Speller(self.query.model.alphabet)
+            self._given, self._speller = 0, self.query.model.alphabet.speller()
         if credit:
             book = Book(credit, own_mark(credit, self._entropy(MARK_BYTES)))
             if self._request:
@@ -88,10 +88,9 @@ class Question:
         The last token waits for the padding. Otherwise what the reader does next would show a
         gateway, which can hand over one token at a time, where the padding begins.
         """
-        output = self.request.output
-        is_whole = len(output) == self.query.length
+        is_whole = len(self.request.output) == self.query.length
         stop = self.query.max_tokens if is_whole else self.query.max_tokens - 1
-        if tokens := output[self._given : stop]:
+        if tokens := self.request.text[self._given : stop]:
             self._given += len(tokens)
             self.is_answered = is_whole
             text = self._speller.spell(tokens, self.is_answered)
@@ -99,7 +98,7 @@ class Question:
                 self._given - len(tokens), self._given, text, self._speller.has_ended, tokens
             )
         if self.request.error:
-            raise self.request.error
+            raise events.error_in_tokens(self.request.error, self.query.token_bytes)
         return None
 
     def stop(self, *, is_resumable: bool = False) -> Credit | None:

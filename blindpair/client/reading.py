@@ -7,6 +7,7 @@ model is owed an answer, though it may be too long for the new one, or have a te
 import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.client.query import Query
@@ -28,13 +29,14 @@ class Asked:
     temperature: float
     is_canary: bool
     on_rules: Callable[[Rules], None]
+    folder: Path  # where an imported model is installed
 
     def under(self, rules: Rules) -> Query:
         self.on_rules(rules)
         if not (self.is_canary or rules.is_replayed):
             raise ModelFault(TOO_LARGE_TO_CHECK)
         return Query(
-            model_card(rules),
+            model_card(rules, self.folder),
             self.prompt,
             self.seed,
             self.max_tokens,

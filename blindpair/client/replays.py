@@ -17,14 +17,14 @@ from blindpair.client.query import Query
 from blindpair.client.replay import Replay, replay
 from blindpair.model import catalogue
 
-ReplayBy = Callable[[bytes, Query], Awaitable[Replay]]
-"""It is given the model's file, whose hash has been checked."""
+ReplayBy = Callable[[bytes | Path, Query], Awaitable[Replay]]
+"""It is given the model's file, whose hash has been checked, or the folder of an imported one."""
 
 _LOOK_EVERY_S = 1.0
 _FROZEN_AFTER_LOOKS = 5  # They are counted, so that a pause of our own is no part of the wait.
 
 
-async def here(model_file: bytes, query: Query) -> Replay:
+async def here(model_file: bytes | Path, query: Query) -> Replay:
     """On the event loop, which it holds up. That suits a simulated clock, and no person."""
     return _replay(model_file, query)
 
@@ -51,11 +51,11 @@ class Worker:
         while not self._free.empty():
             _end(self._free.get())
 
-    async def __call__(self, model_file: bytes, query: Query) -> Replay:
+    async def __call__(self, model_file: bytes | Path, query: Query) -> Replay:
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._threads, self._call, model_file, query)
 
-    def _call(self, model_file: bytes, query: Query) -> Replay:
+    def _call(self, model_file: bytes | Path, query: Query) -> Replay:
         """A process that has died or frozen is replaced, once."""
         process = self._free.get()
         try:
@@ -76,7 +76,9 @@ class Worker:
         raise Unavailable("this device could not run the model, to check the answer")
 
 
-def _exchange(process: subprocess.Popen[bytes], model_file: bytes, query: Query) -> Replay | None:
+def _exchange(
+    process: subprocess.Popen[bytes], model_file: bytes | Path, query: Query
+) -> Replay | None:
     assert process.stdin
     assert process.stdout
     try:
@@ -123,7 +125,9 @@ def _end(process: subprocess.Popen[bytes]) -> None:
         process.communicate()
 
 
-def _replay(model_file: bytes, query: Query) -> Replay:
+def _replay(model_file: bytes | Path, query: Query) -> Replay:
+    if isinstance(model_file, Path):
+        return replay(catalogue.find(query.model.digest, model_file), query)
     return replay(catalogue.find(hashlib.sha256(model_file).digest(), Path(), model_file), query)
 
 

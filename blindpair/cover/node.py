@@ -32,6 +32,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.cover.pacing import Allowance, Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
 from blindpair.model import tokenizer
+from blindpair.model.catalogue import NotInstalled
 from blindpair.net.calls import Caller
 from blindpair.net.files import Files
 from blindpair.net.folder import read_file
@@ -116,6 +117,7 @@ class Node:
         # As real clients' rosters are: fetched just now, or by a page that has been open a while.
         self._fresh = Mirror(config, self._caller, settings.config)
         self._aged = Mirror(config, self._caller)
+        self._fresh.folder = self._aged.folder = Path(settings.dir)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[_Canary] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
         self._allowance = Allowance()
@@ -148,20 +150,27 @@ class Node:
 
     async def _keep_stock(self, worker: Worker) -> None:
         """Replays run in another process, or cover's polls would be less punctual than people's."""
-        files, links = Files(Path(self._settings.dir)), Links(Signer.generate())
+        folder = Path(self._settings.dir)
+        files, links = Files(folder), Links(Signer.generate())
+        said: Declined | None = None
         while True:
             config = self._fresh.config
             try:
                 model = await files.model(config, links)
             except ModelFault as fault:
-                log(Declined(config.version, str(fault)))
-                while self._fresh.config == config:  # noqa: ASYNC110
+                if said != (declined := Declined(config.version, str(fault))):
+                    log(said := declined)
+                while self._fresh.config == config:
                     await asyncio.sleep(_CHORES_EVERY_S)
+                    if isinstance(fault, NotInstalled):
+                        break
                 continue
             composer = Composer(model, self._settings.lengths, self._texts, self._random)
-            file = await files.model_file(config, links)
+            file = folder if config.rules.imported else await files.model_file(config, links)
             while self._fresh.config == config:
-                query = dataclasses.replace(composer.compose(), model=model_card(config.rules))
+                query = dataclasses.replace(
+                    composer.compose(), model=model_card(config.rules, folder)
+                )
                 try:
                     await self._stock.put(_Canary(query, await worker(file, query)))
                 except Unavailable:  # Its process was killed, and the next call starts another.
@@ -204,7 +213,7 @@ class Node:
         statuses = {gateway: status for gateway in gateways if (status := self._status_at(gateway))}
         allowed = self._allowance.questions_per_batch(roster)
         for gateway, quota in quotas(roster, statuses, allowed).items():
-            if gateway not in self._pacers:
+            if gateway not in self._pacers and not self._rules.imported:
                 # It admits no long answer until it has measured a pace, and nobody else may ask.
                 self._sessions.add(asyncio.create_task(self._visit(gateway, is_first=True)))
             pacer = Pacer(self._settings.nodes, self._random)
@@ -287,7 +296,8 @@ class Node:
             began_at_s = time.monotonic()
             while have <= leaves_at and (piece := await anext(pieces, None)):
                 have = piece.stop
-                self._allowance.observe(have - first, time.monotonic() - began_at_s, query.length)
+                grown = query.token_bytes * (have - first)
+                self._allowance.observe(grown, time.monotonic() - began_at_s, query.length)
         if hangs_up:
             visitor.hang_up()
         return "hung_up" if hangs_up else "answered"

@@ -47,8 +47,10 @@ class Allowance:
 
     def questions_per_batch(self, roster: Roster) -> float:
         """At all gateways, from all cover nodes together."""
-        per_s = SEATS_SHARE * roster.seats_at(roster.working_pairs()) / self._seat_s
-        return per_s * roster.config.rules.batch_s
+        rules, pairs = roster.config.rules, roster.working_pairs()
+        if rules.imported:  # One answer takes a whole pair, for most of a deadline.
+            return SEATS_SHARE * len(pairs) / rules.deadline_s * rules.batch_s
+        return SEATS_SHARE * roster.seats_at(pairs) / self._seat_s * rules.batch_s
 
 
 class Quota(NamedTuple):

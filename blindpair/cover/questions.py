@@ -9,7 +9,8 @@ from random import Random
 from blindpair.client.query import Query
 from blindpair.cover.phrases import sentences_of
 from blindpair.model import reference
-from blindpair.model.model import Model
+from blindpair.model.checkpoint import text as imported
+from blindpair.model.forms import AnyModel
 from blindpair.model.tokenizer import (
     CONTEXT_TOKENS,
     LONGEST_ANSWER,
@@ -27,6 +28,7 @@ _ODD_PROMPT_SHARE = 0.3
 _LONG_PROMPT_SHARE = 0.03  # a guess, kept low since each takes the memory of four usual ones
 _COOLED_SHARE = 0.5
 _PAGES_TEMPERATURE = 2 / 3  # its only choice other than 1
+_SHORT_BYTES, _MOST_IMPORTED_TOKENS = 80, 50  # guesses, of what people ask an imported model
 _DRAFTS = 32
 _TEXTS_MIXED = 40  # enough, even if they are short, to fill 1,024 bytes
 _PHRASES = tomllib.loads(Path(__file__).with_name("phrases.toml").read_text())
@@ -37,12 +39,15 @@ class Composer:
     """The federation's own `lengths` and `texts` are used in place of the built-in ones, if any."""
 
     def __init__(
-        self, model: Model, lengths: Sequence[Lengths], texts: Sequence[str], random: Random
+        self, model: AnyModel, lengths: Sequence[Lengths], texts: Sequence[str], random: Random
     ) -> None:
         self._model, self._lengths, self._texts, self._random = model, lengths, texts, random
 
     def compose(self) -> Query:
         random = self._random
+        if isinstance(tokenizer := self._model.alphabet, imported.Tokenizer):
+            prompt, tokens = self._short_question(tokenizer)
+            return Query(self._model, prompt, random.getrandbits(reference.SEED_BITS), tokens)
         size_bytes, tokens = random.choice(self._lengths) if self._lengths else self._guess()
         seed = random.getrandbits(reference.SEED_BITS)
         is_cooled = self._model.has_temperature and random.random() < _COOLED_SHARE
@@ -52,6 +57,17 @@ class Composer:
         return Query(
             self._model, self._write(size_bytes, tokens), seed, tokens, temperature=temperature
         )
+
+    def _short_question(self, tokenizer: imported.Tokenizer) -> tuple[str, int]:
+        """An imported model has time for a sentence or two. What does not fit loses its start."""
+        random, usual = self._random, imported.USUAL_MAX_TOKENS
+        any_length = random.randint(1, _MOST_IMPORTED_TOKENS)
+        guess = 1 + round(random.expovariate(1 / _SHORT_BYTES)), random.choice([usual, any_length])
+        size_bytes, tokens = random.choice(self._lengths) if self._lengths else guess
+        prompt = self._draft(min(size_bytes, CONTEXT_TOKENS)) or self._sentences()[-1]
+        while (room := tokenizer.room(prompt)) < 1 and prompt[1:]:
+            prompt = prompt.partition(" ")[2] or prompt[1:]
+        return prompt, min(tokens, room)
 
     def _guess(self) -> Lengths:
         """Mostly about 600 and 300, but no job is so odd that it must be a real one."""

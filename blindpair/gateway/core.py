@@ -33,7 +33,6 @@ from blindpair.gateway.stragglers import Stragglers
 from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
-from blindpair.mpc.job import check_job
 from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
@@ -372,7 +371,7 @@ class Core:
         if not (config := self._directory.config_of_model(model)):
             return self._refusal(Reason.OLD_EPOCH)
         try:
-            check_job(ask.job, config.rules.longest_prompt)
+            config.rules.check_job(ask.job)
         except PeerFault:
             return self._refusal(Reason.MALFORMED)
         if goes_first:

@@ -5,8 +5,6 @@ from collections import OrderedDict
 from blindpair.base.errors import ClientFault
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
-from blindpair.model.tokenizer import PAD_MULTIPLE
-from blindpair.mpc.job import check_job
 from blindpair.protocol import tickets
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
@@ -28,12 +26,13 @@ def verify(directory: Directory, holder: bytes, submit: Submit) -> TokenId | Rea
         return Reason.OLD_EPOCH  # We may have forgotten it, or not yet know it.
     try:
         submit.question.check(holder, terms.model)
-        check_job(terms.job, config.rules.longest_prompt)
+        config.rules.check_job(terms.job)
     except ClientFault:
         return Reason.MALFORMED
     # The ledger pays whom the ticket names, for the length that it names.
     pays = ticket.members == terms.committee.members and ticket.length >= terms.job.answer_length
-    if not (pays and terms.job.input_length >= PAD_MULTIPLE and ticket.is_signed_by(holder)):
+    is_padded = terms.job.input_length >= config.rules.shortest_input
+    if not (pays and is_padded and ticket.is_signed_by(holder)):
         return Reason.MALFORMED
     return verify_token(directory, submit.token, holder, is_admitted=True)  # by its offer
 

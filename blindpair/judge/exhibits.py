@@ -10,11 +10,11 @@ from typing import Protocol, TypeVar
 
 from blindpair.base.codec import encode
 from blindpair.judge import rulings
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.replay import CHECK_BYTES, step_sizes
 from blindpair.net.links import Link
 from blindpair.protocol import evidence
-from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES
+from blindpair.protocol.committee_messages import most_chunk_bytes
 from blindpair.protocol.evidence import Charge, DealerCharge, HostCharge
 
 T = TypeVar("T")
@@ -31,7 +31,7 @@ class Compute(Protocol):
 
 
 class Exhibits:
-    def __init__(self, model: Model, charge: Charge, compute: Compute) -> None:
+    def __init__(self, model: AnyModel, charge: Charge, compute: Compute) -> None:
         self._model, self._charge, self._compute = model, charge, compute
         self._culprit: bytes | None = None
 
@@ -54,7 +54,7 @@ class Exhibits:
         if isinstance(charge, HostCharge) and not is_guilty:
             replay = await self._compute(partial(rulings.begin_replay, self._model, charge, view))
             for of_chunk in sizes:
-                chunk = await witness.receive(_SILENCE_S, MAX_CHUNK_BYTES)
+                chunk = await witness.receive(_SILENCE_S, most_chunk_bytes([self._model]))
                 steps = [await accuser.receive(_SILENCE_S, size) for size in of_chunk]
                 await self._compute(partial(replay.run, chunk, steps))
             check = await accuser.receive(_SILENCE_S, CHECK_BYTES)

@@ -21,8 +21,9 @@ from blindpair.judge.exhibits import Exhibits
 from blindpair.judge.rulings import rule_on_canary
 from blindpair.judge.standing import Case, Heard, admit, admit_canary
 from blindpair.judge.waiting import DisputeQueue, Witnesses, limited_to
-from blindpair.model.model import Model
-from blindpair.mpc.job import Side, check_job
+from blindpair.model.forms import AnyModel
+from blindpair.mpc.job import Side
+from blindpair.mpc.replay import warm_up
 from blindpair.net.judges import MAX_MESSAGE_BYTES, JudgeCall, keeping_alive
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
@@ -95,7 +96,7 @@ class Node:
         self._follower = self.member.follower
         self._heard, self._witnesses = Heard(), Witnesses()
         self._charges, self._canaries = DisputeQueue(), DisputeQueue()
-        self._models: dict[Config, Model] = {}
+        self._models: dict[Config, AnyModel] = {}
         self._findings: list[_Finding] = []
         # Replays take turns chunk by chunk. Work that cannot be cut up has a thread of its own.
         self._replayer, self._rerunner = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
@@ -114,18 +115,21 @@ class Node:
             for thread in (self._replayer, self._rerunner):
                 thread.shutdown(wait=False, cancel_futures=True)
 
-    async def _model_of(self, config: Config) -> Model:
+    async def _model_of(self, config: Config) -> AnyModel:
         """It is read once, as we prepare, so that no hearing depends on the disk."""
         if config not in self._models:
-            self._models[config] = await self.member.files.model(config, self.member.links)
+            model = await self.member.files.model(config, self.member.links)
+            if config.rules.imported:  # Its scripts take minutes to record, which no hearing has.
+                await asyncio.to_thread(warm_up, model)
+            self._models[config] = model
         return self._models[config]
 
-    async def _model_for(self, manifest: Manifest) -> Model:
+    async def _model_for(self, manifest: Manifest) -> AnyModel:
         """Any that a volunteer would have run."""
         terms = manifest.terms
         if not (config := self._follower.directory.config_of_model(terms.model)):
             raise Unavailable("that model is of no recent epoch")
-        check_job(terms.job, config.rules.longest_prompt)
+        config.rules.check_job(terms.job)
         return await self._model_of(config)
 
     async def _attend(self, link: Link) -> None:
@@ -329,7 +333,7 @@ class Node:
         await link.send(encode([(each, self.member.attest(each)) for each in convictions]))
 
     def _rule_on_canary(
-        self, model: Model, canary: Canary, encoded: bytes, *sealing_secrets: bytes
+        self, model: AnyModel, canary: Canary, encoded: bytes, *sealing_secrets: bytes
     ) -> list[bytes]:
         culprits = []
         # An unsound case gets its answer too, or the gateway would bring it again and again.

@@ -9,7 +9,7 @@ from itertools import tee
 
 from blindpair.base.errors import PeerFault
 from blindpair.model import reference
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import SignedDigest, dealt_wrongly, due_digests
@@ -48,7 +48,7 @@ def has_wrong_tag(charge: HostCharge | TagCharge, view: Assignment) -> bool:
     return not all(envelopes.is_authentic(key, *each) for each in sealed.items())
 
 
-def begin_replay(model: Model, charge: HostCharge, view: Assignment) -> Replay:
+def begin_replay(model: AnyModel, charge: HostCharge, view: Assignment) -> Replay:
     """For a charge with no wrong tag."""
     released = {}
     if tokens := charge.tokens:
@@ -60,7 +60,7 @@ def begin_replay(model: Model, charge: HostCharge, view: Assignment) -> Replay:
     return Replay(model, view, charge.signed, accused, released)
 
 
-def rule_on_dealers(model: Model, charge: DealerCharge, master: bytes) -> bytes | None:
+def rule_on_dealers(model: AnyModel, charge: DealerCharge, master: bytes) -> bytes | None:
     """A dealer who signed a chunk that is not the preprocessing."""
     if not charge.manifest.commits_to_master(master):
         raise PeerFault("the master seed is not the manifest's")
@@ -72,7 +72,10 @@ def rule_on_dealers(model: Model, charge: DealerCharge, master: bytes) -> bytes 
 
 
 def rule_on_canary(
-    model: Model, manifest: Manifest, secrets: Secrets, depositions: tuple[Deposition, Deposition]
+    model: AnyModel,
+    manifest: Manifest,
+    secrets: Secrets,
+    depositions: tuple[Deposition, Deposition],
 ) -> list[bytes]:
     """The keys of those who spoilt a canary, each judged on nothing but what it signed itself.
 

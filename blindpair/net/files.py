@@ -9,7 +9,7 @@ from pathlib import Path
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.model import catalogue
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.net.links import Links
 from blindpair.protocol import heartbeat, launching
@@ -24,17 +24,33 @@ class Files:
     def __init__(self, folder: Path) -> None:
         self._folder = folder / catalogue.FILES
 
-    def add(self, content: bytes) -> None:
-        write_atomically(Folder(self._folder).path / hashlib.sha256(content).hexdigest(), content)
+    def add(self, content: bytes) -> Path:
+        path = Folder(self._folder).path / hashlib.sha256(content).hexdigest()
+        write_atomically(path, content)
+        return path
+
+    def share(self, installed: Path) -> None:
+        """Takes a file from another node's folder on this disk, and no more room."""
+        draft = Folder(self._folder).path / f".{installed.name}"
+        draft.unlink(missing_ok=True)
+        draft.hardlink_to(installed)
+        draft.replace(self._folder / installed.name)
+        draft.unlink(missing_ok=True)  # It stays if both were one file already.
+
+    def path(self, digest: bytes) -> Path:
+        return self._folder / digest.hex()
 
     def get(self, digest: bytes) -> bytes | None:
         """A file's name is not believed, so a damaged one is fetched again."""
         content = b""
         with contextlib.suppress(OSError):
-            content = (self._folder / digest.hex()).read_bytes()
+            content = self.path(digest).read_bytes()
         return content if hashlib.sha256(content).digest() == digest else None
 
-    async def model(self, config: Config, links: Links) -> Model:
+    async def model(self, config: Config, links: Links) -> AnyModel:
+        """Raises `NotInstalled` until the owner has installed an imported one."""
+        if config.rules.imported:
+            return await asyncio.to_thread(model_to_run, config.rules, self._folder.parent)
         fetched = None
         if (digest := config.rules.model_digest).hex() not in catalogue.SHIPPED.values():
             fetched = await self._fetch(digest, config, links)

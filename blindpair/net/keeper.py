@@ -58,7 +58,7 @@ class Keeper:
         """The hashes of those without which no registry can sit. Every bundle has the genesis's,
         and every release some models."""
         amended = (each for each in self.progress.configs if each.previous)
-        named = (it for each in amended for it in (each.page, each.rules.model_digest))
+        named = (it for each in amended for it in each.files)
         shipped = catalogue.SHIPPED.values()
         return [each for each in dict.fromkeys(named) if each and each.hex() not in shipped]
 

@@ -14,6 +14,7 @@ from nacl.bindings import crypto_scalarmult_base
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, ModelFault, PeerFault
 from blindpair.base.signing import Signer
+from blindpair.model.catalogue import NotInstalled
 from blindpair.net import sealing_keys
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
@@ -38,6 +39,7 @@ from blindpair.protocol.evidence import Charge, decode_judgement
 from blindpair.protocol.roster import Machine, Removal
 
 STATUS_FILE = "status.json"
+INSTALLED_LOOK_S = 1.0  # for a model that the owner has yet to install
 _SAVE_AGAIN_S = 1.0
 _TEND_KEYS_EVERY_S = 1.0
 
@@ -283,14 +285,19 @@ async def _keep_prepared(member: Member, prepare: Prepare | None) -> None:
 
 async def _prepare_for(member: Member, config: Config, prepare: Prepare | None) -> None:
     """If it cannot be used, we get no work under it, and go on following: another may mend it."""
-    try:
-        if prepare:
+    while prepare:
+        try:
             await prepare(config)
-    except (BadInput, ModelFault) as fault:
-        member.declined[config.version] = str(fault)
-        log(Declined(config.version, str(fault)))
-    else:
-        member.follower.ready_version = max(member.follower.ready_version, config.version)
+            break
+        except (BadInput, ModelFault) as fault:
+            if member.declined.get(config.version) != str(fault):
+                member.declined[config.version] = str(fault)
+                log(Declined(config.version, str(fault)))
+            if not isinstance(fault, NotInstalled):
+                return
+        await asyncio.sleep(INSTALLED_LOOK_S)
+    member.declined.pop(config.version, None)
+    member.follower.ready_version = max(member.follower.ready_version, config.version)
 
 
 async def _keep_saved(member: Member) -> None:

@@ -499,7 +499,14 @@ def describe(bundle: Bundle) -> Iterator[str]:
     if rules.is_pilot:
         yield "  it is a PILOT: two groups may read most questions, and askers are told so"
     yield f"  the model is {rules.model_name!r}, whose SHA-256 is {rules.model_digest.hex()}"
-    usual = Rules(rules.model_name, rules.model_digest, alphabet=rules.alphabet)
+    if rules.imported:
+        yield (
+            "  it is imported: askers, volunteers, judges and cover must install its file; "
+            f"volunteers and judges need over {rules.imported.memory_mb} MB; the page cannot ask it"
+        )
+    usual = Rules(
+        rules.model_name, rules.model_digest, alphabet=rules.alphabet, imported=rules.imported
+    )
     for name, value in msgspec.structs.asdict(rules).items():
         if value != getattr(usual, name) and name not in (
             "min_operators",

@@ -199,6 +199,8 @@ def _host_of(url: str) -> str:
 
 def _check_model(config: Config, files: Sequence[bytes]) -> None:
     rules = config.rules
+    if rules.imported:  # Each machine that installs it checks the rules, and declines if it must.
+        return
     shipped = {digest: name for name, digest in catalogue.SHIPPED.items()}
     try:
         if name := shipped.get(rules.model_digest.hex()):

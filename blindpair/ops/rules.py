@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.mpc.job import ENGINE_VERSION
 from blindpair.protocol.config import PROTOCOLS, TOO_LARGE_TO_CHECK, Rules, with_model
@@ -40,7 +40,7 @@ _FIXED_BY_PROTOCOL = ("poll_request_bytes", "poll_response_bytes")
 # All that `with_model` sets.
 OF_THE_MODEL = (
     *("model_digest", "model_name", "alphabet", "has_temperature", "exchanges_per_token"),
-    *("is_replayed", "reach_tokens", "longest_prompt"),
+    *("is_replayed", "reach_tokens", "longest_prompt", "imported"),
 )
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2
@@ -56,14 +56,14 @@ def amend_rules(rules: Rules, changes: Mapping[str, str]) -> Rules:
     return _changed(rules, changes)
 
 
-def choose_model(rules: Rules, model: Model) -> Rules:
+def choose_model(rules: Rules, model: AnyModel) -> Rules:
     """As `with_model`, for one that a federation is to take up. Raises `BadInput`."""
     if not (chosen := with_model(rules, model)).is_replayed:
         raise BadInput(TOO_LARGE_TO_CHECK)
     return chosen
 
 
-def upgrade_rules(rules: Rules, model: Model) -> Rules:
+def upgrade_rules(rules: Rules, model: AnyModel) -> Rules:
     """Those of an earlier release, with only the changes that this one needs. `model` is theirs."""
     sizes = {name: getattr(_USUAL, name) for name in _FIXED_BY_PROTOCOL}
     if rules.protocol_version == 5 and rules.max_pairs == _FORMER_MAX_PAIRS:
@@ -87,7 +87,7 @@ def check_rules(rules: Rules, present: Rules | None) -> None:
 def _changed(rules: Rules, changes: Mapping[str, str]) -> Rules:
     for name, text in changes.items():
         if name == "model":
-            rules = choose_model(rules, catalogue.load(text))
+            rules = choose_model(rules, catalogue.load_any(text))
         elif name in OF_THE_MODEL and _parse(name, text) != getattr(rules, name):
             raise BadInput("a rule that describes the model can change only with the model")
         else:

@@ -1,9 +1,13 @@
 """What the members of a committee say to each other. Whoever dials sends `Hello` first."""
 
+from collections.abc import Iterable
+
 from blindpair.base.codec import Bytes32, Count, Decoder, Message
+from blindpair.model.forms import AnyModel, Imported
 from blindpair.mpc.dealer import Chunk, SignedDigest
 
 MAX_CHUNK_BYTES = 8 * 2**20  # a chunk holds at least one row, and a row of `small` is over 6 MB
+MAX_IMPORTED_CHUNK_BYTES = 16 * 2**20  # A row that samples among 65,535 tokens has 16 MB.
 
 SILENCE_S = 3.0
 """A peer that says nothing for this long is taken for frozen or cut off."""
@@ -76,3 +80,8 @@ decode_hello: Decoder[Hello] = Decoder(Hello)
 decode_from_partner: Decoder[FromPartner] = Decoder(FromPartner)
 decode_from_dealer: Decoder[FromDealer] = Decoder(FromDealer)
 decode_from_host: Decoder[FromHost] = Decoder(FromHost)
+
+
+def most_chunk_bytes(models: Iterable[AnyModel]) -> int:
+    has_imported = any(isinstance(each, Imported) for each in models)
+    return MAX_IMPORTED_CHUNK_BYTES if has_imported else MAX_CHUNK_BYTES

@@ -24,7 +24,7 @@ from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import Declined, State, background, read_config, status_of, write_status
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import LISTED_ROLES, Config, Role
+from blindpair.protocol.config import LISTED_ROLES, Config, Role, require_engine
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import evict_mirror
 from blindpair.protocol.progress import Proofs
@@ -338,7 +338,10 @@ class Node:
     async def _fetch_files(self, config: Config) -> bytes:
         """Gives its page's hash."""
         files = Files(self._folder.path)
-        await files.model(config, self._links)
+        if config.rules.imported:
+            require_engine(config.rules)
+        else:
+            await files.model(config, self._links)
         if not config.page:
             return b""
         page = await files.page(config, self._links)

@@ -40,7 +40,7 @@ async def run(settings: Settings) -> None:
 
 async def _fetch_model(member: Member, relay: Relay, config: Config) -> None:
     """Before the configuration is in force, since every client will want its model at once."""
-    if config.rules.is_replayed:
+    if config.rules.is_fetched:
         relay.models[config.rules.model_digest] = await member.files.model_file(
             config, member.links
         )

@@ -137,7 +137,7 @@ class Relay:
         if file := next((it for digest, it in self.models.items() if digest.hex() == name), None):
             return Reply(file, _BYTES).compressed_for(request)
         rules = self._roster().config.rules
-        if rules.is_replayed and name == rules.model_digest.hex():
+        if rules.is_fetched and name == rules.model_digest.hex():
             raise Unavailable("this relay has yet to fetch the model")
         return Reply.error(HTTPStatus.NOT_FOUND, "no client replays such a model")
 

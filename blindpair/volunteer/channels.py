@@ -10,7 +10,7 @@ from typing import NamedTuple, Protocol
 
 from blindpair.base.codec import Message
 from blindpair.base.signing import Signer
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
@@ -222,7 +222,7 @@ call."""
 @dataclass(frozen=True)
 class Engine:
     make_host: Callable[[Side, Signer, bytes, int], Host] = Host
-    make_dealer: Callable[[Model, Job, bytes, bytes, Signer], Dealer] = Dealer
+    make_dealer: Callable[[AnyModel, Job, bytes, bytes, Signer], Dealer] = Dealer
     make_pace: Callable[[float], Pace] = Pace
 
 
@@ -232,7 +232,7 @@ class Request:
 
     id: bytes
     manifest: Manifest
-    model: Model
+    model: AnyModel
     seat: Seat
     gateway: Channel
     started_at_s: float

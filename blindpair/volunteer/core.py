@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.host import BARE
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import dispatch
@@ -73,7 +73,7 @@ class Equipment:
 
     signer: Signer
     sealing_secrets: Mapping[bytes, bytes]  # by public key: they come and go
-    models: Mapping[bytes, Model]  # by digest: an amendment can bring another
+    models: Mapping[bytes, AnyModel]  # by digest: an amendment can bring another
     capacity: Capacity
     engine: Engine
     monotonic: Callable[[], float]

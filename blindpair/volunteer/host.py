@@ -3,7 +3,10 @@
 from statistics import median
 
 from blindpair.base.errors import DealerFault
+from blindpair.model.forms import Imported
 from blindpair.mpc.attempt import Assignment
+from blindpair.mpc.engines import engine_for
+from blindpair.mpc.footprint import largest_chunk
 from blindpair.mpc.host import (
     BARE,
     Aborted,
@@ -43,6 +46,7 @@ STARTING_S = 6.0  # added to both until the first token: a batch's prompts all f
 # Only long prompts make such a frame, and a slow line needs longer for it than those limits allow.
 _LARGE_FRAME_BYTES = 10**6
 _LONGEST_EXCUSE_S = 20.0
+_IMPORTED_BYTES_PER_S = 10**6  # No slower line could deal such a model's shortest answer in time.
 
 
 class Hosted:
@@ -58,6 +62,10 @@ class Hosted:
         self._unsent = bytearray()
         self._transcripts: list[Transcript] = []
         self._starved_at_s = self._progressed_at_s = request.started_at_s
+        self._chunk_s = 0.0
+        if isinstance(request.model, Imported):
+            largest = largest_chunk(engine_for(request.model), request.terms.job)
+            self._chunk_s = largest / _IMPORTED_BYTES_PER_S
 
     @property
     def is_starved(self) -> bool:
@@ -123,7 +131,7 @@ class Hosted:
 
     def late_member(self, partner_excused_until_s: float) -> Seat | None:
         now_s, watch = self._context.clock.now_s(), self._context.watch
-        extra_s = 0 if self._tokens_sent else STARTING_S
+        extra_s = self._chunk_s + (0 if self._tokens_sent else STARTING_S)
         preprocessing_limit_s = PREPROCESSING_S + extra_s if self.dealer in watch else ARRIVAL_S
         progress_limit_s = PROGRESS_S + extra_s if self.partner in watch else ARRIVAL_S
         if self.is_starved and now_s - self._starved_at_s > preprocessing_limit_s:

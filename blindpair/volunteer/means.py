@@ -2,6 +2,7 @@
 
 from functools import cache
 
+from blindpair.model.forms import AnyModel
 from blindpair.model.model import Model
 from blindpair.mpc.job import USUAL_POSITIONS, most_positions
 from blindpair.mpc.replay import warm_up_for_long_jobs
@@ -13,11 +14,13 @@ from blindpair.volunteer.memory import Lent, has_room_for_long_scripts
 
 @cache  # A second count would take the scripts that the first one recorded for the model's own.
 def means_for(
-    model: Model, lent: Lent | None, upload_bytes_per_s: float, download_bytes_per_s: float
+    model: AnyModel, lent: Lent | None, upload_bytes_per_s: float, download_bytes_per_s: float
 ) -> tuple[Means, ...]:
     """It records the scripts of long jobs, if they fit. Even a small machine can deal for those."""
     kinds = [False]
-    has_long_jobs = most_positions(model.longest_prompt) > USUAL_POSITIONS
+    has_long_jobs = (
+        isinstance(model, Model) and most_positions(model.longest_prompt) > USUAL_POSITIONS
+    )
     if has_long_jobs and (not lent or has_room_for_long_scripts(lent, model, USUAL_JOB)):
         warm_up_for_long_jobs(model)
         kinds.append(True)

@@ -13,8 +13,9 @@ import time
 from functools import cache
 from typing import NamedTuple
 
-from blindpair.model.model import Model
-from blindpair.mpc.job import Job, masked_input_bytes
+from blindpair.model.forms import AnyModel
+from blindpair.mpc.engines import engine_for
+from blindpair.mpc.job import masked_input_bytes
 from blindpair.mpc.replay import rerun
 
 OVERHEAD_S = 0.015
@@ -108,9 +109,9 @@ class Pace:
 
 
 @cache
-def time_a_token(model: Model) -> float:
+def time_a_token(model: AnyModel) -> float:
     """Processor seconds to host one request's token, and to deal another's: half a committee's."""
-    job, blank = Job(1, 9), bytes(32)
+    job, blank = engine_for(model).timed_job, bytes(32)
 
     def once() -> float:
         started_at_s = time.thread_time()

@@ -20,7 +20,11 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.links import MAX_FRAME_BYTES, Link
 from blindpair.net.member import Member, background
 from blindpair.net.slots import SlotScheduler
-from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, decode_hello
+from blindpair.protocol.committee_messages import (
+    SILENCE_S,
+    decode_hello,
+    most_chunk_bytes,
+)
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import ConflictNotice, Logged
 from blindpair.volunteer.calling import Caller, channel_of
@@ -44,7 +48,6 @@ _MAX_BYTES = {
     Peer.GATEWAY: MAX_FROM_GATEWAY_BYTES,
     Peer.HOST_A: _PARTNER_FRAME_BYTES,
     Peer.HOST_B: _PARTNER_FRAME_BYTES,
-    Peer.DEALER: MAX_CHUNK_BYTES,
     Peer.FED_HOST: _SMALL_FRAME_BYTES,
 }
 
@@ -60,6 +63,7 @@ class Switchboard:
         threads: Threads,
         whereabouts: Whereabouts,
     ) -> None:
+        self._models = equipment.models
         self.core = Volunteer(equipment, member.follower.directory, self)
         self._member, self._throttle, self._threads = member, throttle, threads
         self.slots = SlotScheduler()
@@ -81,7 +85,7 @@ class Switchboard:
             data = message if isinstance(message, bytes) else encode(message)
             self._throttle.note_sent(len(data))
             try:  # noqa: SIM105 (`suppress` is three calls more in each exchange)
-                link.post(data, max(_MAX_BYTES[channel.peer], MAX_FRAME_BYTES))
+                link.post(data, max(self._most_bytes(channel), MAX_FRAME_BYTES))
             except Unavailable:
                 pass  # its reader will tell the core
 
@@ -211,10 +215,13 @@ class Switchboard:
 
         answer = partial(self.core.answer, channel) if channel.peer in PARTNERS else None
         while True:
-            pause_s = await link.hand_over(take, _MAX_BYTES[channel.peer], answer)
+            pause_s = await link.hand_over(take, self._most_bytes(channel), answer)
             if self._links.get(channel) is link:
                 self.core.note_rest(channel, pause_s)
             await asyncio.sleep(pause_s)
+
+    def _most_bytes(self, channel: Channel) -> int:
+        return _MAX_BYTES.get(channel.peer) or most_chunk_bytes(self._models.values())
 
     def _hand_over(self, channel: Channel, data: bytes) -> None:
         self.core.receive(channel, data)

@@ -47,27 +47,33 @@ def make_plan(
     cover_floor: float | None = None,
     full_cover: bool = False,
     workers: int | None = None,
+    model: str = "tiny",
 ) -> "Plan":
     from blindpair_lab.local.plan import (
         FULL_COVER_FLOOR,
         Plan,
+        is_imported,
         usual_cover_floor,
         usual_volunteers,
         usual_workers,
     )
 
-    count = usual_volunteers(round_trip_ms) if volunteers is None else volunteers
+    # An imported model keeps its hosts computing at any round trip, for a hundred times as long.
+    waits_ms, cover_share = (0, 0.05) if is_imported(model) else (round_trip_ms, 1)
+    count = usual_volunteers(waits_ms) if volunteers is None else volunteers
     if cover_floor is None:
-        cover_floor = FULL_COVER_FLOOR if full_cover else usual_cover_floor(count)
+        cover_floor = (
+            FULL_COVER_FLOOR if full_cover else round(cover_share * usual_cover_floor(count), 4)
+        )
     workers = usual_workers() if workers is None else workers
-    return Plan(count, round_trip_ms, workers=workers, cover_floor=cover_floor)
+    return Plan(count, round_trip_ms, workers=workers, model=model, cover_floor=cover_floor)
 
 
 def locate_model(name: str) -> str:
     """As nodes can find it from any folder. It is loaded, so that a bad file starts nothing."""
     from blindpair.model import catalogue
 
-    catalogue.load(name)
+    catalogue.load_any(name)
     return name if name in catalogue.SHIPPED else str(Path(name).resolve())
 
 
@@ -103,8 +109,9 @@ def up(
         if read_config(Layout(folder).office / CONFIG_FILE).awaits_upgrade:
             typer.echo("An earlier release made this network. Upgrading it, for good.", err=True)
     else:
-        plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers)
-        plan = dataclasses.replace(plan, model=locate_model(model or "tiny"), signed_in=True)
+        model = locate_model(model or "tiny")
+        plan = make_plan(volunteers, round_trip_ms or 0, cover_floor, full_cover, workers, model)
+        plan = dataclasses.replace(plan, signed_in=True)
     links = {
         "round_trip_ms": round_trip_ms,
         "uplink_mbit_s": uplink_mbit_s,
@@ -137,7 +144,7 @@ def _plan_again(
     plan = saved_plan(Layout(folder.resolve()))
     if cover_floor is None and full_cover:
         cover_floor = FULL_COVER_FLOOR
-    if model and catalogue.load(model).digest == catalogue.load(plan.model).digest:
+    if model and catalogue.load_any(model).digest == catalogue.load_any(plan.model).digest:
         model = plan.model
     given = {
         "volunteers": volunteers,

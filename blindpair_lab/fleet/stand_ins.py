@@ -107,7 +107,7 @@ class SketchCover:
     def __call__(self) -> None:
         real = Worker.__call__
 
-        async def replay_both(worker: Worker, model_file: bytes, query: Query) -> Replay:
+        async def replay_both(worker: Worker, model_file: bytes | Path, query: Query) -> Replay:
             await real(worker, model_file, query)
             return await replay(model_file, query)
 

@@ -18,6 +18,7 @@ from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.amendments import Chain, open_to_amend, sign
 from blindpair.protocol.config import Config
 from blindpair.registry.node import PREPARATION_S
+from blindpair_lab.local import disks
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.office import group_signer
 
@@ -33,7 +34,12 @@ async def amend(layout: Layout, changes: Sequence[str]) -> Config:
     """Returns once the amendment is in force."""
     if not _running(layout, "registry"):
         raise Unavailable("no registry is running")
-    config = publish(layout, signed(layout, changes))
+    amendment = signed(layout, changes)
+    for change in (each for each in changes if each.startswith("model=")):
+        await asyncio.to_thread(disks.keep_model, layout, change.removeprefix("model="))
+        for node in layout.census().nodes:
+            disks.install_models(layout, node.name)
+    config = publish(layout, amendment)
     await until_in_force(layout, config)
     await _until_the_agent_knows(layout, config)
     return config

@@ -4,7 +4,11 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+from blindpair.model import catalogue
+from blindpair.net.files import Files
+from blindpair.ops.models import install_in
 from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.plan import is_imported
 
 Change = Callable[[Layout, str], None]
 
@@ -12,6 +16,18 @@ Change = Callable[[Layout, str], None]
 def kit(layout: Layout, node: str) -> Path:
     """What its operator would put on a new disk: settings and credentials, and no state."""
     return layout.notes / node / "kit"
+
+
+def keep_model(layout: Layout, name: str) -> None:
+    """Nobody can fetch an imported model, so the network keeps one copy for all."""
+    if is_imported(name):
+        install_in([layout.notes, layout.wallet], Path(name))
+
+
+def install_models(layout: Layout, node: str) -> None:
+    """As its owner would."""
+    for path in (layout.notes / catalogue.FILES).glob("[!.]*"):
+        Files(layout.nodes / node).share(path)
 
 
 def keep_kit(layout: Layout, node: str) -> None:
@@ -42,6 +58,11 @@ def _restore(layout: Layout, node: str, copy: Path) -> None:
 
 
 def _copy(source: Path, target: Path, *but: str) -> None:
-    shutil.copytree(
-        source, target, ignore=shutil.ignore_patterns("sockets", *but), dirs_exist_ok=True
-    )
+    ignore = shutil.ignore_patterns("sockets", *but)
+    shutil.copytree(source, target, ignore=ignore, copy_function=_copy_own, dirs_exist_ok=True)
+
+
+def _copy_own(source: str, target: str) -> None:
+    """A model that all nodes share is installed again at each start."""
+    if Path(source).parent.name != catalogue.FILES or Path(source).stat().st_nlink == 1:
+        shutil.copy2(source, target)

@@ -45,7 +45,7 @@ def main() -> None:
 
 def _fork(birth: Birth) -> Process:
     if birth.model:
-        warm_up(model := catalogue.load(birth.model))
+        warm_up(model := catalogue.load_any(birth.model))
         warm_up_for_long_jobs(model)
         time_a_token(model)
     gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.

@@ -51,7 +51,7 @@ from blindpair_lab.local.homes import HomeWiring
 from blindpair_lab.local.layout import Census, Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.office import LocalOffice, found
-from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
+from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores, is_imported
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.processes import Process
 from blindpair_lab.local.program import Program
@@ -132,10 +132,11 @@ class Network:
             await self.place(role, operator)
         # One person runs all of its groups, so it protects nobody, however many of them lend.
         rules = Rules("", bytes(32), cover_floor=self.plan.cover_floor, is_pilot=True)
-        rules = choose_model(rules, catalogue.load(self.plan.model))
+        rules = choose_model(rules, catalogue.load_any(self.plan.model))
         sites = [node.site for node in self.nodes]
         self.office = found(self.layout.office, "local", GROUP_NAMES, sites, rules)
         self.office.equip_client(self.layout.client_file, GROUP_NAMES[-1], self.layout.wallet)
+        disks.keep_model(self.layout, self.plan.model)
         for node in self.nodes:
             self._keep_kit(node)
 
@@ -164,7 +165,8 @@ class Network:
 
     def _keep_kit(self, node: Node) -> None:
         if self.plan.model not in catalogue.SHIPPED:
-            Files(node.site.folder).add(catalogue.read(self.plan.model))
+            for file in catalogue.enclosures(self.plan.model):
+                Files(node.site.folder).add(file)
         disks.keep_kit(self.layout, node.name)
 
     async def add(self, role: str, operator: str) -> Node:
@@ -184,7 +186,10 @@ class Network:
                 add_members(folder, group_by_code)
 
     async def start(self, node: Node) -> None:
-        model = self.plan.model if node.role == "volunteer" else None
+        disks.install_models(self.layout, node.name)
+        # An imported model takes minutes to prepare, so that is done before any node starts.
+        is_warmed = node.role == "volunteer" or is_imported(self.plan.model)
+        model = self.plan.model if is_warmed else None
         birth = Birth(self.program_of(node), self.layout.log(node.name), model, node.namespace)
         node.process = await self._fork_server.call(birth)
         self.write_census()

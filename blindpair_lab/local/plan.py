@@ -4,10 +4,13 @@ import math
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import cache
 from typing import Any
 
 from blindpair.base.errors import BadInput
 from blindpair.cover.pacing import useful_floor
+from blindpair.model import catalogue
+from blindpair.model.forms import Imported
 from blindpair.protocol.config import FEWEST_SEATS, IDENTITY_SIDE, Role, Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
 from blindpair_lab.internet.conditions import Line, routers
@@ -52,6 +55,11 @@ _CORES_PER_WORKER = 4
 
 def cores() -> int:
     return len(os.sched_getaffinity(0))
+
+
+@cache
+def is_imported(model: str) -> bool:
+    return model not in catalogue.SHIPPED and isinstance(catalogue.load_any(model), Imported)
 
 
 def answers_at_once(round_trip_ms: float) -> float:
@@ -137,6 +145,8 @@ class Plan:
 
     def volunteer_seats(self) -> int:
         """Volunteers share this machine, so each pair may promise only its part of it."""
+        if is_imported(self.model):  # One answer fills a core.
+            return self.seats or 1
         if self.uplink_mbit_s and not self.seats:
             return capacity_for(**self._home_limits()).hosting
         share = int(answers_at_once(self.round_trip_ms) / (self.volunteers // 2))
@@ -144,8 +154,8 @@ class Plan:
 
     def volunteer_limits(self) -> dict[str, object]:
         """Unless the seats were chosen, several short answers may share one."""
-        if self.seats:
-            return {"seats": self.seats}
+        if self.seats or is_imported(self.model):
+            return {"seats": self.volunteer_seats()}
         if self.uplink_mbit_s:
             return self._home_limits()
         seats = self.volunteer_seats()

@@ -13,7 +13,7 @@ import msgspec
 from blindpair.base.signing import Signer
 from blindpair.gateway.core import Core
 from blindpair.issuer.service import Issuer
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host, Released
@@ -92,7 +92,9 @@ class Taps:
 def noting_deals(engine: Engine, note: Callable[[bytes], None]) -> Engine:
     """`note` gets the manifest of each attempt that it deals for."""
 
-    def make_dealer(model: Model, job: Job, master: bytes, manifest: bytes, own: Signer) -> Dealer:
+    def make_dealer(
+        model: AnyModel, job: Job, master: bytes, manifest: bytes, own: Signer
+    ) -> Dealer:
         note(manifest)
         return engine.make_dealer(model, job, master, manifest, own)
 

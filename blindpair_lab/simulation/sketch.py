@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 from blindpair.base.codec import Decoder, Message, encode
@@ -42,7 +43,7 @@ def continuation(tokens: bytes, count: int) -> bytes:
     return bytes(answer)
 
 
-async def replay(_model_file: bytes, query: Query) -> Replay:
+async def replay(_model_file: bytes | Path, query: Query) -> Replay:
     """For a client's `replay_by`."""
     prompt = encode_prompt(query.prompt, query.max_tokens)
     return Replay(continuation(prompt, query.length).decode())

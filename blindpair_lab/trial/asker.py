@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import events
@@ -81,7 +82,7 @@ class Asker:
         await self._sleep_until(self.record.sent_at - DRAW_AHEAD_S)
         self._began_at = self._now()
 
-        async def timed_replay(model_file: bytes, query: Query) -> Replay:
+        async def timed_replay(model_file: bytes | Path, query: Query) -> Replay:
             replay = await replay_by(model_file, query)
             self.record.replayed_at = self.record.replayed_at or self._now()
             return replay

@@ -6,6 +6,7 @@ taskset -c 0 python -m tests.client.poll_jitter
 import asyncio
 import time
 from contextvars import ContextVar
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
@@ -27,7 +28,7 @@ QUERY = Query(model_card(with_model(Rules("", bytes(32)), MODEL)), "a tenant " *
 POLLS, PERIOD_S = 300, 0.05
 
 
-async def in_a_thread(model_file: bytes, query: Query) -> Replay:
+async def in_a_thread(model_file: bytes | Path, query: Query) -> Replay:
     return await asyncio.to_thread(replays._replay, model_file, query)
 
 

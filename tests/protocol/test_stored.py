@@ -54,6 +54,7 @@ def test_the_defaults_of_added_rules_never_change() -> None:
         ("is_pilot", False),
         ("reach_tokens", 1024),
         ("longest_prompt", None),
+        ("imported", None),
     ]
 
 
@@ -66,7 +67,7 @@ def test_an_added_rule_is_stored_once_it_is_used() -> None:
 def test_a_rule_of_a_later_release_is_never_ignored() -> None:
     later = replace(UPGRADED, previous=lineage(UPGRADED), release="0.6.0")
     fields = msgspec.msgpack.decode(later.stored)
-    fields[3].append("a rule to come")
+    fields[3] += [None, "a rule to come"]
     vars(later)["stored"] = encode(fields)
     signatures = {key: each for group in GROUPS for key, each in sign(group, later).items()}
     with pytest.raises(Outdated, match=r"install blindpair 0\.6\.0"):
@@ -76,7 +77,7 @@ def test_a_rule_of_a_later_release_is_never_ignored() -> None:
 def test_a_model_is_named_by_its_file_however_it_would_be_saved_now(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    file = catalogue.read("tiny")
+    file = catalogue.load("tiny").file
     monkeypatch.setattr(model, "save", lambda _: b"a later release's encoding")
     assert model.parse(file).digest == hashlib.sha256(file).digest()
 

@@ -91,7 +91,7 @@ def untallied() -> Model:
 @cache
 def too_large() -> Model:
     """`tiny`, in a file that is too large for devices to replay."""
-    tensors = safetensors.numpy.load(catalogue.read("tiny"))
+    tensors = safetensors.numpy.load(catalogue.load("tiny").file)
     return parse(safetensors.numpy.save(tensors, {"padding": " " * MOST_REPLAYED_BYTES}))
 
 

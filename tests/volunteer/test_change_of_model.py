@@ -24,7 +24,7 @@ from tests.support.waiting import eventually
 
 
 def test_recording_pauses_often_and_survives_being_stopped() -> None:
-    model, calls = parse(catalogue.read("tiny")), 0
+    model, calls = parse(catalogue.load("tiny").file), 0
 
     def stop_now_and_then() -> None:
         nonlocal calls

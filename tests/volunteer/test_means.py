@@ -123,7 +123,10 @@ def test_a_long_prompts_frames_starve_no_host_that_we_deal_for_and_the_limit_hol
 
 
 async def test_it_gives_up_a_model_as_soon_as_its_scripts_pass_the_memory():
-    model, node = parse(catalogue.read("dictionary-0.6")), object.__new__(Node)  # its own engine
+    model, node = (
+        parse(catalogue.load("dictionary-0.6").file),
+        object.__new__(Node),
+    )  # its own engine
     node._settings, node._models = Settings(dir="", config="", credential="", memory_mb=180), {}
     node.core = mock.MagicMock(open_requests=0)
     node.member = mock.Mock(config=mock.Mock(version=1))

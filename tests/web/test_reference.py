@@ -108,6 +108,6 @@ def test_tables_that_fill_32_bits(tmp_path: Path) -> None:
 
 
 def test_a_file_whose_tables_are_stored_in_64_bits(tmp_path: Path) -> None:
-    tensors = safetensors.numpy.load(catalogue.read("tiny"))
+    tensors = safetensors.numpy.load(catalogue.load("tiny").file)
     wide = {name: x if name == "header" else x.astype(np.int64) for name, x in tensors.items()}
     check([safetensors.numpy.save(wide, {"made by": "another program"})], tmp_path)

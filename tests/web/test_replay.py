@@ -11,6 +11,7 @@ from playwright.async_api import Page, expect
 
 from blindpair.model import catalogue, reference
 from blindpair.net import http
+from blindpair.protocol.config import ImportedRules
 from blindpair.protocol.roster import CERTIFICATE_PATH
 from blindpair_lab.cheating.colluders import Ring
 from blindpair_lab.local.notes import Notes
@@ -141,6 +142,15 @@ async def test_under_a_model_too_large_to_replay_nothing_is_drawn(stage: Stage, 
     await tab.wait_for_selector("#question:visible, #code-problem:not(:empty)")
     assert await tab.get_attribute("#code-problem", "data-text") == "modelTooLarge"
     await look_at(tab, "model-too-large")
+    assert not stage.draws
+    assert not stage.models_fetched
+
+
+async def test_under_an_imported_model_the_page_declines(stage: Stage, tab: Page) -> None:
+    stage.set_rules(imported=ImportedRules(bytes(32), 129, 3000))
+    await enter(tab, stage.launcher())
+    await tab.wait_for_selector("#question:visible, #code-problem:not(:empty)")
+    assert await tab.get_attribute("#code-problem", "data-text") == "importedModel"
     assert not stage.draws
     assert not stage.models_fetched
 

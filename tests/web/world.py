@@ -4,6 +4,7 @@ import contextlib
 import functools
 from collections.abc import Iterator
 from random import Random
+from typing import Any
 from unittest import mock
 
 import gmpy2
@@ -42,10 +43,10 @@ def fixed_randomness() -> Iterator[None]:
 class World:
     """For vectors, make one under `fixed_randomness`."""
 
-    def __init__(self, volunteers: int = 11, operators: int = 10) -> None:
+    def __init__(self, volunteers: int = 11, operators: int = 10, **rules: Any) -> None:
         self.model, self.issuer_key = catalogue.load("tiny"), _issuer_key()
         self.gateway_key = GatewayKey(digest("vector gateway"))
-        self.federation = Federation(model_digest=self.model.digest).populate(0)
+        self.federation = Federation(model_digest=self.model.digest, **rules).populate(0)
         self.federation.publication = Publication((self.issuer_key.public.encoded,))
         self.sealing_secrets: dict[bytes, bytes] = {}
         self.volunteers = [self._volunteer(number, operators) for number in range(volunteers)]

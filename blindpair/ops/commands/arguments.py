@@ -16,7 +16,11 @@ from blindpair.ops.commands import keyboard
 Prompt = Annotated[str, typer.Argument(help="The question, or - for standard input.")]
 Seed = Annotated[int, typer.Option(help="Picks the answer: a prompt and a seed always give one.")]
 MaxTokens = Annotated[
-    int, typer.Option(help="The answer's length in tokens, which with `tiny` are characters.")
+    int | None,
+    typer.Option(
+        help="The answer's length in tokens, which with `tiny` are characters. "
+        "By default 300, or 16 for an imported model."
+    ),
 ]
 ModelName = Annotated[str, typer.Option("--model", help="tiny, small, dictionary, or a file.")]
 

@@ -56,7 +56,7 @@ def found(
         changes["is_pilot"] = "1"
     draft = founding.config_of(name, groups, make_rules(model, changes))
     rules = make_rules(model, {"min_groups": str(founding.usual_min_groups(draft)), **changes})
-    files = [] if model in catalogue.SHIPPED else [catalogue.read(model)]
+    files = [] if model in catalogue.SHIPPED else catalogue.enclosures(model)
     founded = office.found(folder, founding.config_of(name, groups, rules), groups, files)
     rows = [(each.name, ",".join(each.roles) or "-", each.fingerprint()) for each in groups]
     _table(("group", "runs", "its application's fingerprint"), rows)

@@ -26,6 +26,9 @@ export class NoModel extends Unavailable {}
 /** Release 0.5.0 let groups sign for a model that devices cannot replay. */
 export class ModelTooLarge extends ModelFault {}
 
+/** Only the installed client has the file of an imported checkpoint. */
+export class ImportedModel extends ModelFault {}
+
 export class Replayer {
   readonly #mirror: Mirror;
   readonly #worker: Worker;
@@ -54,6 +57,7 @@ export class Replayer {
   }
 
   requireReplayable(): void {
+    if (this.#mirror.config.rules.imported) throw new ImportedModel("the page lacks the model");
     if (!this.#mirror.config.rules.isReplayed) throw new ModelTooLarge("the model is too large");
   }
 
@@ -80,8 +84,8 @@ export class Replayer {
   }
 
   get #isCurrent(): boolean {
-    const { isReplayed, modelDigest } = this.#mirror.config.rules;
-    return !isReplayed || modelDigest === this.#held;
+    const { isReplayed, imported, modelDigest } = this.#mirror.config.rules;
+    return !isReplayed || imported !== null || modelDigest === this.#held;
   }
 
   /** Says whether some relay had it. */

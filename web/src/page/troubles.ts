@@ -1,5 +1,5 @@
 import { BlindpairError, ModelFault, Outdated, Refused, Unavailable } from "../base/errors.ts";
-import { ModelTooLarge, NoModel } from "../client/replayer.ts";
+import { ImportedModel, ModelTooLarge, NoModel } from "../client/replayer.ts";
 import { CreditInDoubt, OutOfCredit, UnknownCode } from "../client/wallet.ts";
 import { NoCrowd } from "./visit.ts";
 import type { Phrase } from "./words.ts";
@@ -13,6 +13,7 @@ const TROUBLES = [
   [NoModel, "noModel"],
   [Unavailable, "unreachable"],
   [Outdated, "outdated"],
+  [ImportedModel, "importedModel"],
   [ModelTooLarge, "modelTooLarge"],
   [ModelFault, "unsupported"],
 ] as const;

@@ -122,6 +122,8 @@ export const en = {
     "The answer is paused. Keep this page open, and try again in {n} minutes. It will carry on at no extra cost.",
   pauseIsOver: "The answer is paused. Try again now, and it will carry on at no extra cost.",
   outdated: "This page is out of date. Please open it again.",
+  importedModel:
+    "This network runs a model that is too large for this page, so you can’t ask here. Nothing was sent or charged. Ask your group about the Blindpair program for computers.",
   modelTooLarge:
     "This device couldn’t check this network’s answers, so it sends no question. Please tell your group that the model is too large.",
   unsupported: "This browser can’t protect your question here. Use an up-to-date browser.",

@@ -124,6 +124,8 @@ export const es: Phrases = {
     "La respuesta está en pausa. Deja esta página abierta y reintenta en {n} minutos. Seguirá sin coste adicional.",
   pauseIsOver: "La respuesta está en pausa. Reintenta ahora y seguirá sin coste adicional.",
   outdated: "Esta página está desactualizada. Vuelve a abrirla, por favor.",
+  importedModel:
+    "Esta red usa un modelo demasiado grande para esta página, así que no puedes preguntar aquí. No se envió ni se cobró nada. Pregunta a tu grupo por el programa Blindpair para computadoras.",
   modelTooLarge:
     "Este dispositivo no podría comprobar las respuestas de esta red, así que no envía ninguna pregunta. Dile a tu grupo que el modelo es demasiado grande.",
   unsupported: "Este navegador no puede proteger tu pregunta aquí. Usa un navegador actualizado.",
