@@ -10,7 +10,7 @@ from blindpair.base.codec import encode
 from blindpair.base.pauses import pause
 from blindpair.model import catalogue
 from blindpair.net.member import background
-from blindpair.protocol.config import Config
+from blindpair.protocol.config import Config, Rules
 from blindpair.registry import node as registry
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer import preparing
@@ -60,7 +60,9 @@ async def test_preparing_a_model_leaves_answers_their_processor_time() -> None:
     host, settings = BusyHost(), volunteer.Settings(dir="", config="", credential="", cores=0.25)
     node = object.__new__(volunteer.Node)
     node._settings, node._models, node.core = settings, {}, mock.MagicMock(open_requests=1)
-    node.member = mock.Mock(config=mock.Mock(version=1), follower=mock.Mock(ready_version=1))
+    node.member = mock.Mock(
+        config=mock.Mock(version=1, rules=Rules("", bytes(32))), follower=mock.Mock(ready_version=1)
+    )
     node.member.files.model = mock.AsyncMock(return_value=catalogue.load("tiny"))
 
     def warm_up(_: object) -> None:
@@ -75,7 +77,7 @@ async def test_preparing_a_model_leaves_answers_their_processor_time() -> None:
         host.start(settings)
         host.sleep(20)
         usual, host.passes = host.passes / 20, 0
-        await node._prepare(mock.Mock(version=2))
+        await node._prepare(mock.Mock(version=2, rules=Rules("", bytes(32))))
     kept = host.passes / (host.now_s - 20) / usual
     assert kept >= 0.8, f"answers kept {kept:.0%} of their pace"
 

@@ -12,7 +12,7 @@ from blindpair.base.pauses import pause, pausing
 from blindpair.model import catalogue
 from blindpair.model.model import parse
 from blindpair.mpc.replay import warm_up
-from blindpair.protocol.config import with_model
+from blindpair.protocol.config import Rules, with_model
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import Capacity
@@ -42,8 +42,10 @@ async def test_a_preparation_that_is_given_up_stops() -> None:
     """Or it would hold up the next amendment's, and the exit of a volunteer that restarts."""
     node = object.__new__(Node)
     node._settings, node.core = Settings(dir="", config="", credential=""), mock.MagicMock()
-    node.member = mock.Mock(config=mock.Mock(version=1), follower=mock.Mock(ready_version=1))
-    node.member.files.model = mock.AsyncMock()
+    node.member = mock.Mock(
+        config=mock.Mock(version=1, rules=Rules("", bytes(32))), follower=mock.Mock(ready_version=1)
+    )
+    node.member.files.model, node._models = mock.AsyncMock(), {}
     began, ended, over = threading.Event(), threading.Event(), threading.Event()
 
     def endless(_: object) -> None:
@@ -56,7 +58,9 @@ async def test_a_preparation_that_is_given_up_stops() -> None:
             ended.set()
 
     with mock.patch("blindpair.volunteer.node.warm_up", endless):
-        preparing = asyncio.create_task(node._prepare(mock.Mock(version=2)))
+        preparing = asyncio.create_task(
+            node._prepare(mock.Mock(version=2, rules=Rules("", bytes(32))))
+        )
         try:
             await eventually(began.is_set)
             preparing.cancel()

@@ -13,6 +13,7 @@ from blindpair.mpc.engines import engine_for
 from blindpair.mpc.job import Job
 from blindpair.mpc.schedule import Engine
 from blindpair.mpc.sizes import sizes_of
+from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import Capacity
@@ -129,7 +130,7 @@ async def test_it_gives_up_a_model_as_soon_as_its_scripts_pass_the_memory():
     )  # its own engine
     node._settings, node._models = Settings(dir="", config="", credential="", memory_mb=180), {}
     node.core = mock.MagicMock(open_requests=0)
-    node.member = mock.Mock(config=mock.Mock(version=1))
+    node.member = mock.Mock(config=mock.Mock(version=1, rules=Rules("", bytes(32))))
     node.member.files.model = mock.AsyncMock(return_value=model)
     with pytest.raises(BadInput, match="--memory-mb"):
         await node._prepare(node.member.config)
