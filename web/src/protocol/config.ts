@@ -73,7 +73,13 @@ export const Rules = growing(
     longestPrompt: optional(within(1, MOST_PROMPT_BYTES)),
     imported: optional(message({ textDigest: id, context: count, memoryMb: count })),
   },
-  { isReplayed: true, isPilot: false, reachTokens: CONTEXT_TOKENS, longestPrompt: null, imported: null },
+  {
+    isReplayed: true,
+    isPilot: false,
+    reachTokens: CONTEXT_TOKENS,
+    longestPrompt: null,
+    imported: null,
+  },
 );
 export type Rules = Of<typeof Rules>;
 
