@@ -20,15 +20,7 @@ from typing import Self
 from blindpair.base.errors import ModelFault, Refused, Unavailable
 from blindpair.client import replays
 from blindpair.client.departure import Departure, Sessions
-from blindpair.client.events import (
-    Accepted,
-    AnonymitySet,
-    Attempting,
-    BadToken,
-    Event,
-    Piece,
-    in_tokens,
-)
+from blindpair.client.events import Accepted, AnonymitySet, Attempting, BadToken, Event, Piece
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
@@ -164,15 +156,8 @@ class Client:
             hides=not now,
             sent=sent,
         )
-        asked = Asked(
-            prompt,
-            drawn_seed,
-            max_tokens,
-            temperature,
-            canary is not None,
-            on_rules,
-            self.mirror.folder,
-        )
+        is_canary, folder = canary is not None, self.mirror.folder
+        asked = Asked(prompt, drawn_seed, max_tokens, temperature, is_canary, on_rules, folder)
 
         async def fresh_query() -> Query:
             with _as_refusal():
@@ -275,7 +260,7 @@ class Client:
         def notice_change() -> None:
             nonlocal has_told_set, has_left
             self.keepsakes.keep(question, sent)
-            events = question.request.take_events()
+            events = question.take_events()
             has_left |= any(isinstance(event, Attempting | Accepted) for event in events)
             if poller and not has_left and departure.is_exposed(poller):
                 question.request.stop("the line went down as the question set off", _RETRY_S)
@@ -283,7 +268,7 @@ class Client:
                 events.insert(0, AnonymitySet(poller.status.size))
                 has_told_set = True
             for event in events:
-                departure.report(in_tokens(event, question.query.token_bytes))
+                departure.report(event)
             changed.set()
 
         poller, is_resumable = None, True

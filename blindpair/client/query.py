@@ -65,6 +65,10 @@ class Query:
         model = self.model
         return len(model.alphabet.encode(self.prompt, self.max_tokens, model.longest_prompt))
 
+    def tokens_in(self, output: str) -> str:
+        """A character for each of the model's own, without the padding."""
+        return tokenizer.whole_tokens(output, self.token_bytes)[: self.max_tokens]
+
     def input_length(self, given: str) -> int:
         return self._prompt_length + len(given)
 

@@ -82,6 +82,9 @@ class Question:
                 self.inherit(book)
         self.request.begin(now_s, in_parts, most_parts)
 
+    def take_events(self) -> list[events.Event]:
+        return [events.in_tokens(it, self.query.token_bytes) for it in self.request.take_events()]
+
     def next_piece(self) -> Piece | None:
         """What has come since the last. Raises once there will be no more.
 

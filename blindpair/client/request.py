@@ -29,7 +29,6 @@ from blindpair.client.events import BadToken, Event, Paused, error_for
 from blindpair.client.query import Query
 from blindpair.client.replay import Replay
 from blindpair.client.shortlist import MEMORY_S, Choice, Shortlist
-from blindpair.model.tokenizer import whole_tokens
 from blindpair.protocol import lengths, polls, tickets
 from blindpair.protocol.polls import (
     Acceptance,
@@ -127,7 +126,7 @@ class Request:
 
     @property
     def text(self) -> str:
-        return whole_tokens(self.output, self._query.token_bytes)[: self._query.max_tokens]
+        return self._query.tokens_in(self.output)
 
     @property
     def is_over(self) -> bool:

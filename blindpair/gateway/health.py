@@ -29,6 +29,7 @@ _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
 _NEEDS_KEPT = 8
 _PROMPT_TOKENS = 120  # Any start is allowed the work of so many output tokens.
+_CONTEXT_PER_PROMPT = 8  # Or less, for an imported model's short context and dear tokens.
 _LEAST_COMMITTEES = 0.6  # So it takes 12% of the volunteers to drive our clients away.
 _SHEDDING_S, _SHEDDING_EVERY_S = 8, 12
 
@@ -130,7 +131,13 @@ class Volunteer:
 
     def prompt_s(self, hosted: int) -> float:
         """Likewise for a prompt, which takes few round trips but much computing."""
-        return _PROMPT_TOKENS * hosted * self.heartbeat.token_us[1] / 1e6
+        context = self.means[0].sizes[-1].positions if self.means else math.inf
+        return (
+            min(_PROMPT_TOKENS, context / _CONTEXT_PER_PROMPT)
+            * hosted
+            * self.heartbeat.token_us[1]
+            / 1e6
+        )
 
     def takes_work(self, now_s: float) -> bool:
         is_heard = now_s - self.heard_at_s < _SILENT_AFTER_S
