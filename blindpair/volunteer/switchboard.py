@@ -162,6 +162,14 @@ class Switchboard:
             for detour in self._detours.values():
                 detour.look_for_loss()
             self.core.tick()
+            self._sort_feeds()
+            if self.slots:
+                self.slots.read_patient()
+
+    def _sort_feeds(self) -> None:
+        hurried = self.core.hurried_feeds()
+        for channel, link in self._links.items():
+            link.set_patient(channel not in hurried)
 
     async def _follow(self) -> None:
         while True:
@@ -256,6 +264,7 @@ class Switchboard:
         self.core.receive(channel, data)
         if channel.peer is Peer.GATEWAY:
             self._announce()
+            self._sort_feeds()
         elif channel.peer is Peer.FED_HOST:
             self._demand[channel].set()
 
