@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from blindpair.model import reference
+from blindpair.model import reference, tokenizer
 from blindpair.model.forms import AnyModel
 from blindpair.mpc.asker import Asker
 from blindpair.protocol import lengths
