@@ -148,13 +148,7 @@ class Client:
         drawn_seed = secrets.randbits(SEED_BITS) if seed is None else seed
         sent = sent or (prompt, max_tokens, temperature)
         departure = Departure(
-            self._sessions,
-            self.wallet,
-            on_progress,
-            min_crowd,
-            patience_s,
-            hides=not now,
-            sent=sent,
+            self._sessions, self.wallet, on_progress, min_crowd, patience_s, sent, hides=not now
         )
         is_canary, folder = canary is not None, self.mirror.folder
         asked = Asked(prompt, drawn_seed, max_tokens, temperature, is_canary, on_rules, folder)

@@ -169,9 +169,9 @@ class Departure:
         on_progress: Callable[[Event], None],
         min_crowd: int,
         patience_s: float,
+        sent: Hashable,
         *,
         hides: bool,
-        sent: Hashable,
     ) -> None:
         self._sessions, self._wallet, self._on_progress = sessions, wallet, on_progress
         self._hides, self._min_crowd, self._patience_s = hides, min_crowd, patience_s
