@@ -148,15 +148,10 @@ class Client:
         drawn_seed = secrets.randbits(SEED_BITS) if seed is None else seed
         sent = sent or (prompt, max_tokens, temperature)
         departure = Departure(
-            self._sessions,
-            self.wallet,
-            on_progress,
-            min_crowd,
-            patience_s,
-            hides=not now,
-            sent=sent,
+            self._sessions, self.wallet, on_progress, min_crowd, patience_s, sent, hides=not now
         )
-        asked = Asked(prompt, drawn_seed, max_tokens, temperature, canary is not None, on_rules)
+        is_canary, folder = canary is not None, self.mirror.folder
+        asked = Asked(prompt, drawn_seed, max_tokens, temperature, is_canary, on_rules, folder)
 
         async def fresh_query() -> Query:
             with _as_refusal():
@@ -259,7 +254,7 @@ class Client:
         def notice_change() -> None:
             nonlocal has_told_set, has_left
             self.keepsakes.keep(question, sent)
-            events = question.request.take_events()
+            events = question.take_events()
             has_left |= any(isinstance(event, Attempting | Accepted) for event in events)
             if poller and not has_left and departure.is_exposed(poller):
                 question.request.stop("the line went down as the question set off", _RETRY_S)
