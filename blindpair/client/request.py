@@ -126,7 +126,7 @@ class Request:
 
     @property
     def text(self) -> str:
-        return self.output[: self._query.max_tokens]
+        return self._query.tokens_in(self.output)
 
     @property
     def is_over(self) -> bool:
