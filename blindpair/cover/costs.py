@@ -8,11 +8,12 @@ then nobody could ask until the next month. The figures are from journal/what-a-
 import math
 from collections import Counter
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import NamedTuple, Self
 
 from blindpair.cover.pacing import STANDBY_SHARE, useful_floor
 from blindpair.model import catalogue
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.protocol.assignment import open_count
 from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.envelopes import Seat
@@ -85,6 +86,7 @@ def _sharing(group_sizes: Iterable[int]) -> int:
     return max(seats, min(seats * sum(sizes[big:]) // (seats - big) for big in range(seats)))
 
 
-def dearness_of(model: Model) -> float:
+@lru_cache(maxsize=1)
+def dearness_of(model: AnyModel) -> float:
     """To count it takes up to a few seconds, which the usual model is spared."""
     return 1.0 if model.digest.hex() == catalogue.SHIPPED["tiny"] else dearness(model)

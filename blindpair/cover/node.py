@@ -121,7 +121,7 @@ class Node:
         self._fresh.folder = self._aged.folder = Path(settings.dir)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[_Canary] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
-        self._allowance, self._dearness = Allowance(), 1.0
+        self._allowance, self._dearness, self._is_capped = Allowance(), 1.0, False
         self._hindrance = ""
         self._pacers: dict[bytes, Pacer] = {}
         self._lookouts: dict[bytes, Poller] = {}
@@ -166,10 +166,11 @@ class Node:
                     if isinstance(fault, NotInstalled):
                         break
                 continue
-            self._dearness = await asyncio.to_thread(dearness_of, model)
             composer = Composer(model, self._settings.lengths, self._texts, self._random)
             file = folder if config.rules.imported else await files.model_file(config, links)
             while self._fresh.config == config:
+                if self._is_capped:  # A large model is dear to count.
+                    self._dearness = await asyncio.to_thread(dearness_of, model)
                 query = dataclasses.replace(
                     composer.compose(), model=model_card(config.rules, folder)
                 )
@@ -214,6 +215,7 @@ class Node:
             self._pacers.pop(gone, None)
         statuses = {gateway: status for gateway in gateways if (status := self._status_at(gateway))}
         lent = Costs.of(roster, self._dearness).affordable
+        self._is_capped = lent < math.inf
         allowed = min(lent, self._allowance.questions_per_batch(roster))
         for gateway, quota in quotas(roster, statuses, allowed).items():
             if gateway not in self._pacers and not self._rules.imported:

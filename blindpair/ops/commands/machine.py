@@ -75,7 +75,9 @@ def join(
         config = volunteering.config_of(folder, invited)
         quota = volunteering.changed_quota(folder, given)
         with tempfile.TemporaryDirectory() as scratch:
-            costs = asyncio.run(forecasts.costs_in(config, Path(scratch)))
+            costs = asyncio.run(
+                forecasts.costs_in(config, folder if folder.exists() else Path(scratch))
+            )
         quota = quota if read_usage(folder).month else quota.fitted_to(costs)
         typer.echo(forecasts.for_volunteer(costs, quota))
     elif roles.is_running(folder) and not invitation and (given or address or port):
