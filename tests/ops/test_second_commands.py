@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
 from blindpair.net.folder import Folder
-from blindpair.ops import roles, volunteering
+from blindpair.ops import lender, quota, roles, volunteering
 from blindpair.ops.commands.main import app
 from blindpair.ops.sites import CREDENTIAL_FILE
 from tests.support.apart import GROUPS, Apart
@@ -35,7 +35,7 @@ def ana(apart):
 
 
 def test_a_router_is_opened_only_while_the_last_word_on_it_was_yes(ana, monkeypatch):
-    monkeypatch.setattr(volunteering, "volunteer", lambda _: None)
+    monkeypatch.setattr(lender, "lend", lambda _: None)
 
     def opens_after(*options):
         assert CliRunner().invoke(app, ["join", "--dir", str(ana), *options]).exit_code == 0
@@ -73,7 +73,29 @@ def test_a_join_that_is_refused_changes_nothing(apart, ana):
 
 def test_a_frozen_volunteer_is_not_called_well(apart, ana):
     usage = ana / "usage.json"
-    usage.write_bytes(msgspec.json.encode(volunteering.Usage("Serving.", is_well=True)))
+    usage.write_bytes(msgspec.json.encode(quota.Usage("Serving.", is_well=True)))
     os.utime(usage, (0, 0))
     with held_by_a_frozen_process(ana):
         assert apart.status("ana").problems, "it is called well"
+
+
+def test_a_lost_limit_is_never_taken_for_its_default(apart, ana):
+    """Nor is a lost count of the month's data taken for none."""
+    limits = {"cores": 0.5, "memory_mb": 400, "download_mbit_s": 9, "upload_mbit_s": 8}
+    limits |= {"monthly_gb": 7, "hours": "22-6"}
+    volunteering.set_up(ana, None, "", 0, limits)
+    kept, used = volunteering.read_limits(ana)[1], quota.Usage(month="2027-01", month_bytes=5)
+    quota.save_usage(ana, used)
+    for name in ("settings.toml", "quota.toml", "usage.json"):
+        whole = (ana / name).read_bytes()
+        for damage in (b"", bytes(len(whole))):
+            (ana / name).write_bytes(damage)
+            with pytest.raises(BadInput, match=f"{name}.*again"):
+                volunteering.set_up(ana, None, "", 0, {})
+            assert (ana / name).read_bytes() == damage
+        volunteering.set_up(ana, None, "", 0, limits)
+        settings, found = volunteering.read_limits(ana)
+        assert (settings.cores, settings.upload_mbit_s, found) == (0.5, 8, kept)
+    quota.save_usage(ana, used, is_synced=True)
+    volunteering.set_up(ana, None, "", 0, {})
+    assert quota.read_usage(ana) == used
