@@ -15,12 +15,13 @@ from blindpair.base.errors import BlindpairError, NotUpgraded, PeerFault, Unavai
 from blindpair.base.signing import Signer
 from blindpair.cover.costs import MONTH_S, USUAL_CAP_GB, Costs, dearness_of
 from blindpair.cover.pacing import share_with_cover
+from blindpair.model.forms import AnyModel
 from blindpair.net.files import Files
 from blindpair.net.links import Links
 from blindpair.net.newest import newest_at
 from blindpair.ops.hours import Hours
 from blindpair.ops.quota import Quota
-from blindpair.protocol.config import Config, Role, model_to_run
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.roster import Roster, decode_signed_roster
 
 _IDLE_GB = 28  # a month
@@ -79,9 +80,9 @@ def for_volunteer(costs: Costs, quota: Quota) -> str:
     return "\n".join(lines)
 
 
-def for_founders(config: Config, folder: Path) -> tuple[list[tuple[str, ...]], str]:
+def for_founders(config: Config, model: AnyModel) -> tuple[list[tuple[str, ...]], str]:
     """A table with its heading, and what can be done about it."""
-    dearer = dearness_of(model_to_run(config.rules, folder))
+    dearer = dearness_of(model)
     standby = max(0, sum(Role.GATEWAY in group.roles for group in config.groups) - 1)
     sizes = [Costs(config.rules, dearer, size, standby_gateways=standby) for size in _SIZES]
     heading = "volunteers", "GB a month each", "default cap", "cover an hour", "batches with cover"

@@ -67,7 +67,7 @@ def found(
             f"Cover ({covering}) needs questions of its own, by `blindpair group phrases`. "
             "The office must never see them."
         )
-        _tell_cover(founded.config, folder)
+        _tell_cover(founded.config, model)
     else:
         typer.echo("Nobody runs cover, so on a quiet day a question will set off alone.")
     if len(founding.running(groups, "judge")) < AMPLE_JUDGES:
@@ -338,10 +338,11 @@ def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
     return asyncio.run(run(_office(folder)))
 
 
-def _tell_cover(config: "Config", folder: Path) -> None:
+def _tell_cover(config: "Config", model: str) -> None:
+    from blindpair.model import catalogue
     from blindpair.ops import forecasts
 
-    (heading, *rows), advice = forecasts.for_founders(config, folder)
+    (heading, *rows), advice = forecasts.for_founders(config, catalogue.load_any(model))
     typer.echo("\nVolunteers pay for cover with their data, even if nobody asks:")
     _table(heading, rows)
     typer.echo(advice)
