@@ -32,7 +32,7 @@ wheel: .venv/.run-requirements
 	mkdir -p $(DIST) && rm -f $(DIST)/blindpair-*
 	$(BIN)/python -c 'from setuptools.build_meta import build_sdist; build_sdist("$(DIST)")' >/dev/null
 	$(CROSS) $(BIN)/pip wheel --quiet --no-deps --no-build-isolation --no-cache-dir --wheel-dir $(DIST) $(DIST)/blindpair-*.tar.gz
-	@$(BIN)/python -m zipfile --list $(DIST)/blindpair-*.whl | grep -q $(BUILT_KERNEL) \
+	@$(BIN)/python -m zipfile --list $(DIST)/blindpair-*.whl | grep $(BUILT_KERNEL) >/dev/null \
 		|| { rm $(DIST)/blindpair-*.whl; $(NO_KERNEL); }
 	@ls $(DIST)/blindpair-*
 
