@@ -17,8 +17,9 @@ from blindpair.protocol.envelopes import (
     seal_question,
 )
 from blindpair.protocol.evidence import Expose, expose
-from blindpair.protocol.polls import Fetch, Offer, Stream
+from blindpair.protocol.polls import Claim, Fetch, Offer, Stream
 from blindpair.protocol.roster import Roster
+from blindpair.protocol.tickets import Ticket
 
 
 class Attempt:
@@ -28,6 +29,8 @@ class Attempt:
     key that nothing can be sealed to. The keys are the `newest` roster's, since a machine may have
     lost those of the committee's own epoch.
     """
+
+    ticket: Ticket  # once it has been sealed, and signed for
 
     def __init__(
         self,
@@ -60,9 +63,15 @@ class Attempt:
         self.is_spoilt = False  # by a wrong token, after which nothing more is read
         self.is_forged = False  # Both hosts vouched for that token.
         self.objection: TagMismatch | Expose | None = None
+        self.is_saved = False  # its ticket, as a gateway has said
+        self.moves = 0  # to another gateway, since it was sealed
 
     def fetch(self, have: int) -> Fetch:
         return Fetch(self.manifest, have - self.start)
+
+    def claim(self, gateway: bytes) -> Claim:
+        """It lets that gateway adopt the attempt, until we next move."""
+        return Claim.signed(self._holder, gateway, self.question, self.ticket, self.moves)
 
     def read(self, stream: Stream, have: int, replay: Replay) -> str:
         """What `stream` adds to an answer of `have` tokens, up to the first token that is wrong.

@@ -1,7 +1,8 @@
 """The client's core for one request: replies and the time go in; polls and the answer come out.
 
-The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
-host or a gateway, it asks for the rest with its next ticket. The gateway is trusted with nothing.
+The client owns the request: the prompt, the answer so far and the deadline. If it loses its
+gateway, it has the next one adopt the attempt. If it loses the attempt, it asks for the rest with
+its next ticket. The gateway is trusted with nothing.
 Whatever it says, `output` grows only by what both hosts of a shortlisted committee authenticated
 and the replay accepts, the request keeps its token, and each try ends in time.
 
@@ -46,7 +47,7 @@ from blindpair.protocol.polls import (
 )
 from blindpair.protocol.privacy_pass import keyring
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tickets import NotNow, Ticket
+from blindpair.protocol.tickets import NotNow
 
 _MARGIN_POLLS = 2  # one to fetch the last output, and one because a timer may be late
 _ADMISSION_POLLS = 25  # a question that is still free by then is refused
@@ -90,7 +91,6 @@ class Sent(NamedTuple):
 
 class _Submission(NamedTuple):
     attempt: Attempt
-    ticket: Ticket
     booking: bytes
     draft: Draft
 
@@ -123,6 +123,7 @@ class Request:
         self._last_failed: Attempt | None = None
         self._longest = query.length  # of a part
         self._attempts, self._in_parts = 0, False
+        self._is_carried = False  # The last poll brought that attempt's stream, and no decision.
 
     @property
     def text(self) -> str:
@@ -240,10 +241,12 @@ class Request:
             ask = replace(ask, model=self._query.model.digest, acceptance=shown)
         fetch = attempt.fetch(have) if attempt and not attempt.is_spoilt else None
         objection = attempt.objection if attempt else None
+        claim = attempt.claim(self._gateway) if attempt and fetch and not self._is_carried else None
+        self._is_carried = False
         room = self._rules.poll_request_bytes - polls.AROUND_EARLY_FRAGMENT_BYTES
-        room -= len(encode(objection)) + len(encode(ask.acceptance if ask else None))
+        room -= sum(len(encode(it)) for it in (objection, ask.acceptance if ask else None, claim))
         fragment = self._early_fragment(room, is_growing=fetch is not None) if ask else None
-        return Poll(fetch, ask, objection, fragment)
+        return Poll(fetch, ask, objection, fragment, claim)
 
     def _early_fragment(self, room: int, *, is_growing: bool) -> Fragment | None:
         """So that after an offer one poll is enough, however long the prompt is."""
@@ -262,11 +265,14 @@ class Request:
         return self._rules.poll_request_bytes - polls.AROUND_REST_BYTES
 
     def _submit(self, submission: _Submission, left_s: int) -> Poll:
-        attempt, ticket, booking, draft = submission
+        attempt, booking, draft = submission
         if not draft.is_ready(self.output[: attempt.start], attempt.stop, self._room_in_rest):
             room = self._rules.poll_request_bytes - polls.AROUND_FRAGMENT_BYTES
             return Poll(fragment=draft.fragment_of(attempt.question.sealed_input, room))
-        submit = Submit(self.book.credit.token, ticket, attempt.question, left_s, booking)
+        have = self._attempt.fetch(len(self.output)).index if self._attempt else None
+        submit = Submit(
+            self.book.credit.token, attempt.ticket, attempt.question, left_s, booking, have
+        )
         return Poll(step=Rest.of(submit, draft.name, draft.held))
 
     def _choose(self, now_s: float) -> Choice | None:
@@ -277,12 +283,16 @@ class Request:
         return choice
 
     def _move_to(self, gateway: bytes) -> None:
-        """The committee is not to blame, so the new gateway is asked for the same one first."""
+        """The committee is not to blame, so the new gateway is asked for the same one first.
+
+        A submission may have been saved, and be running. So it is claimed as an attempt would be.
+        """
         if self._gateway:
             self._events.append(events.Reconnecting())
-        if self._attempt and self._attempt is not self._last_failed and not self._submission:
-            self._place = self._attempt.choice.place
-        self._gateway, self._draft = gateway, None
+        if attempt := self._submission.attempt if self._submission else self._attempt:
+            self._attempt, attempt.moves = attempt, attempt.moves + 1
+            self._place = self._place if attempt is self._last_failed else attempt.choice.place
+        self._gateway, self._draft, self._is_carried = gateway, None, False
         self._change(_Change.DECIDED)
 
     # What it hears
@@ -293,6 +303,7 @@ class Request:
             return
         if sent.draft and reply.held is not None:
             sent.draft.held = reply.held
+        self._is_carried |= bool(reply.stream and not reply.decision and sent.turn == self._turn)
         if reply.stream:
             self._take_stream(reply.stream, now_s)
         if reply.decision is None or sent.turn != self._turn or self.is_over:
@@ -342,9 +353,11 @@ class Request:
         self._draft = None  # Its secrets serve this manifest and no other.
         # A gateway holds a later part back, and the ledger a ticket that has yet to open.
         is_held_back = self._parts_done or self.book.wait_s(now_s)
-        ticket = self.book.sign(self._query.length - have, committee.members, now_s)
+        attempt.ticket = ticket = self.book.sign(
+            self._query.length - have, committee.members, now_s
+        )
         self._change(_Change.OFFERED)
-        self._submission = _Submission(attempt, ticket, offer.booking, draft)
+        self._submission = _Submission(attempt, offer.booking, draft)
         self._place, self.has_left = choice.place, True
         self._attempts += 1
         self._events.append(
@@ -358,15 +371,16 @@ class Request:
     def _take_stream(self, stream: Stream, now_s: float) -> None:
         if self._submission and stream.manifest == self._submission.attempt.manifest:
             self._attempt = self._submission.attempt
-            self._place = self._attempt.choice.place + 1
-            if not self.book.is_charged:
-                self._events.append(events.Charged())
-            self.book.note_saved(self._submission.ticket)
-            self._accept_part(self._attempt, now_s)
-            self._change(_Change.DECIDED)
         attempt = self._attempt
         if attempt is None or stream.manifest != attempt.manifest or attempt.is_spoilt:
             return
+        if not attempt.is_saved:
+            attempt.is_saved, self._place = True, attempt.choice.place + 1
+            if not self.book.is_charged:
+                self._events.append(events.Charged())
+            self.book.note_saved(attempt.ticket)
+            self._accept_part(attempt, now_s)
+            self._change(_Change.DECIDED)
         if text := attempt.read(stream, len(self.output), self._replay):
             if not self._accepted_stop:  # It is left from an earlier try.
                 self._accept_part(attempt, now_s)

@@ -2,8 +2,9 @@
 
 The core has no I/O. Start at `attempt.py`, and then read `core.py`.
 
-attempt.py      one committee's work on one sealed question, and the table of its four states
+attempt.py      one committee's work on one sealed question, and the table of its states
 core.py         polls, volunteers' messages and batch boundaries in; replies and effects out
+adoptions.py    attempts that began elsewhere, until their hosts have confirmed them
 bookings.py     what an offer holds for its token, and for how long
 submissions.py  the checks of a token and its ticket, and what the ledger has refused
 batch.py        what leaves on a batch boundary: new attempts, and their tickets for the ledger

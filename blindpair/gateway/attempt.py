@@ -7,6 +7,8 @@ only this one changes it.
 import enum
 import math
 
+from msgspec.structs import replace
+
 from blindpair.gateway.forecast import forecast, needs_of, one_more
 from blindpair.gateway.health import Volunteer, take_seats
 from blindpair.gateway.messages import Delivery
@@ -14,10 +16,11 @@ from blindpair.gateway.output import Output
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol import tickets
-from blindpair.protocol.dispatch import Voucher
-from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream, Submit
-from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Use
+from blindpair.protocol.dispatch import AdvertisedCapacity, Voucher
+from blindpair.protocol.envelopes import NONCE_BYTES, Question, Seat
+from blindpair.protocol.needs import Need
+from blindpair.protocol.polls import TOKENS_PER_REPLY, Claim, Stream, Submit
+from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Ticket, Use
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -31,6 +34,7 @@ _SPAN_S = 3.5  # a pace is measured over at least this long
 class State(enum.Enum):
     QUEUED = enum.auto()  # for a batch boundary
     WRITING = enum.auto()  # its ticket is on its way to the ledger, again after each silence
+    CLAIMED = enum.auto()  # It began elsewhere, its asker says. Its hosts have yet to confirm that.
     RUNNING = enum.auto()  # the ticket is saved
     ENDED = enum.auto()  # its output can still be fetched, until it is forgotten
 
@@ -45,6 +49,7 @@ class _Event(enum.Enum):
 _TRANSITIONS = {
     State.QUEUED: {_Event.BOUNDARY: State.WRITING, _Event.END: State.ENDED},
     State.WRITING: {_Event.SAVED: State.RUNNING, _Event.END: State.ENDED},
+    State.CLAIMED: {_Event.SAVED: State.RUNNING, _Event.END: State.ENDED},
     State.RUNNING: {_Event.END: State.ENDED},
     State.ENDED: {},
 }
@@ -59,6 +64,7 @@ class Ending(enum.Enum):
     OBJECTED = enum.auto()  # the client disputed a tag, or exposed a canary
     REPLACED = enum.auto()  # by a later ticket of its token, saved here
     LATE = enum.auto()
+    ADOPTED = enum.auto()  # by another gateway, or again by us
 
 
 class Progress:
@@ -85,25 +91,23 @@ class Attempt:
 
     def __init__(
         self,
-        submit: Submit,
-        token: TokenId,
-        use: Use,
-        salt: bytes,
+        question: Question,
+        ticket: Ticket | Claim,
+        left_s: float,
         members: list[Volunteer],
         now_s: float,
     ) -> None:
-        manifest = submit.question.manifest
-        self.question = submit.question
+        manifest = question.manifest
+        self.question = question
         self.manifest = manifest.id()
         self.holder = manifest.holder
         self.committee = manifest.terms.committee
         self.epoch = manifest.terms.epoch
         self.model = manifest.terms.model
         self.length = manifest.terms.job.answer_length
-        self.number = submit.ticket.number
-        self.token = token
-        self.use = use
-        self.voucher = Voucher(token.digest, salt, submit.ticket.length)
+        self.number = ticket.number
+        self.to_come = ticket.length  # with the later parts
+        self.turn = 0  # of the claim by which we have it
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
 
@@ -114,21 +118,25 @@ class Attempt:
         self.queued_at_s = now_s
         self.due_at_s = now_s  # It leaves on the first boundary from then on.
         self.left_at_s = self.sent_at_s = self.started_at_s = self.ended_at_s = math.inf
-        self.deadline_s = now_s + submit.left_s
+        self.deadline_s = now_s + left_s
         self.fetched_at_s = -math.inf
         self._charged_at_s = math.inf
 
         self.output = Output(self.length)
-        needs = needs_of(members, manifest.terms.job, self.model)
-        self.reading_s, self.promised_s = forecast(members, needs, one_more)
-        # By the most modest member's word, so that liars cannot excuse a silence.
-        slowest_s = min((each.slowest_reading_s for each in needs), default=0.0)
-        self._excused_s = _READING_MARGIN * min(self.reading_s, slowest_s)
+        self._take_promises()
         self.progress = Progress()
         self.earlier_paces_s: list[float] = []  # of the committees that this part left as slow
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
+        self.moved: set[Seat] = set()  # who say that they answer to another gateway now
+
+    def _take_promises(self) -> None:
+        needs = needs_of(self.members, self.question.manifest.terms.job, self.model)
+        self.reading_s, self.promised_s = forecast(self.members, needs, one_more)
+        # By the most modest member's word, so that liars cannot excuse a silence.
+        slowest_s = min((each.slowest_reading_s for each in needs), default=0.0)
+        self._excused_s = _READING_MARGIN * min(self.reading_s, slowest_s)
 
     # Its life
 
@@ -169,7 +177,7 @@ class Attempt:
 
     def end(self, ending: Ending, now_s: float) -> list[bytes]:
         """Returns the members who must be told to stop."""
-        is_cut_short = self.is_sent and ending is not Ending.FINISHED
+        is_cut_short = self.is_sent and ending not in (Ending.FINISHED, Ending.ADOPTED)
         self._move(_Event.END)
         self.ending, self.ended_at_s = ending, now_s
         seated = [key for key, seat in self.seats.items() if self.vacate(seat)]
@@ -249,8 +257,8 @@ class Attempt:
 
     def is_part_after(self, earlier: "Attempt") -> bool:
         """Its ticket asks for just what that one left, so its client has read all of it."""
-        rest = earlier.use.entry.ticket.length - earlier.length
-        return earlier.ending is Ending.FINISHED and self.use.entry.ticket.length == rest
+        is_rest = self.to_come == earlier.to_come - earlier.length
+        return earlier.ending is Ending.FINISHED and is_rest
 
     def has_failed(self, index: int) -> bool:
         """For a client that has just been sent the output from `index`: there will be no more."""
@@ -263,3 +271,61 @@ class Attempt:
         if seat.is_host and (suspect is None or suspect.is_host):
             return self.committee.hosts
         return self.committee.hosts[seat.side], self.committee.dealers[seat.side]
+
+
+class Submitted(Attempt):
+    """One that begins here, so that its ticket is ours to write."""
+
+    def __init__(
+        self,
+        submit: Submit,
+        token: TokenId,
+        use: Use,
+        salt: bytes,
+        members: list[Volunteer],
+        now_s: float,
+    ) -> None:
+        super().__init__(submit.question, submit.ticket, submit.left_s, members, now_s)
+        self.token, self.use = token, use
+        self.voucher = Voucher(token.digest, salt, submit.ticket.length)
+
+
+class Claimed(Attempt):
+    """One that we adopt. Only those that have `confirmed` it are its members here."""
+
+    def __init__(self, claim: Claim, left_s: float, now_s: float) -> None:
+        nobody = Volunteer(AdvertisedCapacity(bytes(NONCE_BYTES), 0, 0), -math.inf)
+        question = Question(claim.manifest, b"", (b"", b"", b"", b""), b"")
+        super().__init__(question, claim, left_s, [nobody] * len(Seat), now_s)
+        self.state, self.turn, self._input_hash = State.CLAIMED, claim.turn, claim.input_hash
+        self.confirmed: set[Seat] = set()
+
+    def confirm(self, seat: Seat, member: Volunteer, sealed_input: bytes | None) -> bool:
+        """False if it denies the attempt, or hands over an input that would void a canary."""
+        if sealed_input is None or (
+            seat.is_host and Claim.hash_of(sealed_input) != self._input_hash
+        ):
+            return False
+        if seat.is_host:
+            self.question = replace(self.question, sealed_input=sealed_input)
+        self.members[seat] = member
+        self.confirmed.add(seat)
+        return True
+
+    def awaits(self, seat: Seat) -> bool:
+        return seat not in self.confirmed and self.state is not State.ENDED
+
+    def sit(self) -> None:
+        job = self.question.manifest.terms.job
+        for seat in self.confirmed:
+            member = self.members[seat]
+            need = member.need(self.model, job, seat) or Need(self.length)
+            member.seated(seat)[self.manifest] = need
+            if seat.is_host:
+                member.due[self.manifest] = self
+
+    def start(self, now_s: float, token_age_s: float = 0.0) -> None:
+        """Both hosts have confirmed it, which they do only once they have the ledger's receipt."""
+        self._take_promises()
+        self.send(now_s)
+        super().start(now_s, token_age_s)

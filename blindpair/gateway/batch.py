@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from itertools import chain
 from random import Random
 
-from blindpair.gateway.attempt import Attempt, State
+from blindpair.gateway.attempt import Attempt, State, Submitted
 from blindpair.ledger.records import TokenId
 from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
@@ -49,20 +49,20 @@ class Queue:
         self.rules = rules
         self._gathered_at_s = 0.0
         self.was_frozen = False  # Our own process stood still before the last boundary.
-        self._arrivals: list[tuple[Attempt, bool]] = []
-        self._ready: list[Attempt] = []
-        self._held_back: list[Attempt] = []
-        self._restarting: list[Attempt] = []
+        self._arrivals: list[tuple[Submitted, bool]] = []
+        self._ready: list[Submitted] = []
+        self._held_back: list[Submitted] = []
+        self._restarting: list[Submitted] = []
         self._started = 0  # since the last boundary
         self._batch_sizes: list[int] = []
         self.is_jammed = False  # Restarts are waiting, and most places for them are taken.
         self.usual_size = 0
         self.longest_wait_s = 0.0  # for a boundary, which a restart may have to let pass
 
-    def add(self, attempt: Attempt, *, is_restart: bool) -> None:
+    def add(self, attempt: Submitted, *, is_restart: bool) -> None:
         self._arrivals.append((attempt, is_restart))
 
-    def add_next_part(self, attempt: Attempt, earlier: Attempt) -> None:
+    def add_next_part(self, attempt: Submitted, earlier: Attempt) -> None:
         """It leaves a fixed time after the part before, which no deadline counts.
 
         Otherwise a relay could hold one client's polls, and a host or a replica would see whose
@@ -101,7 +101,7 @@ class Queue:
         """Only an attempt whose ticket is saved is company. A spent token can queue too."""
         self._started += 1
 
-    def release(self, volunteers: int) -> list[Attempt]:
+    def release(self, volunteers: int) -> list[Submitted]:
         """All that were gathered, except for the restarts that find no place."""
         places = max(_FEWEST_PLACES, _PLACES_IN_ALL // max(1, volunteers))
         self._restarting = [each for each in self._restarting if _awaits_output(each)]
@@ -140,8 +140,8 @@ class Writer:
     """
 
     def __init__(self) -> None:
-        self.waiting: list[Attempt] = []  # for the next batch
-        self._under_way: dict[Save, list[Attempt]] = {}
+        self.waiting: list[Submitted] = []  # for the next batch
+        self._under_way: dict[Save, list[Submitted]] = {}
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = self._next_s = 0.0
         self._passings = 0  # empty batches in a row that were answered while a ticket was not
@@ -155,7 +155,7 @@ class Writer:
         """The ledger may be lost. That is no cause to move clients, but none to accept more."""
         return self._unanswered_s >= _NO_LEDGER_AFTER_S / 2
 
-    def add(self, attempt: Attempt) -> None:
+    def add(self, attempt: Submitted) -> None:
         self.waiting.append(attempt)
 
     def next_batch(self, batch_s: float, at_s: int) -> Save | None:
@@ -174,7 +174,7 @@ class Writer:
         self._under_way[save] = leaving
         return save
 
-    def take_back(self, save: Save, *, is_answered: bool) -> list[Attempt]:
+    def take_back(self, save: Save, *, is_answered: bool) -> list[Submitted]:
         """Those of its attempts that are still to be decided."""
         if is_answered:
             # Seats refuse a wrong clock's charges, and take its empty batches. One empty batch may
@@ -187,5 +187,5 @@ class Writer:
         return [each for each in self._under_way.pop(save) if each.state is State.WRITING]
 
 
-def _awaits_output(attempt: Attempt) -> bool:
+def _awaits_output(attempt: Submitted) -> bool:
     return attempt.state is not State.ENDED and attempt.output.count == 0 and not attempt.is_stalled

@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.gateway import admission, blame, disputes, health, submissions
-from blindpair.gateway.attempt import Attempt, Ending, State
+from blindpair.gateway.adoptions import Adoption, Adoptions
+from blindpair.gateway.attempt import Attempt, Claimed, Ending, State, Submitted
 from blindpair.gateway.batch import Queue, Save, Writer
 from blindpair.gateway.bookings import Bookings
 from blindpair.gateway.counts import Postbag
@@ -38,12 +39,14 @@ from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
+    Adopted,
     AdvertisedCapacity,
     Cancel,
     Counted,
     Dispute,
     Ended,
     Forgone,
+    FromGateway,
     Outcome,
     Paid,
     Run,
@@ -56,6 +59,7 @@ from blindpair.protocol.lengths import always_whole
 from blindpair.protocol.polls import (
     Acceptance,
     Ask,
+    Claim,
     GatewayStatus,
     Offer,
     Poll,
@@ -85,7 +89,7 @@ _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return 
 @dataclass(frozen=True, repr=False)
 class Send:
     volunteer: bytes
-    message: Run | Forgone | Paid | Cancel | Dispute
+    message: FromGateway
 
 
 Effect = Send | Save | Prosecute | Publish | Tell
@@ -102,6 +106,7 @@ class Totals:
     refusals: Counter[Reason] = field(default_factory=Counter)  # of newcomers
     durations: Counter[int] = field(default_factory=Counter)  # of answers, in whole seconds
     longest_ledger_wait_s: float = 0.0  # from an attempt's boundary until its envelopes left
+    adoptions: int = 0
 
 
 class Core:
@@ -120,6 +125,7 @@ class Core:
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
         self.postbag = Postbag()
+        self.adoptions = Adoptions()
         self.bookings = Bookings(random, self._rules)
         self._records = submissions.RefusingRecords()
         self.attempts: dict[bytes, Attempt] = {}  # by manifest: those whose tickets are saved
@@ -130,7 +136,7 @@ class Core:
         self._unsaved: dict[bytes, float] = {}
         self._with_evidence: list[Attempt] = []  # of the finished ones
         # By token's holder: the attempt that is queued or being written, and the last to start.
-        self._pending: dict[bytes, Attempt] = {}
+        self._pending: dict[bytes, Submitted] = {}
         self._latest: dict[bytes, Attempt] = {}
         self._effects: list[Effect] = []
         # What a poll sets off waits for the boundary. If it left at once, a member who also
@@ -179,12 +185,18 @@ class Core:
             # Its start is the news, whatever else the client was reading.
             index = fetch.index if fetch and fetch.manifest == new.manifest else 0
             return Reply(new.fetch(index, now_s))
+        if isinstance(step, Submit):  # Its predecessor runs on meanwhile, and may yet finish.
+            last = self._latest.get(holder)
+            stream = last.fetch(step.have, now_s) if last and step.have is not None else None
+            return Reply(stream, self._submit(holder, step, now_s))
         attempt = self._saved_attempt(holder, fetch.manifest) if fetch else None
         stream = attempt.fetch(fetch.index, now_s) if fetch and attempt else None
-        if isinstance(step, Submit):
-            return Reply(stream, self._submit(holder, step, now_s))
+        if step and poll.claim:
+            self._take_claim(holder, poll.claim, step, now_s)
         # Without the ledger an ask is left open: its client may yet find another gateway.
         if step is None or self.writer.lacks_ledger:
+            return Reply(stream)
+        if fetch and self._may_be_adopted(holder, attempt, poll.claim, step, now_s):
             return Reply(stream)
         if fetch and attempt and not self._should_move(attempt, fetch.index, now_s):
             return Reply(stream)
@@ -221,6 +233,82 @@ class Core:
         elif prosecution := disputes.of_canary(attempt, objection):
             self._deferred.append(prosecution)
         self._deferred += self._end(attempt, Ending.OBJECTED, now_s)
+
+    # Adopt
+
+    def _take_claim(self, holder: bytes, claim: Claim, ask: Ask, now_s: float) -> None:
+        manifest, last = claim.manifest.id(), self._latest.get(holder)
+        if last and last.manifest == manifest:
+            # If its client has been away, that gateway's claim must be outbid, used or not.
+            was_cut_off = last.ending is Ending.MEMBER_LOST and self._hears_no_pair
+            is_wanted = (claim.turn > last.turn or was_cut_off) and not last.is_objected_to
+            is_wanted &= last.tokens_left > 0
+        else:  # A late poll must not bring an earlier attempt back.
+            is_wanted = manifest not in self.attempts and not (last and last.number >= claim.number)
+        if not (is_wanted and ask.token and self.adoptions.may_open(holder, manifest, claim.turn)):
+            return
+        if submissions.is_sound_claim(self._directory, holder, claim, ask.token):
+            left_s = min(ask.left_s, self._directory.longest_deadline_s)
+            self.adoptions.open(Claimed(claim, left_s, now_s), claim.signature, now_s)
+
+    def _may_be_adopted(
+        self, holder: bytes, known: Attempt | None, claim: Claim | None, ask: Ask, now_s: float
+    ) -> bool:
+        """Then no retry is offered. The claimed ticket may go again: it is saved only once."""
+        if claim and ask.number <= claim.number:
+            return False
+        can_tell = known or (claim and ask.token and self._directory.rosters)
+        return not can_tell or self.adoptions.holds_up(holder, now_s)
+
+    def _ask_for_adoptions(self, now_s: float) -> None:
+        for adoption in self.adoptions.overdue(now_s, hears_pairs=not self._hears_no_pair):
+            self._give_up(adoption, now_s)
+        self._effects += (Send(*each) for each in self.adoptions.asks(self.health.volunteers))
+
+    def _hear_of_claim(
+        self, adoption: Adoption, volunteer: bytes, report: Adopted | Delivery | Ended, now_s: float
+    ) -> None:
+        """Whatever goes wrong before both hosts have confirmed it is nobody's fault."""
+        attempt, member = adoption.attempt, self.health.volunteers.get(volunteer)
+        seat = attempt.seats[volunteer]
+        if isinstance(report, Adopted):
+            is_sound = bool(member and attempt.confirm(seat, member, report.sealed_input))
+            if seat.is_host and not is_sound:
+                self._give_up(adoption, now_s)
+            elif attempt.confirmed >= {Seat.HOST_A, Seat.HOST_B}:
+                self._adopt(adoption, now_s)
+        elif isinstance(report, Delivery) and seat.is_host:
+            try:
+                attempt.take(seat.side, report, now_s)
+            except PeerFault:
+                self._give_up(adoption, now_s)
+        elif isinstance(report, Ended) and report.outcome is not Outcome.FINISHED:
+            self._give_up(adoption, now_s)
+
+    def _adopt(self, adoption: Adoption, now_s: float) -> None:
+        attempt, pending = adoption.attempt, self._pending.get(adoption.attempt.holder)
+        is_linked = all(
+            self.health.volunteers.get(key) is attempt.members[seat]
+            for key, seat in attempt.seats.items()
+            if seat in attempt.confirmed
+        )
+        is_twin = bool(pending and pending.manifest == attempt.manifest)
+        if is_twin or not is_linked or self._rests.end(attempt.seats, now_s):
+            self._give_up(adoption, now_s)
+            return
+        self.adoptions.close(attempt)
+        if earlier := self._latest.get(attempt.holder):
+            is_same = earlier.manifest == attempt.manifest
+            self._fail(earlier, Ending.ADOPTED if is_same else Ending.REPLACED, now_s)
+        attempt.start(now_s)
+        attempt.sit()
+        self.in_flight[attempt] = None
+        self._latest[attempt.holder] = self.attempts[attempt.manifest] = attempt
+        self.totals.adoptions += 1
+
+    def _give_up(self, adoption: Adoption, now_s: float) -> None:
+        self.adoptions.fail(adoption.attempt, self.queue.offers_from_s(now_s))
+        self._effects += (Send(key, Cancel(adoption.attempt.manifest)) for key in adoption.asked)
 
     # Admit
 
@@ -330,7 +418,7 @@ class Core:
         is_fresh = _manifest_of(submit) not in self._unsaved
         if not (is_fresh and all(map(Volunteer.honours, members, terms.nonces))):
             return self._refusal(Reason.STALE)
-        attempt = Attempt(submit, token, use, salt, members, now_s)
+        attempt = Submitted(submit, token, use, salt, members, now_s)
         if not likely:
             self._seat(attempt)
         self._enqueue(attempt)
@@ -447,7 +535,7 @@ class Core:
     ) -> Refusal:
         return Refusal(reason, self._random.randint(*_RETRY_HINT_S), fits, None, part, prompt_fits)
 
-    def _enqueue(self, attempt: Attempt) -> None:
+    def _enqueue(self, attempt: Submitted) -> None:
         earlier = self._latest.get(attempt.holder)
         self._pending[attempt.holder] = attempt
         if earlier:
@@ -489,6 +577,7 @@ class Core:
         if self.writer.lacks_ledger or self.queue.was_frozen:
             self._records.clear()  # Meanwhile the ledger may have been restored from a backup.
         self._weigh_load(now_s)
+        self._ask_for_adoptions(now_s)
 
     def _drop_unwanted(self, now_s: float) -> None:
         """A ticket that has missed its boundary is written only for a client that is waiting.
@@ -572,10 +661,12 @@ class Core:
             else:
                 self.writer.add(attempt)  # Another gateway was changing the record.
 
-    def _start(self, attempt: Attempt, receipt: LedgerReceipt, age_s: int, now_s: float) -> None:
+    def _start(self, attempt: Submitted, receipt: LedgerReceipt, age_s: int, now_s: float) -> None:
         attempt.start(now_s, age_s)
         self.bookings.note_saved(attempt.holder, now_s)
         self._seat(attempt)
+        if adoption := self.adoptions.of_holder(attempt.holder):
+            self._give_up(adoption, now_s)
         if earlier := self._latest.get(attempt.holder):
             self._fail(earlier, Ending.REPLACED, now_s)
         self._latest[attempt.holder] = self._pending.pop(attempt.holder)
@@ -593,7 +684,7 @@ class Core:
         is_linked = list(map(self.health.volunteers.get, attempt.seats)) == attempt.members
         return is_linked and not self._rests.bar(attempt.seats)
 
-    def _send(self, attempt: Attempt, receipt: LedgerReceipt | None, now_s: float) -> None:
+    def _send(self, attempt: Submitted, receipt: LedgerReceipt | None, now_s: float) -> None:
         attempt.send(now_s)
         totals, waited_s = self.totals, now_s - attempt.left_at_s
         totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
@@ -611,17 +702,26 @@ class Core:
         if isinstance(report, Counted):
             self.postbag.add(volunteer, report, submissions.key_numbers(self._directory))
             return
+        adoption = self.adoptions.of_manifest(report.manifest)
+        if adoption and adoption.is_answered_by(volunteer, report):
+            self._hear_of_claim(adoption, volunteer, report, now_s)
+            return
         attempt = self.attempts.get(report.manifest)
         seat = attempt.seats.get(volunteer) if attempt else None
         if attempt is None or seat is None or attempt.ending is Ending.FINISHED:
             return
-        if isinstance(report, Ended):
+        if isinstance(report, Adopted):  # A dealer may answer after both hosts.
+            member = self.health.volunteers.get(volunteer)
+            if member and isinstance(attempt, Claimed) and attempt.awaits(seat):
+                attempt.confirm(seat, member, report.sealed_input)
+                attempt.sit()
+        elif isinstance(report, Ended):
             self._take_end(attempt, seat, report, now_s)
         elif seat.is_host:
             self._take_output(attempt, seat, report, now_s)
 
     def lose(self, volunteer: bytes, now_s: float) -> None:
-        """Its link has dropped, and it gives up our work when that happens.
+        """Its link has dropped. If only the link has failed, its work may yet be adopted.
 
         What has yet to start ends only once its ticket is saved. If it were refused for nothing, a
         volunteer that kept dropping its link could let one token hold others' seats for ever.
@@ -658,7 +758,11 @@ class Core:
 
     def _take_end(self, attempt: Attempt, seat: Seat, ended: Ended, now_s: float) -> None:
         attempt.vacate(seat)
-        if ended.outcome is Outcome.FINISHED:
+        if ended.outcome is Outcome.ADOPTED:  # If one host alone says so, the attempt has stalled.
+            attempt.moved.add(seat)
+            if attempt.moved >= {Seat.HOST_A, Seat.HOST_B}:
+                self._fail(attempt, Ending.ADOPTED, now_s)
+        if ended.outcome in (Outcome.FINISHED, Outcome.ADOPTED):
             return
         blame.note_end(self.health, attempt, seat, ended, now_s)
         is_unsound = ended.outcome is Outcome.BAD_ENVELOPE
@@ -716,8 +820,8 @@ class Core:
         self.in_flight.pop(attempt, None)
         self.totals.endings[ending] += 1
         at_work = attempt.end(ending, now_s)
-        if attempt.may_be_saved and not attempt.is_sent:  # or it would be paid in full
-            forgone = Forgone(attempt.question.manifest, attempt.voucher)
+        if isinstance(attempt, Submitted) and attempt.may_be_saved and not attempt.is_sent:
+            forgone = Forgone(attempt.question.manifest, attempt.voucher)  # or it is paid in full
             members = filter(self._directory.is_serving, attempt.committee.members)
             return [Send(member, forgone) for member in members]
         return [Send(member, Cancel(attempt.manifest)) for member in at_work]
@@ -736,7 +840,8 @@ class Core:
                 self._with_evidence.append(attempt)
         while self._ended and now_s - self._ended[0].ended_at_s > KEPT_AFTER_END_S:
             attempt = self._ended.popleft()
-            del self.attempts[attempt.manifest]
+            if self.attempts.get(attempt.manifest) is attempt:  # or we have adopted it since
+                del self.attempts[attempt.manifest]
             if self._latest.get(attempt.holder) is attempt:
                 del self._latest[attempt.holder]
 

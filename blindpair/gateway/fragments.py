@@ -72,7 +72,7 @@ class Fragments:
             else:
                 step, ours = None, Reply(held=len(start))
         self.forget(now_s)
-        return Poll(fetch, step, poll.objection), ours
+        return Poll(fetch, step, poll.objection, None, poll.claim), ours
 
     def forget(self, now_s: float) -> None:
         while self._holders:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from blindpair.base.codec import Bytes32, Count, Message, encode
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol.dispatch import (
+    Adopted,
     AdvertisedCapacity,
     Counted,
     Ended,
@@ -36,7 +37,7 @@ class Delivery(Message, tag="delivery"):
     encoded: bytes
 
 
-Report = AdvertisedCapacity | Delivery | Ended | Tell | Counted
+Report = AdvertisedCapacity | Delivery | Ended | Tell | Counted | Adopted
 
 
 def verified(volunteer: bytes, message: FromVolunteer) -> Report:

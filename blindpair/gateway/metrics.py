@@ -29,6 +29,7 @@ class CoreCollector(Collector):
         yield _counts("gateway_attempts", "Attempts that ended", "ending", endings)
         yield _counts("gateway_refusals", "Refusals of newcomers", "reason", refusals)
         yield _counts("gateway_answers", "By time taken", "within_s", answers)
+        yield CounterMetricFamily("gateway_adoptions", "Begun elsewhere", totals.adoptions)
         yield GaugeMetricFamily("gateway_volunteers", "Linked to us", len(core.health.volunteers))
         yield GaugeMetricFamily(
             "gateway_batch_wait_max_seconds", "Longest wait for a batch", core.queue.longest_wait_s

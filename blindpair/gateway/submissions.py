@@ -2,15 +2,16 @@
 
 from collections import OrderedDict
 
-from blindpair.base.errors import ClientFault
+from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.mpc.job import check_job
 from blindpair.protocol import tickets
+from blindpair.protocol.assignment import MEMBERS, check_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.polls import Ask, Reason, Refusal, Submit
+from blindpair.protocol.polls import Ask, Claim, Reason, Refusal, Submit
 from blindpair.protocol.privacy_pass import Token, keyring
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow, Record, Use
 
@@ -36,6 +37,22 @@ def verify(directory: Directory, holder: bytes, submit: Submit) -> TokenId | Rea
     if not (pays and terms.job.input_length >= PAD_MULTIPLE and ticket.is_signed_by(holder)):
         return Reason.MALFORMED
     return verify_token(directory, submit.token, holder, is_admitted=True)  # by its offer
+
+
+def is_sound_claim(directory: Directory, holder: bytes, claim: Claim, token: Token) -> bool:
+    """As far as we can tell. Only its members know whether there is such an attempt."""
+    terms = claim.manifest.terms
+    config, roster = directory.config_of_model(terms.model), directory.rosters.get(terms.epoch)
+    if not config or claim.manifest.holder != holder:
+        return False
+    try:
+        check_job(terms.job, config.rules.longest_prompt)
+        if roster:  # If we have restarted, we may lack an earlier epoch's.
+            check_committee(roster, terms.committee)
+    except PeerFault:
+        return False
+    is_of_four = len(set(terms.committee.members)) == MEMBERS
+    return is_of_four and not objection_to_token(directory, token, holder)
 
 
 def verify_token(

@@ -16,7 +16,15 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES, Transcript, fingerprints_of
 from blindpair.protocol import envelopes
-from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat, TagOpening
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
+    Manifest,
+    Nonce,
+    Part,
+    SealedInput,
+    Seat,
+    TagOpening,
+)
 from blindpair.protocol.needs import MOST, Means
 from blindpair.protocol.receipts import LedgerReceipt
 from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Given
@@ -273,6 +281,8 @@ class Outcome(enum.IntEnum):
     """A nonce that is no longer honoured, or a repeat. A client can bring either about."""
     UNPAID = 11
     """The ledger's receipt was unsound or used, or came too late. No member is to blame."""
+    ADOPTED = 12
+    """It goes on, for the gateway to which its asker has moved."""
 
 
 class Ended(Message, tag="ended"):
@@ -330,6 +340,32 @@ class Cancel(Message, tag="cancel"):
     manifest: Bytes32
 
 
+class Adopt(Message, tag="adopt"):
+    """The asker's word that it has come to this gateway, after `turn` moves since it sealed."""
+
+    manifest: Bytes32
+    holder: Bytes32
+    turn: Count
+    signature: Bytes64
+    name: Count  # the gateway's own, which the answer repeats
+
+    @staticmethod
+    def sign(holder: Signer, gateway: bytes, manifest: bytes, turn: int) -> bytes:
+        return holder.sign("adoption", gateway, manifest, encode(turn))
+
+    def is_for(self, gateway: bytes) -> bool:
+        words = gateway, self.manifest, encode(self.turn)
+        return is_signed(self.holder, self.signature, "adoption", *words)
+
+
+class Adopted(Message, tag="adopted"):
+    """A member's answer to `Adopt`. After a yes, a host's output starts again from 0."""
+
+    manifest: Bytes32
+    name: Count
+    sealed_input: SealedInput | None  # None for no. A canary's judges need it; a dealer has none.
+
+
 class Dispute(Message, tag="dispute"):
     """To all four members. A gateway only passes proof on, and each checks it for itself."""
 
@@ -337,8 +373,8 @@ class Dispute(Message, tag="dispute"):
     proof: BadTag | TokenConflict
 
 
-FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell | Counted
-FromGateway = Run | Forgone | Paid | Cancel | Dispute
+FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell | Counted | Adopted
+FromGateway = Run | Forgone | Paid | Cancel | Adopt | Dispute
 
 
 class Bundle(Message, tag="bundle"):

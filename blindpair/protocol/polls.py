@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Job
 from blindpair.protocol import bhttp, ohttp
@@ -25,8 +26,14 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.bhttp import Fields
 from blindpair.protocol.changes import PackedChanges
 from blindpair.protocol.config import PROTOCOLS, Rules
-from blindpair.protocol.dispatch import TagMismatch
-from blindpair.protocol.envelopes import MAX_SEALED_INPUT_BYTES, SEALED_TOKEN_BYTES, Nonce, Question
+from blindpair.protocol.dispatch import Adopt, TagMismatch
+from blindpair.protocol.envelopes import (
+    MAX_SEALED_INPUT_BYTES,
+    SEALED_TOKEN_BYTES,
+    Manifest,
+    Nonce,
+    Question,
+)
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
 from blindpair.protocol.roster import Certificate, Roster, RosterVersion
@@ -54,6 +61,29 @@ class Fetch(Message):
 
     manifest: Bytes32
     index: Count
+
+
+class Claim(Message):
+    """Beside a `Fetch` and an `Ask`: if you lack that attempt, adopt it from its committee."""
+
+    manifest: Manifest
+    input_hash: Bytes32  # of the sealed input, which the hosts hand over
+    number: Number  # of its ticket
+    length: Length  # likewise
+    turn: Count  # how often the client has changed gateway since it sealed the attempt
+    signature: Bytes64  # as in an `Adopt`
+
+    @classmethod
+    def signed(
+        cls, holder: Signer, gateway: bytes, question: Question, ticket: Ticket, turn: int
+    ) -> "Claim":
+        manifest, input_hash = question.manifest, cls.hash_of(question.sealed_input)
+        signature = Adopt.sign(holder, gateway, manifest.id(), turn)
+        return cls(manifest, input_hash, ticket.number, ticket.length, turn, signature)
+
+    @staticmethod
+    def hash_of(sealed_input: bytes) -> bytes:
+        return digest("sealed input", sealed_input)
 
 
 class Acceptance(Message):
@@ -104,6 +134,7 @@ class Submit(Message, tag="submit"):
     question: Question
     left_s: Count
     booking: _Booking  # the offer's
+    have: Count | None = None  # Until it is saved, fetch the holder's last attempt from here.
 
 
 class Fragment(Message):
@@ -124,13 +155,14 @@ class Rest(Message, tag="rest"):
     question: Question
     left_s: Count
     booking: _Booking
+    have: Count | None = None
 
     @classmethod
     def of(cls, submit: Submit, name: bytes, offset: int) -> "Rest":
         ticket, question = submit.ticket, submit.question
         brief = (ticket.number, ticket.length, ticket.mark, ticket.signature)
         question = replace(question, sealed_input=question.sealed_input[offset:])
-        return cls(name, offset, brief, question, submit.left_s, submit.booking)
+        return cls(name, offset, brief, question, submit.left_s, submit.booking, submit.have)
 
     def fits(self, start: bytes) -> bool:
         """Whether it makes a sealed input with `start`, which is what the fragments brought."""
@@ -144,7 +176,7 @@ class Rest(Message, tag="rest"):
         ticket = Ticket(number, length, members, mark, signature)
         whole = start[: self.offset] + self.question.sealed_input
         question = replace(self.question, sealed_input=whole)
-        return Submit(token, ticket, question, self.left_s, self.booking)
+        return Submit(token, ticket, question, self.left_s, self.booking, self.have)
 
 
 class Poll(Message):
@@ -152,6 +184,7 @@ class Poll(Message):
     step: Ask | Submit | Rest | None = None
     objection: TagMismatch | Expose | None = None
     fragment: Fragment | None = None
+    claim: Claim | None = None
 
 
 class SignedPoll(Message):

@@ -18,7 +18,7 @@ from blindpair.protocol import committee_messages, dispatch
 from blindpair.protocol.committee_messages import SILENCE_S, Ping, Pong
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Ended, Outcome, Tokens
+from blindpair.protocol.dispatch import Draft, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
 from blindpair.protocol.evidence import Charge, Witness
 from blindpair.protocol.notices import ConflictNotice, Logged
@@ -84,6 +84,9 @@ class Channel(NamedTuple):
     peer: Peer
     key: bytes
     via: bytes = b""  # the forwarder, if a dealer and its host need one
+
+
+NO_GATEWAY = Channel(Peer.GATEWAY, b"")  # It is never linked, so what is sent to it is dropped.
 
 
 def partner_in(roster: Roster, key: bytes) -> Channel | None:
@@ -226,17 +229,21 @@ class Engine:
     make_pace: Callable[[float], Pace] = Pace
 
 
-@dataclass(frozen=True, repr=False)
+@dataclass(eq=False, repr=False)
 class Request:
-    """Our part in one attempt."""
+    """Our part in one attempt. Only `gateway` and `given` change."""
 
     id: bytes
     manifest: Manifest
     model: Model
     seat: Seat
-    gateway: Channel
+    gateway: Channel  # the one that we answer to now: see `custody.py`
     started_at_s: float
     forwarder: bytes = b""  # of our side's preprocessing, if it needs one
+    given: list[Draft] = field(default_factory=list)  # the output that a host has signed
+
+    def __post_init__(self) -> None:
+        self.origin = self.gateway  # the one that wrote its ticket
 
     @property
     def terms(self) -> Terms:
@@ -269,7 +276,8 @@ class Request:
 
     @property
     def channels(self) -> list[Channel]:
-        return [self.gateway, self.feed, *([self.partner] if self.seat.is_host else [])]
+        gateways = [] if self.gateway == NO_GATEWAY else [self.gateway]
+        return [*gateways, self.feed, *([self.partner] if self.seat.is_host else [])]
 
 
 def forwarder_of(directory: Directory, terms: Terms, seat: Seat) -> bytes:
@@ -289,6 +297,8 @@ class Teller(Protocol):
     def tell(self, gateway: Channel, message: Tokens | Ended) -> None: ...
 
     def holds_back(self, gateway: Channel, message: Tokens | Ended) -> bool: ...
+
+    def awaits(self, gateway: Channel, manifest: bytes) -> bool: ...
 
 
 @dataclass(frozen=True, repr=False)

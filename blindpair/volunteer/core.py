@@ -39,6 +39,7 @@ from blindpair.volunteer.channels import (
     standing_channels,
 )
 from blindpair.volunteer.complaints import Complaints
+from blindpair.volunteer.custody import Custody
 from blindpair.volunteer.dealer import Dealing, Order
 from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.host import Hosting
@@ -101,12 +102,13 @@ class Volunteer:
         self._openings = Openings(context, equipment.sealing_secrets, self._disputes, complaints)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context, complaints)
+        self._custody = Custody(context, seats, self._hosting.take_tokens)
         self._advertiser = Advertiser(
             context, capacity, self._nonces, self._requests.values(), self._hosting.promise
         )
         if equipment.lent:
             held = equipment.models, self._requests.values(), self._disputes.recorded
-            self._advertiser.memory = Memory(equipment.lent, *held)
+            self._advertiser.memory = Memory(equipment.lent, *held, self._custody.kept_bytes)
         self._standing: set[Channel] = set()
         self._linger_until_s: dict[Channel, float] = {}
         self.take_summons = self._dealing.take_summons
@@ -231,6 +233,7 @@ class Volunteer:
         for channel in {*self._watch.tick(), *unwanted}:
             self._cut(channel, Outcome.SILENT)
         self._trust.tick()
+        self._custody.tick()
         self._tabs.tick(is_leaving=self._advertiser.is_closed and not self._trust.awaited)
         self._hosting.tick()
         self._dealing.tick()
@@ -278,8 +281,11 @@ class Volunteer:
                 self._trust.take(gateway, message)
             case dispatch.Cancel(manifest):
                 self._trust.cancel(gateway, manifest)
+            case dispatch.Adopt():
+                self._custody.take(gateway, message)
 
     def _cancel(self, gateway: Channel, manifest: bytes) -> None:
+        self._custody.cancel(gateway, manifest)
         if (request := self._requests.get(manifest)) and request.gateway == gateway:
             self._release(request)
 
@@ -292,6 +298,7 @@ class Volunteer:
         via = forwarder_of(self._directory, terms, part.seat)
         request = Request(manifest, part.manifest, model, part.seat, gateway, now_s, via)
         self._requests[manifest], secrets = request, self._own.sealing_secrets.values()
+        self._custody.begin(request, part.sealed_input)
         with self._confined_to_request(request):
             if request.seat.is_host:
                 self._hosting.start(request, open_as_host(part, *secrets))
@@ -299,17 +306,6 @@ class Volunteer:
                 master = open_as_dealer(part, *secrets)
                 self._disputes.keep_dealt(request, master)
                 self._dealing.start(request, master)
-            self._end_predecessor(request)
-
-    def _end_predecessor(self, request: Request) -> None:
-        """The client has left another gateway, which cannot tell so and would keep our seat.
-
-        Call it only once the envelope has opened, which proves that the client signed it.
-        """
-        for earlier in list(self._requests.values()):
-            is_same_token = earlier.manifest.holder == request.manifest.holder
-            if is_same_token and earlier.gateway != request.gateway:
-                self._end(earlier, Outcome.ABANDONED)
 
     def _refusal(
         self, gateway: Channel, manifest: bytes, terms: Terms, seat: Seat
@@ -331,19 +327,20 @@ class Volunteer:
     def _end(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:
         if request.id not in self._requests:
             return
-        self._release(request)
+        self._release(request, is_finished=outcome is Outcome.FINISHED)
         if outcome is Outcome.FINISHED:
             self.finished[request.seat] += 1
         else:
             log(Fault(request.seat, outcome, suspect))
         self._trust.tell(request.gateway, Ended(request.id, outcome, suspect))
 
-    def _release(self, request: Request) -> None:
+    def _release(self, request: Request, *, is_finished: bool = False) -> None:
         del self._requests[request.id]
         self._needed_until_s = self._clock.now_s() + _OBJECTION_S
         self._disputes.note_end(request)
         half = self._hosting if request.seat.is_host else self._dealing
         self._tabs.note_end(request, half.stop(request))
+        self._custody.note_end(request, is_finished=is_finished)
 
     def _end_unwanted(self) -> None:
         oldest_s = self._clock.now_s() - self._directory.longest_deadline_s
@@ -361,8 +358,7 @@ class Volunteer:
         self._trust.lose(channel)
         self._hosting.lose(channel, outcome)
         self._dealing.lose(channel, outcome)
-        for request in [r for r in self._requests.values() if r.gateway == channel]:
-            self._release(request)
+        self._custody.lose(channel)
 
     def _send_frames(self) -> None:
         for partner in list(self._hosting.engines):

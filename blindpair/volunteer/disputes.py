@@ -215,7 +215,7 @@ class Disputes:
     ) -> None:
         if (kind := (type(opening), is_objection)) not in part.spoken:
             part.spoken.add(kind)
-            manifest, gateway = part.request.manifest, part.request.gateway.key
+            manifest, gateway = part.request.manifest, part.request.origin.key
             self._context.outbox.submit(
                 Submission(manifest, opening, exhibits, gateway, is_objection)
             )

@@ -111,7 +111,8 @@ class Hosted:
         self._tokens_sent += len(self._unsent)
         self._unsent.clear()
         self._transcripts.clear()
-        return Draft(self.request.id, index, sealed, transcript)
+        self.request.given.append(Draft(self.request.id, index, sealed, transcript))
+        return self.request.given[-1]
 
     def dismiss_dealer(self) -> None:
         is_finished = self._tokens_sent == self.request.terms.job.answer_length

@@ -58,7 +58,7 @@ class Tabs:
 
     def note_end(self, request: Request, tokens: int) -> None:
         """No more than `tokens` of its output can have been given."""
-        if tab := self._tabs.get(request.gateway, {}).get(request.id):
+        if tab := self._tabs.get(request.origin, {}).get(request.id):
             tab.tokens = tokens
 
     def tick(self, *, is_leaving: bool) -> None:

@@ -75,6 +75,9 @@ class Trust:
             awaited.held.append(message)
         return awaited is not None
 
+    def awaits(self, gateway: Channel, manifest: bytes) -> bool:
+        return manifest in self._awaited.get(gateway, ())
+
     def cancel(self, gateway: Channel, manifest: bytes) -> None:
         self._stop(gateway, manifest)  # first, so that its last tokens are held back too
         awaited, now_s = self._awaited.get(gateway, {}).pop(manifest, None), self._clock.now_s()

@@ -42,6 +42,7 @@ def _at_gateway(core: Core) -> dict[str, int]:
     volunteers = core.health.volunteers.values()
     return {
         "attempts in flight": len(core.in_flight),
+        "claims": len(core.adoptions),
         "tickets to write": len(core._pending),
         "bookings": len(core.bookings.by_holder) + core.bookings.seated,
         "seats booked": sum(len(each.hosting | each.dealing) for each in volunteers),

@@ -419,7 +419,7 @@ class OwnProcessors(Rehearsal):
     each_s = 0.01
 
     def _step(self) -> None:
-        work = [it for core in self._live() for it in self.work[core].values()]
+        work = [it for each in self.work.values() for it in each.values()]
         for host in self.volunteers.values():
             hosted = sum(host in it.committee[:2] for it in work)
             host.pace_s, host.promise = self.each_s * max(1, hosted), Promise(0, self.each_s)

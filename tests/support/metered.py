@@ -27,7 +27,7 @@ class Metered(Rehearsal):
 
     def _time_exchanges(self, host: Volunteer) -> None:
         (pace, done), per_token = self._paces[host], self.rules.exchanges_per_token
-        works = (work for core in self._live() for work in self.work[core].values())
+        works = (work for each in self.work.values() for work in each.values())
         hosted = sum(host in work.committee[:2] for work in works)
         if done is not None:
             pace.worked_s += ENGINES_SHARE * STEP_S * max(0.0, 1 - self.waiting_s / host.pace_s)

@@ -8,11 +8,11 @@ volunteers' cores. The lab's simulation runs whole nodes, and judges only the pr
 import functools
 import heapq
 import os
-from collections import defaultdict
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import count
+from itertools import chain, count
 from random import Random
 from typing import Any
 from unittest import mock
@@ -39,16 +39,20 @@ from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.counts import sign_count
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
+    Adopt,
+    Adopted,
     Cancel,
     Counted,
+    Ended,
     Forgone,
     FromGateway,
     FromVolunteer,
+    Outcome,
     Paid,
     Run,
     Voucher,
 )
-from blindpair.protocol.envelopes import Manifest
+from blindpair.protocol.envelopes import Manifest, Seat
 from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
@@ -176,6 +180,8 @@ class Rehearsal:
         self._unpaid: dict[bytes, list[Run]] = defaultdict(list)
         self._tabs: dict[tuple[bytes, Manifest], Voucher] = {}  # by gateway, not yet counted
         self._begun: dict[bytes, Work] = {}
+        self._kept: dict[bytes, Work] = {}  # those that have finished
+        self._unread = defaultdict[Core, list[tuple[Volunteer, FromVolunteer]]](list)  # while down
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
         self._order = count()
         self.run(1.0)
@@ -342,6 +348,8 @@ class Rehearsal:
 
     def _step(self) -> None:
         self.now_s += STEP_S
+        for core in self._lost():
+            self._unread[core] += self._compute(core)
         for core in self._live():
             self._step_core(core)
             self.carry_out(core)
@@ -352,15 +360,46 @@ class Rehearsal:
             self.carry_out(core)
 
     def _step_core(self, core: Core) -> None:
-        for volunteer in self.volunteers.values() if self.now_s % 1 == 0 else ():
-            self.tell(core, volunteer, volunteer.advertise())
-        for work in list(self.work[core].values()):
-            for host, tokens in work.run(STEP_S):
-                self.tell(core, host, tokens)
-            if work.is_done:
-                del self.work[core][work.manifest]
+        if self.now_s % 1 == 0:
+            orphans = [work.committee for lost in self._lost() for work in self.work[lost].values()]
+            hosted = Counter(member for each in orphans for member in each[:2])
+            dealt = Counter(member for each in orphans for member in each[2:])
+            for it in self.volunteers.values():
+                self.tell(
+                    core, it, it.advertise(hosted[it], dealt[it]) if orphans else it.advertise()
+                )
+        for member, said in chain(self._unread.pop(core, ()), self._compute(core)):
+            self.tell(core, member, said)
         if self.now_s % self.rules.batch_s == 0:
             core.tick(self.now_s, int(self.now_s))
+
+    def _lost(self) -> list[Core]:
+        live = self._live()
+        return [core for core, work in self.work.items() if work and core not in live]
+
+    def _compute(self, core: Core) -> Iterator[tuple[Volunteer, FromVolunteer]]:
+        for work in list(self.work[core].values()):
+            yield from work.run(STEP_S)
+            if work.is_done:
+                self._kept[work.manifest] = self.work[core].pop(work.manifest)
+
+    def _hand_over(self, core: Core, member: Volunteer, adopt: Adopt) -> None:
+        """`tests/volunteer/test_custody.py` has the real rules. A host speaks for its committee."""
+        former = next((it for it, work in self.work.items() if adopt.manifest in work), None)
+        work = self.work[former][adopt.manifest] if former else self._kept.get(adopt.manifest)
+        is_alive = (
+            work and work.sealed and (not former or all(it.is_awake for it in work.committee))
+        )
+        if not (work and is_alive and adopt.is_for(core._signer.public)):
+            self.tell(core, member, Adopted(adopt.manifest, adopt.name, None))
+            return
+        seat = Seat([each.key for each in work.committee].index(member.key))
+        if former and former is not core and seat.is_host:
+            self.work[core][work.manifest] = self.work[former].pop(work.manifest)
+            moved = Ended(work.manifest, Outcome.ADOPTED)
+            self._unread[former] += [(each, moved) for each in work.committee]
+        for said in work.hand_over(seat, adopt):
+            self.tell(core, member, said)
 
     def tell(self, core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:
         if volunteer.is_awake:
@@ -423,6 +462,8 @@ class Rehearsal:
                 if isinstance(effect, Send):
                     self.sent.append((self.now_s, effect))
                     self.deliver(core, effect.message)
+                    if isinstance(effect.message, Adopt):
+                        self._hand_over(core, self.volunteers[effect.volunteer], effect.message)
                 elif isinstance(effect, Save):
                     self._save(core, effect)
                 elif isinstance(effect, Prosecute):

@@ -16,7 +16,15 @@ from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.protocol import counts, tickets
-from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
+from blindpair.protocol.dispatch import (
+    Adopt,
+    Adopted,
+    AdvertisedCapacity,
+    Ended,
+    FromVolunteer,
+    Outcome,
+    Tokens,
+)
 from blindpair.protocol.envelopes import (
     HostSecrets,
     Part,
@@ -74,15 +82,19 @@ class Volunteer:
     def sealing_key(self) -> bytes:
         return crypto_scalarmult_base(self.sealing_secret)
 
-    def advertise(self) -> AdvertisedCapacity:
+    def advertise(self, hosted: int = 0, dealt: int = 0) -> AdvertisedCapacity:
+        """It has so many attempts of gateways that are lost."""
         fixed_s, each_s = self.promise or Promise(self.pace_s)
+        fixed_s += hosted * each_s
+        hosting, dealing = max(0, self.seats - hosted), max(0, self.seats - dealt)
+        most = self.seats + self.spare
         return AdvertisedCapacity(
             self.nonce,
-            self.seats,
-            self.seats,
+            hosting,
+            dealing,
             self.round_trip_ms,
             self.is_leaving,
-            spare=(self.spare, self.spare),
+            spare=(max(0, most - hosted - hosting), max(0, most - dealt - dealing)),
             token_us=(round(1e6 * fixed_s), round(1e6 * each_s)),
             memory_kb=self.memory_kb,
             means=self.means,
@@ -122,6 +134,13 @@ class Work:
         for host, sealed in zip(self.committee, self.sealed, strict=False):
             if part := sealed[6 * index : 6 * self.sent]:
                 yield host, host.alter(Tokens.signed(host.signer, self.manifest, index, part))
+
+    def hand_over(self, seat: Seat, adopt: Adopt) -> Iterator[FromVolunteer]:
+        member = self.committee[seat]
+        yield Adopted(self.manifest, adopt.name, self.parts[seat].sealed_input)
+        if seat.is_host and self.sent:
+            whole = self.sealed[seat][: 6 * self.sent]
+            yield member.alter(Tokens.signed(member.signer, self.manifest, 0, whole))
 
     @property
     def is_done(self) -> bool:

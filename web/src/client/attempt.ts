@@ -6,14 +6,17 @@ import type { Signer } from "../base/signing.ts";
 import { Asker, type Query } from "../mpc/asker.ts";
 import type { Rules } from "../protocol/config.ts";
 import {
+  type Claim,
   type Fetch,
   type Offer,
   type Stream,
+  signAdoption,
   signMismatch,
   type TagMismatch,
 } from "../protocol/polls.ts";
 import { type Question, type Sealed, type Secrets, sealQuestion } from "../protocol/question.ts";
 import { isAuthentic, openToken, SEALED_TOKEN_BYTES } from "../protocol/sealed-tokens.ts";
+import type { Ticket } from "../protocol/tickets.ts";
 import type { Replay } from "./replay.ts";
 import type { Choice, Shortlist } from "./shortlist.ts";
 
@@ -41,6 +44,9 @@ export class Attempt {
   isSpoilt = false; // by a wrong token, after which nothing more is read
   isForged = false; // Both hosts vouched for that token.
   objection: TagMismatch | null = null;
+  readonly ticket: Ticket;
+  isSaved = false; // its ticket, as a gateway has said
+  moves = 0; // to another gateway, since it was sealed
 
   constructor(
     { query, model, replay, shortlist }: Occasion,
@@ -50,6 +56,7 @@ export class Attempt {
     { nonces }: Offer,
     holder: Signer,
     secrets: Secrets,
+    ticket: Ticket,
   ) {
     const { roster, committee, members } = choice;
     const asker = new Asker(model.alphabet, query, given, stop, secrets.master);
@@ -66,6 +73,7 @@ export class Attempt {
     this.start = given.length;
     this.#holder = holder;
     this.stop = stop;
+    this.ticket = ticket;
     this.choice = choice;
     // A member may have lost the key that it had in the committee's own epoch.
     this.question = this.#sealed
@@ -82,6 +90,13 @@ export class Attempt {
 
   fetch(have: number): Fetch {
     return { manifest: this.manifest, index: have - this.start };
+  }
+
+  /** It lets that gateway adopt the attempt, until we next move. */
+  claim(gateway: Id): Claim {
+    const [{ number, length }, turn] = [this.ticket, this.moves];
+    const signature = signAdoption(this.#holder, gateway, this.manifest, turn);
+    return { ...this.#sealed.claimed, number, length, turn, signature };
   }
 
   /**

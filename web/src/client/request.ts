@@ -1,8 +1,9 @@
 /**
  * The client's core for one request: replies and the time go in; polls and the answer come out.
  *
- * The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
- * host or a gateway, it asks for the rest with its next ticket. The gateway is trusted with nothing.
+ * The client owns the request: the prompt, the answer so far and the deadline. If it loses its
+ * gateway, it has the next one adopt the attempt. If it loses the attempt, it asks for the rest with
+ * its next ticket. The gateway is trusted with nothing.
  * Whatever it says, `output` grows only by what both hosts of a shortlisted committee authenticated
  * and the replay accepts, the request keeps its token, and each try ends in time.
  *
@@ -33,6 +34,7 @@ import {
   AROUND_EARLY_FRAGMENT_BYTES,
   AROUND_FRAGMENT_BYTES,
   AROUND_REST_BYTES,
+  Claim,
   certificateOf,
   isAcceptanceOf,
   Reason,
@@ -40,7 +42,7 @@ import {
   TagMismatch,
 } from "../protocol/polls.ts";
 import type { Roster } from "../protocol/roster.ts";
-import { type NotNow, openBy, type Ticket } from "../protocol/tickets.ts";
+import { type NotNow, openBy } from "../protocol/tickets.ts";
 import { Attempt, type Occasion } from "./attempt.ts";
 import type { Book } from "./book.ts";
 import { Draft } from "./draft.ts";
@@ -80,7 +82,6 @@ export interface Sent {
 
 interface Submission {
   readonly attempt: Attempt;
-  readonly ticket: Ticket;
   readonly booking: Bytes;
   readonly draft: Draft;
 }
@@ -104,6 +105,7 @@ export class Request {
   #attempt: Attempt | null = null; // the last that was saved, until its part ends
   #lastFailed: Attempt | null = null;
   #attempts = 0;
+  #isCarried = false; // The last poll brought that attempt's stream, and no decision.
   // Of this try:
   #inParts = true;
   #beganAtS = 0;
@@ -215,21 +217,19 @@ export class Request {
     };
   }
 
-  async #submit(
-    { attempt, ticket, booking, draft }: Submission,
-    nowS: number,
-  ): Promise<Poll | null> {
+  async #submit({ attempt, booking, draft }: Submission, nowS: number): Promise<Poll | null> {
     const question = await attempt.question;
     if (!question) {
       this.#noteFailure(attempt, nowS);
       this.#change("decided");
       return null;
     }
-    const poll = { fetch: null, step: null, objection: null, fragment: null };
+    const poll = { fetch: null, step: null, objection: null, fragment: null, claim: null };
     if (!draft.isReady(this.output.slice(0, attempt.start), attempt.stop, this.#roomInRest)) {
       const room = this.#rules.pollRequestBytes - AROUND_FRAGMENT_BYTES;
       return { ...poll, fragment: draft.fragmentOf(question.sealedInput, room) };
     }
+    const { ticket } = attempt;
     const step = {
       tag: "rest",
       name: draft.name,
@@ -238,6 +238,7 @@ export class Request {
       question: { ...question, sealedInput: question.sealedInput.slice(draft.held) },
       leftS: this.#leftS(nowS),
       booking,
+      have: this.#attempt?.fetch(this.output.length).index ?? null,
     } as const;
     return { ...poll, step };
   }
@@ -263,9 +264,12 @@ export class Request {
     const objection = attempt?.objection ?? null;
     const around = AROUND_EARLY_FRAGMENT_BYTES + encode(optional(TagMismatch), objection).length;
     const shown = encode(optional(Acceptance), step?.acceptance ?? null);
-    const room = this.#rules.pollRequestBytes - around - shown.length;
+    const claim = attempt && fetch && !this.#isCarried ? attempt.claim(this.#gateway) : null;
+    this.#isCarried = false;
+    const claimed = encode(optional(Claim), claim);
+    const room = this.#rules.pollRequestBytes - around - shown.length - claimed.length;
     const fragment = step && this.#earlyFragment(room, fetch !== null);
-    return fetch || step || objection ? { fetch, step, objection, fragment } : null;
+    return fetch || step || objection ? { fetch, step, objection, fragment, claim } : null;
   }
 
   /** So that after an offer one poll is enough, however long the prompt is. */
@@ -300,12 +304,18 @@ export class Request {
     return choice;
   }
 
-  /** The committee is not to blame, so the new gateway is asked for the same one first. */
+  /**
+   * The committee is not to blame, so the new gateway is asked for the same one first.
+   * A submission may have been saved, and be running. So it is claimed as an attempt would be.
+   */
   #moveTo(gateway: Id): void {
     if (this.#gateway) this.#events.push({ tag: "reconnecting" });
-    if (this.#attempt && this.#attempt !== this.#lastFailed && !this.#submission) {
-      this.#place = this.#attempt.choice.place;
+    this.#attempt = this.#submission?.attempt ?? this.#attempt;
+    if (this.#attempt) {
+      this.#attempt.moves++;
+      if (this.#attempt !== this.#lastFailed) this.#place = this.#attempt.choice.place;
     }
+    this.#isCarried = false;
     this.#gateway = gateway;
     this.#draft = null;
     this.#change("decided");
@@ -317,6 +327,7 @@ export class Request {
   hear(sent: Sent, { stream, decision, held }: Reply, nowS: number): void {
     if (this.isOver || sent.poll.holder !== this.book.holder.public) return;
     if (sent.draft && held !== null) sent.draft.held = held;
+    this.#isCarried ||= Boolean(stream && !decision && sent.turn === this.#turn);
     if (stream) this.#takeStream(stream, nowS);
     if (!decision || sent.turn !== this.#turn || this.isOver) return;
     // The gateway has the attempt, yet would have us move.
@@ -338,6 +349,8 @@ export class Request {
     const isHeldBack = this.#partsDone || book.waitS(nowS);
     const draft = this.#usableDraft();
     this.#draft = null; // Its secrets serve this manifest and no other.
+    const { hosts, dealers } = choice.committee;
+    const ticket = book.sign(this.#length - output.length, [...hosts, ...dealers], nowS);
     const attempt = new Attempt(
       this.#occasion,
       output,
@@ -346,11 +359,10 @@ export class Request {
       offer,
       book.holder,
       draft.secrets,
+      ticket,
     );
-    const { hosts, dealers } = choice.committee;
-    const ticket = book.sign(this.#length - output.length, [...hosts, ...dealers], nowS);
     this.#change("offered");
-    this.#submission = { attempt, ticket, booking: offer.booking, draft };
+    this.#submission = { attempt, booking: offer.booking, draft };
     this.#place = choice.place;
     this.hasLeft = true;
     this.#events.push({ tag: "attempting", number: ++this.#attempts });
@@ -360,15 +372,17 @@ export class Request {
   #takeStream(stream: Stream, nowS: number): void {
     if (stream.manifest === this.#submission?.attempt.manifest) {
       this.#attempt = this.#submission.attempt;
-      this.#place = this.#attempt.choice.place + 1;
-      if (!this.book.isCharged) this.#events.push({ tag: "charged" });
-      this.hasSetOff = true;
-      this.book.noteSaved(this.#submission.ticket);
-      this.#acceptPart(this.#attempt, nowS);
-      this.#change("decided");
     }
     const attempt = this.#attempt;
     if (stream.manifest !== attempt?.manifest || attempt.isSpoilt) return;
+    if (!attempt.isSaved) {
+      attempt.isSaved = this.hasSetOff = true;
+      this.#place = attempt.choice.place + 1;
+      if (!this.book.isCharged) this.#events.push({ tag: "charged" });
+      this.book.noteSaved(attempt.ticket);
+      this.#acceptPart(attempt, nowS);
+      this.#change("decided");
+    }
     const text = attempt.read(stream, this.output.length);
     this.hasSetOff ||= Boolean(text);
     if (text && !this.#acceptedStop) {

@@ -11,7 +11,7 @@ import { joined, PackedChanges } from "./changes.ts";
 import { Committee } from "./committees.ts";
 import { PROTOCOLS, type Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
-import { Nonces, Question, TagOpening } from "./question.ts";
+import { Manifest, Nonces, Question, TagOpening } from "./question.ts";
 import { type Certificate, type Roster, Signatures } from "./roster.ts";
 import { NotNow } from "./tickets.ts";
 import { Token } from "./tokens.ts";
@@ -29,6 +29,17 @@ const Booking = bytes(8, 8);
 /** Send this attempt's output from `index` on. Indices count from the attempt's start. */
 export const Fetch = message({ manifest: id, index: count });
 export type Fetch = Of<typeof Fetch>;
+
+/** Beside a fetch and an ask: if you lack that attempt, adopt it from its committee. */
+export const Claim = message({
+  manifest: Manifest,
+  inputHash: wire.bytes32, // of the sealed input, which the hosts hand over
+  number: count, // of its ticket
+  length: count, // likewise
+  turn: count, // how often the client has changed gateway since it sealed the attempt
+  signature: wire.bytes64,
+});
+export type Claim = Of<typeof Claim>;
 
 /** A gateway's signed word that it has admitted a holder's question. Any other honours it. */
 export const Acceptance = message({ gateway: id, signature: wire.bytes64 });
@@ -67,6 +78,7 @@ export const Rest = message({
   question: Question,
   leftS: count,
   booking: Booking, // the offer's
+  have: optional(count), // Until it is saved, fetch the holder's last attempt from here.
 });
 
 /** Our signed word that this sealed token, as it came from that host, has a bad tag. */
@@ -86,6 +98,7 @@ export const Poll = message({
   step: optional(wire.union({ ask: Ask, rest: Rest })),
   objection: optional(TagMismatch),
   fragment: optional(Fragment),
+  claim: optional(Claim),
 });
 export type Poll = Of<typeof Poll>;
 
@@ -176,6 +189,10 @@ export function signPoll(holder: Signer, gateway: Id, poll: Poll): SignedPoll {
   const encoded = wire.encode(Poll, poll);
   const signature = holder.sign("poll", fromHex(gateway), encoded);
   return { holder: holder.public, poll: encoded, signature };
+}
+
+export function signAdoption(holder: Signer, gateway: Id, manifest: Id, turn: number): Bytes {
+  return holder.sign("adoption", fromHex(gateway), fromHex(manifest), wire.encode(count, turn));
 }
 
 export function signMismatch(

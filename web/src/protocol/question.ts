@@ -61,6 +61,8 @@ export interface Secrets {
 
 export interface Sealed {
   readonly manifest: Id;
+  /** What a claim says of the question. */
+  readonly claimed: { readonly manifest: Manifest; readonly inputHash: Bytes };
   readonly replyKeys: Pair<ReplyKey>;
   readonly tagOpenings: Pair<TagOpening>;
   /** `sealingKeys` are the members' X25519 keys: hosts A and B, then dealers A and B. */
@@ -96,9 +98,11 @@ export function sealQuestion(
     pad: digest("reply pad", manifestId, inputKey),
     tag: digest("reply key", manifestId, image(seed), keyImage),
   });
+  const sealedInput = sealInput(inputKey, maskedInput);
   const contents = [concat(seedA, inputKey), concat(seedB, inputKey), master, master];
   return {
     manifest: toHex(manifestId),
+    claimed: { manifest, inputHash: digest("sealed input", sealedInput) },
     replyKeys: [replyKey(seedA), replyKey(seedB)],
     tagOpenings: [tagOpening(seedA), tagOpening(seedB)],
     question: async (sealingKeys) => ({
@@ -107,7 +111,7 @@ export function sealQuestion(
       envelopes: await Promise.all(
         contents.map((each, seat) => envelope(item(sealingKeys, seat), manifestId, seat, each)),
       ),
-      sealedInput: sealInput(inputKey, maskedInput),
+      sealedInput,
     }),
   };
 }
