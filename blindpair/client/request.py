@@ -301,7 +301,9 @@ class Request:
         """Output is welcome however late it comes, since it proves itself. A decision is not."""
         if self.is_over or sent.poll.holder != self.book.holder.public:
             return
-        if sent.draft and reply.held is not None:
+        if self._submission and reply.held == 0 < self._submission.draft.held:
+            self._move_to(self._gateway)  # It has restarted.
+        elif sent.draft and reply.held is not None:
             sent.draft.held = reply.held
         self._is_carried |= bool(reply.stream and not reply.decision and sent.turn == self._turn)
         if reply.stream:

@@ -327,5 +327,5 @@ class Claimed(Attempt):
     def start(self, now_s: float, token_age_s: float = 0.0) -> None:
         """Both hosts have confirmed it, which they do only once they have the ledger's receipt."""
         self._take_promises()
-        self.send(now_s)
+        self.sent_at_s = now_s
         super().start(now_s, token_age_s)

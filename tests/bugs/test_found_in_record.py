@@ -14,7 +14,6 @@ from blindpair.protocol.tickets import (
     follows,
     paid_output,
 )
-from tests.support.known_bugs import known_bug
 from tests.support.mishaps import record_of, restart
 from tests.support.rehearsal import Person, Rehearsal, issuer_key
 from tests.support.tokens import mint
@@ -49,9 +48,7 @@ def lose_the_ledger_during_a_move(world: Rehearsal, after: int = 50) -> Person:
     return person
 
 
-@pytest.mark.parametrize(
-    "is_late", [False, pytest.param(True, marks=known_bug("U-record-3", "did not finish within"))]
-)
+@pytest.mark.parametrize("is_late", [False, True])
 def test_an_answer_that_is_whole_at_its_gateway_needs_no_ledger(is_late: bool) -> None:
     world = Rehearsal()
     world.set_pace(0.2 if is_late else 0.02)

@@ -10,7 +10,7 @@ from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
 from blindpair.protocol.polls import Poll, Reply
-from tests.support.mishaps import go_on_until, persist, restart, wrong_tags
+from tests.support.mishaps import cut_the_power, go_on_until, persist, restart, wrong_tags
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
 from tests.support.stand_ins import Ledger, round_trip_ms_for
 
@@ -27,11 +27,12 @@ def attempt_of(world: Rehearsal, person: Person) -> Attempt | None:
 
 
 def lose_replies_and_the_gateway(world: Rehearsal, person: Person, for_s: float = 5) -> None:
-    """The worst death: all that was made has left, and none of it has arrived."""
+    """The worst death: all that was made has left, none has arrived, and the hosts forget it."""
     go_on_until(world, person, lambda: (it := attempt_of(world, person)) and it.output.count)
     person.alter_reply = lambda _: Reply()
     world.run(for_s)
     world.cores |= {(key := person.session.route.gateway.key): world.new_core(key)}
+    world.lose_work()
     person.alter_reply = lambda reply: reply
 
 
@@ -107,7 +108,8 @@ def test_an_answer_outlives_a_death_and_then_a_reply_that_a_living_gateway_lost(
 
 @pytest.mark.parametrize("tokens", [16, 100, 300])
 @pytest.mark.parametrize("seed", range(8))
-def test_an_honest_token_outlasts_seven_deaths(tokens: int, seed: int) -> None:
+@pytest.mark.parametrize("loses_work", [False, True])
+def test_an_honest_token_outlasts_seven_deaths(tokens: int, seed: int, loses_work: bool) -> None:
     """They come whenever chance has it, with replies on the way."""
     dice = Random(seed)
     world = Rehearsal(gateways=dice.choice((1, 2)))
@@ -123,6 +125,8 @@ def test_an_honest_token_outlasts_seven_deaths(tokens: int, seed: int) -> None:
         key = person.attempts[-1].gateway
         world.run(dice.choice((0, 0, 2, 8)))
         world.cores[key] = world.new_core(key)
+        if loses_work:
+            world.lose_work()
         person.is_cut_off = False
     persist(world, person)
     assert is_answered_on_one_charge(world, person)
@@ -174,8 +178,9 @@ def test_a_client_loses_nothing_however_long_it_is_away(away_s: float, dies: boo
 @pytest.mark.parametrize("deaths", [2, 3, 4, 5])
 @pytest.mark.parametrize("away_s", [1.5, 8])
 @pytest.mark.parametrize("pace_s", [0.01, 0.02])
+@pytest.mark.parametrize("loses_work", [False, True])
 def test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched(
-    deaths: int, away_s: float, pace_s: float
+    deaths: int, away_s: float, pace_s: float, loses_work: bool
 ) -> None:
     world = Rehearsal()
     world.set_pace(pace_s)
@@ -184,10 +189,10 @@ def test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched(
         world.run_until(lambda: world.core.attempts)
         person.is_cut_off = True
         world.run(away_s)
-        restart(world)
+        (cut_the_power if loses_work else restart)(world)
         person.is_cut_off = False
     world.finish()
-    assert world.ledger.writes == deaths + 1
+    assert world.ledger.writes == 1 + deaths * loses_work
     assert is_answered_on_one_charge(world, person)
 
 
@@ -257,7 +262,7 @@ def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths
             save(*slow.pop(0)[1:])
             world.carry_out(world.core)
         if world.now_s - person.asked_at_s in (8, 25)[:deaths]:
-            restart(world)
+            cut_the_power(world)
     assert len(person.attempts) > deaths
     assert is_answered_on_one_charge(world, person)
 

@@ -80,10 +80,7 @@ def test_a_client_that_reached_no_gateway_for_a_while_continues_at_another(
     world.finish()
     assert person.is_answered
     assert is_paid_once(world)
-    assert [it.ticket.length for it in record_of(world).entries] == [
-        300,
-        300 - person.attempts[-1].start,
-    ]
+    assert [it.ticket.length for it in record_of(world).entries] == [300]
 
 
 def test_so_does_a_second_try_that_follows_the_deadline() -> None:
@@ -130,7 +127,7 @@ def test_an_answer_goes_on_if_the_gateway_that_it_left_then_dies() -> None:
     world.set_pace(0.005)
     person = midway(world)
     world.unreachable.add(left := world.core_of(person))
-    world.run_until(lambda: len(person.attempts) == 2)
+    world.run_until(lambda: len(world.core_of(person).adoptions))
     world.down.add(left)
     world.finish()
     assert person.is_answered

@@ -3,7 +3,7 @@
 from blindpair.protocol import tickets
 from blindpair.protocol.dispatch import Outcome, Run
 from tests.support.known_bugs import known_bug
-from tests.support.mishaps import go_on_until, record_of, restart, send, submission
+from tests.support.mishaps import cut_the_power, go_on_until, record_of, send, submission
 from tests.support.rehearsal import Rehearsal, midway
 
 
@@ -43,7 +43,7 @@ def test_a_paid_answer_goes_on_after_eight_attempts() -> None:
     person = world.ask()
     for lost in range(8):
         go_on_until(world, person, lambda lost=lost: world.ledger.writes > lost)  # type: ignore[misc]
-        restart(world)
+        cut_the_power(world)
     assert world.ledger.writes == 8
     world.finish()
     assert person.is_answered, "no ticket is open"
@@ -55,7 +55,7 @@ def test_the_last_open_ticket_is_not_wasted_on_the_deadline() -> None:
     person = world.ask()
     for lost in range(6):
         world.run_until(lambda lost=lost: world.ledger.writes > lost)  # type: ignore[misc]
-        restart(world)
+        cut_the_power(world)
     world.finish()
     assert person.is_paused
     world.ask_again(person)

@@ -1,6 +1,6 @@
 """Accepted answers that had a way, and failed. Real cores, a made-up clock."""
 
-from tests.support.mishaps import restart
+from tests.support.mishaps import cut_the_power, restart
 from tests.support.rehearsal import Rehearsal, midway
 
 
@@ -24,7 +24,7 @@ def test_a_paid_answer_outlives_a_restore_of_the_ledger() -> None:
     person = midway(world)
     credit = person.credit
     world.ledger.records.clear()
-    restart(world)
+    cut_the_power(world)
     world.finish()
     assert (person.credit, world.ledger.charges) == (credit, 1)
     assert person.is_answered, person.request.error

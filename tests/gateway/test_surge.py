@@ -410,7 +410,7 @@ def test_the_standby_carries_all_of_a_full_gateways_answers_within_8_s_of_its_de
     assert all(len(person.text) > had[person] for person in people)
     world.finish()
     assert all(person.is_answered for person in people)
-    assert world.ledger.writes == 2 * len(people)
+    assert world.ledger.writes == len(people)
 
 
 class OwnProcessors(Rehearsal):

@@ -13,7 +13,16 @@ from blindpair.mpc.asker import Asker
 from blindpair.protocol import receipts
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Replica, Role
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Run, Tokens, Voucher
+from blindpair.protocol.dispatch import (
+    Adopt,
+    Adopted,
+    Ended,
+    FromVolunteer,
+    Outcome,
+    Run,
+    Tokens,
+    Voucher,
+)
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_tokens, seal_question
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import Entry, Ticket
@@ -80,6 +89,12 @@ class Asking:
             self.tokens[seat].append(message)
         elif isinstance(message, Ended):
             self.ended[seat] = message
+        elif isinstance(message, Adopted) and message.sealed_input:
+            self.tokens[seat].clear()
+
+    def adopt(self, gateway: bytes, turn: int = 1) -> Adopt:
+        signature = Adopt.sign(self.holder, gateway, self.id, turn)
+        return Adopt(self.id, self.holder.public, turn, signature, 0)
 
     def text(self) -> str:
         from_a, from_b = (b"".join(each.sealed for each in sent) for sent in self.tokens)

@@ -43,6 +43,12 @@ def restart(world: Rehearsal) -> None:
     world.cores = {key: world.new_core(key) for key in world.cores}
 
 
+def cut_the_power(world: Rehearsal) -> None:
+    """Likewise, and the committees lose their work. So each answer needs another ticket."""
+    restart(world)
+    world.lose_work()
+
+
 def close_to_newcomers(core: Core) -> None:
     close_to(core, None)
 

@@ -253,6 +253,11 @@ class Rehearsal:
         for core in self.cores.values():
             core.lose(volunteer.key, self.now_s)
 
+    def lose_work(self) -> None:
+        """Every committee forgets its attempts, so that no gateway can adopt one."""
+        self.work.clear()
+        self._kept.clear()
+
     def remove(self, *volunteers: Volunteer) -> None:
         """Only the gateways hear of it."""
         removals = self.directory.newest.removals | {each.key: Removal.GONE for each in volunteers}
@@ -390,7 +395,8 @@ class Rehearsal:
         is_alive = (
             work and work.sealed and (not former or all(it.is_awake for it in work.committee))
         )
-        if not (work and is_alive and adopt.is_for(core._signer.public)):
+        is_due = work and self.now_s < work.began_at_s + self.rules.deadline_s
+        if not (work and is_alive and is_due and adopt.is_for(core._signer.public)):
             self.tell(core, member, Adopted(adopt.manifest, adopt.name, None))
             return
         seat = Seat([each.key for each in work.committee].index(member.key))
@@ -496,6 +502,7 @@ class Rehearsal:
             committee = [self.volunteers[key] for key in manifest.terms.committee.members]
             work = self.work[core].setdefault(manifest.id(), Work(manifest.id(), committee))
             work.parts[message.part.seat], self._begun[work.manifest] = message.part, work
+            work.began_at_s = self.now_s
             for member, said in work.start() if len(work.parts) == len(committee) else ():
                 self.tell(core, member, said)
 

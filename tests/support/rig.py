@@ -16,7 +16,13 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.committee_messages import Preprocessing
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import AdvertisedCapacity, Counted, Tell, decode_from_volunteer
+from blindpair.protocol.dispatch import (
+    AdvertisedCapacity,
+    Counted,
+    FromVolunteer,
+    Tell,
+    decode_from_volunteer,
+)
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice, Logged
 from blindpair.volunteer.capacity import Capacity
@@ -143,6 +149,7 @@ class Rig:
         self.machines = {key: Machine(self, key, Engine()) for key in self.sealing_secrets}
         self.adverts: dict[tuple[bytes, bytes], AdvertisedCapacity] = {}  # by gateway and volunteer
         self.counts: list[tuple[bytes, Counted]] = []  # with the gateway that got each
+        self.heard: list[tuple[int, bytes, FromVolunteer]] = []  # by which gateway, from whom
         self._gateway_ends: dict[tuple[bytes, bytes], End] = {}
         self._askings: dict[bytes, Asking] = {}
         self.wait(TICK_S)
@@ -264,4 +271,5 @@ class Rig:
                     elif isinstance(message, Tell):
                         continue
                     elif asking := self._askings.get(message.manifest):
+                        self.heard.append((self.gateways.index(gateway), volunteer, message))
                         asking.hear(volunteer, message)

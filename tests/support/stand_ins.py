@@ -111,6 +111,7 @@ class Work:
     parts: dict[Seat, Part] = field(default_factory=dict)
     sealed: list[bytes] = field(default_factory=list)
     sent: int = 0
+    began_at_s: float = 0.0
     earned_s: float = 0.0
     unread: int = 0  # the work that its prompt still needs, in output tokens
 

@@ -324,15 +324,12 @@ def test_a_cancel_that_comes_after_the_partners_drop_frees_every_seat(rig: Rig) 
     rig.until(rig.ask().is_answered)
 
 
-def test_cancelling_or_losing_the_gateway_frees_every_seat(rig: Rig) -> None:
-    cancelled, orphan = rig.ask(length=LONG), rig.seal(length=LONG, gateway=1)
-    rig.release(orphan, *Seat, gateway=1)
-    rig.until(lambda: cancelled.text() and orphan.text())
+def test_cancelling_frees_every_seat(rig: Rig) -> None:
+    rig.until((cancelled := rig.ask(length=LONG)).text)
     for member in rig.committee().members:
         # Straight in, or a member might hear of another's drop before its own `Cancel`.
         gateway = Channel(Peer.GATEWAY, rig.gateways[0])
         rig.machines[member].core.receive(gateway, encode(Cancel(cancelled.id)))
-        rig.tell(member, None, gateway=1)
     rig.wait(1)
     assert not cancelled.ended
     assert {(advert.hosting, advert.dealing) for advert in rig.adverts.values()} == ALL_FREE

@@ -326,7 +326,9 @@ export class Request {
   /** Output is welcome however late it comes, since it proves itself. A decision is not. */
   hear(sent: Sent, { stream, decision, held }: Reply, nowS: number): void {
     if (this.isOver || sent.poll.holder !== this.book.holder.public) return;
-    if (sent.draft && held !== null) sent.draft.held = held;
+    // A gateway that has forgotten our fragments has restarted.
+    if (held === 0 && this.#submission?.draft.held) this.#moveTo(this.#gateway);
+    else if (sent.draft && held !== null) sent.draft.held = held;
     this.#isCarried ||= Boolean(stream && !decision && sent.turn === this.#turn);
     if (stream) this.#takeStream(stream, nowS);
     if (!decision || sent.turn !== this.#turn || this.isOver) return;
