@@ -21,7 +21,7 @@ class Draft:
     """It is for one gateway. The attempt is at the tokens that follow `given`, up to `stop`."""
 
     def __init__(self, query: Query, token: Token, entropy: Callable[[int], bytes]) -> None:
-        self._query, self._token = query, token
+        self._query, self.token = query, token
         self.master, self.input_key = entropy(SECRET_BYTES), entropy(SECRET_BYTES)
         self.name = digest("draft", self.input_key)[:NAME_BYTES]
         self.held = 0  # how much of it the gateway says that it has
@@ -57,11 +57,11 @@ class Draft:
 
     def reminder(self, room: int) -> Fragment:
         """The first again. A gateway that has restarted then lacks little, and says how much."""
-        return Fragment(self.name, 0, self._sealed[:room], self._token)
+        return Fragment(self.name, 0, self._sealed[:room], self.token)
 
     def fragment_of(self, sealed_input: bytes, room: int) -> Fragment:
         data = sealed_input[self.held : self.held + room]
-        return Fragment(self.name, self.held, data, None if self.held else self._token)
+        return Fragment(self.name, self.held, data, None if self.held else self.token)
 
     def _settled(self, given: str) -> int:
         """How many of the input's bytes no later token changes."""

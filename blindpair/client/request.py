@@ -112,6 +112,7 @@ class Request:
         self._query, self._shortlist = query, shortlist
         self._entropy, self._replay = entropy, replay
         self._rules = shortlist.roster.config.rules
+        self._room_in_rest = self._rules.poll_request_bytes - polls.AROUND_REST_BYTES
         self._events: list[Event] = []
         self._gateway = b""  # the one polled last
         self._turn = 0  # rises whenever earlier polls' decisions cease to matter
@@ -260,19 +261,13 @@ class Request:
             return self._draft
         return Draft(self._query, self.book.credit.token, self._entropy)
 
-    @property
-    def _room_in_rest(self) -> int:
-        return self._rules.poll_request_bytes - polls.AROUND_REST_BYTES
-
     def _submit(self, submission: _Submission, left_s: int) -> Poll:
         attempt, booking, draft = submission
         if not draft.is_ready(self.output[: attempt.start], attempt.stop, self._room_in_rest):
             room = self._rules.poll_request_bytes - polls.AROUND_FRAGMENT_BYTES
             return Poll(fragment=draft.fragment_of(attempt.question.sealed_input, room))
         have = self._attempt.fetch(len(self.output)).index if self._attempt else None
-        submit = Submit(
-            self.book.credit.token, attempt.ticket, attempt.question, left_s, booking, have
-        )
+        submit = Submit(draft.token, attempt.ticket, attempt.question, left_s, booking, have)
         return Poll(step=Rest.of(submit, draft.name, draft.held))
 
     def _choose(self, now_s: float) -> Choice | None:
@@ -327,46 +322,30 @@ class Request:
         acceptance = Acceptance(self._gateway, offer.signature) if offer.signature else None
         if not (acceptance and acceptance.is_for(self.book.holder.public)):
             acceptance = self.book.acceptance
-        if (acceptance or self.book.has_signed) and (attempt := self._seal(offer, choice, now_s)):
-            self.book.acceptance = acceptance
-            self._sign(offer, attempt, now_s)
-
-    def _seal(self, offer: Offer, choice: Choice, now_s: float) -> Attempt | None:
+        if not (acceptance or self.book.has_signed):
+            return
         draft = self._draft = self._usable_draft()
+        terms = self._query, self.output, self._stop, choice, offer, self.book.holder, draft.master
         try:
-            return Attempt(
-                self._query,
-                self.output,
-                self._stop,
-                choice,
-                offer,
-                self.book.holder,
-                draft.master,
-                input_key=draft.input_key,
-                newest=self._shortlist.roster,
-            )
+            attempt = Attempt(*terms, input_key=draft.input_key, newest=self._shortlist.roster)
         except PeerFault:
             self._shortlist.note_failure(choice, now_s)
-            return None
+        else:
+            self.book.acceptance = acceptance
+            self._sign(offer, attempt, draft, now_s)
 
-    def _sign(self, offer: Offer, attempt: Attempt, now_s: float) -> None:
-        choice = attempt.choice
-        have, committee, draft = len(self.output), choice.committee, self._usable_draft()
+    def _sign(self, offer: Offer, attempt: Attempt, draft: Draft, now_s: float) -> None:
+        choice, have, committee = attempt.choice, attempt.start, attempt.choice.committee
         self._draft = None  # Its secrets serve this manifest and no other.
         # A gateway holds a later part back, and the ledger a ticket that has yet to open.
         is_held_back = self._parts_done or self.book.wait_s(now_s)
-        attempt.ticket = ticket = self.book.sign(
-            self._query.length - have, committee.members, now_s
-        )
+        attempt.ticket = self.book.sign(self._query.length - have, committee.members, now_s)
         self._change(_Change.OFFERED)
         self._submission = _Submission(attempt, offer.booking, draft)
         self._place, self.has_left = choice.place, True
         self._attempts += 1
-        self._events.append(
-            events.Attempting(
-                self._attempts, committee, attempt.manifest, self._gateway, have, ticket.number
-            )
-        )
+        news = committee, attempt.manifest, self._gateway, have, attempt.ticket.number
+        self._events.append(events.Attempting(self._attempts, *news))
         if not is_held_back:
             self._accept_part(attempt, now_s)
 

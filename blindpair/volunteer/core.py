@@ -120,7 +120,7 @@ class Volunteer:
     def count_hosted(self) -> int:
         """Gateways open by this, so work that one has yet to pay for is left out."""
         hosted = (it for it in self._requests.values() if it.seat.is_host)
-        return min(MOST_HOSTED, sum(not self._trust.awaits(it.id) for it in hosted))
+        return min(MOST_HOSTED, sum(not self._trust.awaits(it.gateway, it.id) for it in hosted))
 
     def hosting(self) -> frozenset[bytes]:
         return frozenset(request.id for request in self._requests.values() if request.seat.is_host)

@@ -55,8 +55,8 @@ class Trust:
     def awaited(self) -> int:
         return sum(map(len, self._awaited.values()))
 
-    def awaits(self, manifest: bytes) -> bool:
-        return any(manifest in each for each in self._awaited.values())
+    def awaits(self, gateway: Channel, manifest: bytes) -> bool:
+        return manifest in self._awaited.get(gateway, ())
 
     def take(self, gateway: Channel, message: Run | Paid) -> None:
         if isinstance(message, Paid):
@@ -77,9 +77,6 @@ class Trust:
         if awaited := self._awaited.get(gateway, {}).get(message.manifest):
             awaited.held.append(message)
         return awaited is not None
-
-    def awaits(self, gateway: Channel, manifest: bytes) -> bool:
-        return manifest in self._awaited.get(gateway, ())
 
     def cancel(self, gateway: Channel, manifest: bytes) -> None:
         self._stop(gateway, manifest)  # first, so that its last tokens are held back too

@@ -1,10 +1,13 @@
 """What faults cost in time: how long an answer stood still."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import zip_longest
 
 from blindpair_lab.trial.history import Blow, History, Record
+
+_ON_THE_WAY_S = 0.25  # for a reply that had left its gateway
 
 
 def added_s_by_fault(history: History) -> dict[str, list[float]]:
@@ -24,11 +27,14 @@ def added_s_by_fault(history: History) -> dict[str, list[float]]:
 
 
 def _added_s(record: Record, blow: Blow, victims: frozenset[str]) -> Iterator[float]:
-    """The wait across the change of attempt, less what its tokens took at the answer's pace."""
-    for lost, following in pairwise(record.attempts):
-        before = [piece for piece in record.pieces if piece.at <= following.at]
+    """The wait across the change of attempt or of gateway, less its tokens' usual time."""
+    for lost, following in zip_longest(record.attempts, record.attempts[1:]):
+        until_at = following.at if following else math.inf
+        is_hit = lost.at <= blow.at < until_at and victims & {*lost.hosts, lost.gateway}
+        if lost.gateway in victims and not following:  # It was adopted.
+            until_at = blow.at + _ON_THE_WAY_S
+        before = [piece for piece in record.pieces if piece.at <= until_at]
         after = record.pieces[len(before) :]
-        is_hit = lost.at <= blow.at < following.at and victims & {*lost.hosts, lost.gateway}
         if is_hit and before and after:
             gap_s = after[0].at - before[-1].at
             rest_s = record.pieces[-1].at - record.pieces[0].at - gap_s

@@ -56,6 +56,7 @@ def test_a_dead_gateways_answers_finish_on_volunteers_that_cannot_start_them_all
     [survivor] = set(world.cores.values()) - {dead}
     world.start_s = _START_S
     world.down.add(dead)
+    world.lose_work()
     world.run_until(lambda: world.owed_s)
     late = world.ask(16)
     world.finish()
@@ -76,6 +77,7 @@ def test_a_retry_that_comes_while_others_wait_for_a_place_is_not_refused() -> No
     world.set_pace(10)  # so that each keeps its place for that long
     straggler.is_present = False
     world.down.add(dead := world.core_of(straggler))
+    world.lose_work()
     [survivor] = set(world.cores.values()) - {dead}
     world.run_until(lambda: survivor.queue._held_back)
     straggler.is_present, before = True, len(straggler.replies)
@@ -313,6 +315,7 @@ def test_no_newcomer_starts_ahead_of_restarts_that_wait_for_a_place() -> None:
     for volunteer in world.volunteers.values():
         volunteer.first_token_s = 8
     world.down.add(dead := world.core_of(first))
+    world.lose_work()
     [survivor] = set(world.cores.values()) - {dead}
     world.run_until(lambda: survivor.queue._held_back)
     newcomer = world.ask(16)
@@ -499,7 +502,6 @@ def test_a_few_need_not_wait_for_retries_nor_anybody_at_a_new_gateway(
     assert all(person.is_accepted for person in people)
 
 
-@known_bug("N-pace-8", "newcomers took their time")
 def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
     world = OwnProcessors(volunteers=4, seats=32, gateways=2)
     accepted = [world.ask() for _ in range(8)]

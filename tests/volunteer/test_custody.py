@@ -25,12 +25,12 @@ def tell_all(rig, message, gateway=0):
         rig.tell(member, message, gateway)
 
 
-def under_way(rig) -> Asking:
+def under_way(rig: Rig) -> Asking:
     rig.until((asking := rig.ask(length=LONG)).text)
     return asking
 
 
-def finished(rig) -> Asking:
+def finished(rig: Rig) -> Asking:
     rig.until((asking := rig.ask()).is_answered)
     return asking
 
