@@ -1,4 +1,4 @@
-"""Every gateway is killed five times in one answer. All nodes are real processes."""
+"""Every gateway is killed five times, each in mid-answer. All nodes are real processes."""
 
 import asyncio
 import signal
@@ -43,8 +43,12 @@ class PoorLine(Caller):
 
 
 class Asker:
-    def __init__(self, client: Client) -> None:
-        self._client, self.text, self.events = client, "", list[Event]()
+    def __init__(self, client: Client, seed: int) -> None:
+        self._client, self.seed, self.text, self.events = client, seed, "", list[Event]()
+
+    async def hear_more(self) -> None:
+        had = len(self.text)
+        await eventually(lambda: len(self.text) > had, 2 * PATIENCE_S)
 
     async def persist(self) -> None:
         """After a pause it asks the same again, and is given the answer from its start."""
@@ -52,7 +56,7 @@ class Asker:
             text = ""
             try:
                 async for piece in self._client.ask(
-                    PROMPT, seed=1, max_tokens=TOKENS, on_progress=self.events.append
+                    PROMPT, seed=self.seed, max_tokens=TOKENS, on_progress=self.events.append
                 ):
                     text += piece.text
                     assert text.startswith(self.text) or self.text.startswith(text)
@@ -77,7 +81,7 @@ def _counted(audit: Audit) -> list[Entry]:
     return [each for each in entries if each.paid < each.ticket.length]
 
 
-async def test_an_answer_is_exact_on_one_charge_though_all_gateways_die_five_times(
+async def test_answers_are_exact_on_one_charge_each_though_all_gateways_die_five_times(
     tmp_path: Path,
 ) -> None:
     async with launch(tmp_path, Plan(volunteers=8, round_trip_ms=30)) as network:
@@ -90,28 +94,41 @@ async def test_an_answer_is_exact_on_one_charge_though_all_gateways_die_five_tim
             Client(mirror, Wallet(settings.code, line, batch=1), line) as client,
             asyncio.TaskGroup() as tasks,
         ):
-            asking = tasks.create_task((asker := Asker(client)).persist())
-            had = 0
+            askers, askings = list[Asker](), list[asyncio.Task[None]]()
             for on_disk in DISKS:
-                await eventually(lambda: len(asker.text) > had, 2 * PATIENCE_S)  # noqa: B023
+                if not askers or len(askers[-1].text) > TOKENS / 2:
+                    await asyncio.gather(*askings)
+                    askers.append(Asker(client, len(askers) + 1))
+                    askings.append(tasks.create_task(askers[-1].persist()))
+                    await askers[-1].hear_more()
                 line.is_down = True
                 await asyncio.sleep(3)
                 await kill_all_gateways(network, on_disk)
-                line.is_down, had = False, len(asker.text)
-                assert had < TOKENS
+                line.is_down = False
+                assert len(askers[-1].text) < TOKENS
+                await askers[-1].hear_more()
+            # One attempt stops short, so that its members hand in their counts.
+            await asyncio.gather(*askings)
+            askers.append(last := Asker(client, len(askers) + 1))
+            asking = tasks.create_task(last.persist())
+            await last.hear_more()
+            *_, attempt = (each for each in last.events if isinstance(each, Attempting))
+            await network.node_of(attempt.committee.hosts[0]).power_off()
             await asking
             client.hang_up()
         for node in (volunteers := network.of_role("volunteer")):
             node.process.send_to_group(signal.SIGTERM)  # so that they hand their counts in now
         await eventually(lambda: not any(each.alive for each in volunteers))
         async with Office(network.layout.office).store() as store, asyncio.timeout(PATIENCE_S):
-            while len(_counted(audit := await take_audit(store))) < len(DISKS):  # noqa: ASYNC110
+            while not _counted(audit := await take_audit(store)):  # noqa: ASYNC110
                 await asyncio.sleep(0.5)
 
-    assert asker.text == reference.answer(catalogue.load("tiny"), PROMPT, 1, TOKENS)
-    assert (audit.charged, audit.violations()) == (1, [])
-    (record,) = audit.tokens.values()
-    left = [*(each.ticket.length for each in record.entries), 0]
-    assert all(it.paid >= left[at] - left[at + 1] for at, it in enumerate(record.entries))
-    attempts = sum(isinstance(event, Attempting) for event in asker.events)
-    assert len(DISKS) < audit.writes <= attempts
+    for asker in askers:
+        assert asker.text == reference.answer(catalogue.load("tiny"), PROMPT, asker.seed, TOKENS)
+    assert (audit.charged, audit.violations()) == (len(askers), [])
+    for record in audit.tokens.values():
+        left = [*(each.ticket.length for each in record.entries), 0]
+        assert all(it.paid >= left[at] - left[at + 1] for at, it in enumerate(record.entries))
+    attempts = sum(isinstance(event, Attempting) for each in askers for event in each.events)
+    # A wiped gateway may come back too late to adopt anything, but not all five can.
+    assert len(askers) < audit.writes <= min(attempts, len(askers) + len(DISKS))
