@@ -45,7 +45,7 @@ def is_sound_claim(directory: Directory, holder: bytes, claim: Claim, token: Tok
     if not config or claim.manifest.holder != holder:
         return False
     try:
-        check_job(terms.job, config.rules.longest_prompt)
+        config.rules.check_job(terms.job)
         if roster:  # If we have restarted, we may lack an earlier epoch's.
             check_committee(roster, terms.committee)
     except PeerFault:

@@ -105,7 +105,9 @@ class Detour:
     ) -> None:
         self._link, self._max_bytes, self._take, self._note_sent = link, max_bytes, take, note_sent
         # A peer on loopback comes through a tunnel, which carries no datagrams.
-        self._port = None if ipaddress.ip_address(link.far_end[0]).is_loopback else port
+        self._port = None
+        with contextlib.suppress(ValueError):  # Nor does a link that has no IP address.
+            self._port = None if ipaddress.ip_address(link.far_end[0]).is_loopback else port
         self._loop = asyncio.get_running_loop()
         self._bypass: Bypass | None = None
         self._alarm: asyncio.TimerHandle | None = None

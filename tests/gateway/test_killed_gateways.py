@@ -15,7 +15,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
-from blindpair.net.folder import read_file
+from blindpair.net.folder import Folder, read_file
 from blindpair.ops.office import Office
 from blindpair.protocol import ohttp
 from blindpair.protocol.config import decode_config
@@ -113,10 +113,12 @@ async def test_answers_are_exact_on_one_charge_each_though_all_gateways_die_five
             asking = tasks.create_task(last.persist())
             await last.hear_more()
             *_, attempt = (each for each in last.events if isinstance(each, Attempting))
-            await network.node_of(attempt.committee.hosts[0]).power_off()
+            for node in network.of_role("volunteer"):
+                if Folder(node.site.folder).signer().public == attempt.committee.hosts[0]:
+                    await node.power_off()
             await asking
             client.hang_up()
-        for node in (volunteers := network.of_role("volunteer")):
+        for node in (volunteers := [it for it in network.of_role("volunteer") if it.alive]):
             node.process.send_to_group(signal.SIGTERM)  # so that they hand their counts in now
         await eventually(lambda: not any(each.alive for each in volunteers))
         async with Office(network.layout.office).store() as store, asyncio.timeout(PATIENCE_S):
