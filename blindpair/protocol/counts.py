@@ -28,9 +28,13 @@ def sign_count(member: Signer, seat: int, nonce: bytes, tokens: int) -> FinalCou
 
 
 def filed(record: Record, counts: Iterable[FinalCount]) -> Record:
-    """With those of them that are sound, and lower than what their entries had."""
+    """With those of them that are sound, and lower than what their entries had.
+
+    The lowest goes first. Otherwise one that is then displaced could change which of two equal
+    counts is kept, and the ledger, which sees only those kept, would refuse the write.
+    """
     entries = record.entries
-    for count in counts:
+    for count in sorted(counts, key=lambda it: (it.tokens, it.seat)):
         entries = tuple(_with(entry, count) for entry in entries)
     return replace(record, entries=entries)
 

@@ -137,3 +137,12 @@ def test_a_late_tickets_entry_leaves_no_stub_before_its_counts_can_have_come():
         False,
         True,
     ]
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+async def test_the_ledger_takes_a_batch_of_counts_in_any_order(token, order):
+    entry = await token.enter(0)
+    await token.file(count_of(entry, 3, 40))
+    said = count_of(entry, 2, 40), count_of(entry, 1, 10), count_of(entry, 0, 40)
+    await token.file(*(said[at] for at in order))
+    assert await token.paid() == [40]
