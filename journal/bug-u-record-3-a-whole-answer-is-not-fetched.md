@@ -19,3 +19,5 @@
 **Open: the wait.** The same rule means that asking again no longer gets the answer while the ledger is down. It comes when the ledger is back, on the same credit. To read on would leave the first committee unpaid, and the client cannot learn that its ticket will never be saved. `tests/bugs/test_found_in_record.py` shows it.
 
 **Narrowed in 0.7.0.** [Pay no longer goes by receipts](pay-by-the-hosts-counts.md), so a client reads on once its submission has lapsed, after 48 s on a made-up clock. A move with less time left still fails. To fetch with every other poll while a submission waits would end it, and was not built.
+
+**Fixed in 0.7.0.** A submission now carries `have`, the index from which its client lacks the last attempt's output, and the gateway answers with that output until the new ticket is saved. A whole `Fetch` would have cost 40 of the 928 bytes that let a retry go in one poll; the index costs three. The test lost its mark.
