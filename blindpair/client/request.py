@@ -191,6 +191,15 @@ class Request:
     def _span_s(self) -> float:
         return self._rules.deadline_s - _MARGIN_POLLS * self._rules.poll_period_s
 
+    def _counted_from_s(self, now_s: float) -> float:
+        """A try has one deadline, from its beginning. Only a later part has one of its own."""
+        return now_s if self._parts_done else self._began_at_s
+
+    def _left_s(self, now_s: float) -> int:
+        if self._accepted_stop:
+            return int(max(0, self._ends_at_s - now_s))
+        return int(max(0, self._span_s - int(now_s - self._counted_from_s(now_s))))
+
     @property
     def _stop(self) -> int:
         """Where the present part ends."""
@@ -225,7 +234,7 @@ class Request:
 
     def _next_poll(self, now_s: float) -> Poll:
         have, attempt = len(self.output), self._attempt
-        left_s = int(max(0, self._ends_at_s - now_s) if self._accepted_stop else self._span_s)
+        left_s = self._left_s(now_s)
         if self._submission:
             return self._submit(self._submission, left_s)
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
@@ -383,7 +392,8 @@ class Request:
 
     def _accept_part(self, attempt: Attempt, now_s: float) -> None:
         if not self._accepted_stop:
-            self._accepted_stop, self._ends_at_s = attempt.stop, now_s + self._span_s
+            self._accepted_stop = attempt.stop
+            self._ends_at_s = self._counted_from_s(now_s) + self._span_s
             self._events.append(events.Accepted(len(self.output), attempt.stop))
             if self._attempt and self._attempt.stop != attempt.stop:
                 self._attempt = None

@@ -5,6 +5,7 @@ askers' sessions and a registry's count of the load are real. What pairs and gat
 is fitted to the second run of journal/where-the-time-goes.md. The rest is as in `tail_study.py`.
 """
 
+import gc
 import math
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -181,6 +182,7 @@ class Peak(Model):
 
 
 def play(name: str, seed: int) -> dict[str, float]:
+    gc.disable()  # It would walk a hundred thousand askers, over and over.
     return Peak(SCENARIOS[name], seed).run()
 
 

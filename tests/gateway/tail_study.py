@@ -198,15 +198,18 @@ class Model:
         self._world.at(self._now_s + 1, partial(self._poll, asker))
         job = asker.job
         asker.polls += 1
-        is_well = job and job.is_running and not self._is_behind(job)
-        if is_well and not asker.submit and asker.polls % 4:
+        is_well = job and job.is_running and not asker.submit and not self._is_behind(job)
+        if is_well and asker.polls % 4:
+            return
+        manifest = asker.submit.question.manifest if asker.submit else asker.reading
+        have = manifest.terms.job.answer_length - asker.missing if manifest else 0
+        fetch = Fetch(manifest.id(), have) if manifest else None
+        if is_well or (job and min(job.sent) == job.manifest.terms.job.answer_length):
+            self._read(asker, self._say(asker, Poll(fetch)))
             return
         choice = asker.shortlist.choose(asker.place, self._now_s)
         assert choice
         asker.first = asker.first or choice.committee
-        manifest = asker.submit.question.manifest if asker.submit else asker.reading
-        have = manifest.terms.job.answer_length - asker.missing if manifest else 0
-        fetch = Fetch(manifest.id(), have) if manifest else None
         number = len(asker.committees)
         given = 640 + self._scenario.tokens - asker.missing
         ask = Ask(choice.roster.epoch, 0, choice.committee, asker.missing, left_s, number, given)
@@ -219,16 +222,19 @@ class Model:
     def _is_behind(self, job: _Job) -> bool:
         return admission.is_behind(job.core.attempts[job.name], self._world.rules, self._now_s)
 
+    def _read(self, asker: Asker, reply: Reply) -> None:
+        if reply.stream:
+            asker.missing -= len(reply.stream.sealed[0]) // SEALED_TOKEN_BYTES
+        if not asker.missing:
+            asker.took_s = self._now_s + _REPLY_S - asker.asked_at_s
+
     def _hear(self, asker: Asker, choice: Choice, reply: Reply, left_s: int) -> None:
         if reply.stream and asker.submit:
             asker.reading, asker.submit = asker.submit.question.manifest, None
             asker.committees.append(choice.committee)
             asker.place = choice.place + 1
-        if reply.stream:
-            asker.missing -= len(reply.stream.sealed[0]) // SEALED_TOKEN_BYTES
-        if not asker.missing:
-            asker.took_s = self._now_s + _REPLY_S - asker.asked_at_s
-        elif isinstance(reply.decision, Offer):
+        self._read(asker, reply)
+        if isinstance(reply.decision, Offer):
             asker.submit = self._seal(asker, choice, reply.decision, left_s - 1)
         elif isinstance(reply.decision, tickets.NotNow):
             asker.submit = None

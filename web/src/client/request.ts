@@ -181,6 +181,11 @@ export class Request {
     return this.#rules.deadlineS - MARGIN_POLLS * this.#rules.pollPeriodS;
   }
 
+  /** A try has one deadline, from its beginning. Only a later part has one of its own. */
+  #countedFromS(nowS: number): number {
+    return this.#partsDone ? nowS : this.#beganAtS;
+  }
+
   /** Where the present part ends. */
   get #partStop(): number {
     const have = this.output.length;
@@ -290,7 +295,8 @@ export class Request {
   }
 
   #leftS(nowS: number): number {
-    return Math.floor(this.#acceptedStop ? Math.max(0, this.#endsAtS - nowS) : this.#spanS);
+    const waitedS = Math.floor(nowS - this.#countedFromS(nowS));
+    return Math.floor(Math.max(0, this.#acceptedStop ? this.#endsAtS - nowS : this.#spanS - waitedS));
   }
 
   #choose(nowS: number): Choice | null {
@@ -390,7 +396,7 @@ export class Request {
   #acceptPart({ stop }: Attempt, nowS: number): void {
     if (this.#acceptedStop) return;
     this.#acceptedStop = stop;
-    this.#endsAtS = nowS + this.#spanS;
+    this.#endsAtS = this.#countedFromS(nowS) + this.#spanS;
     this.#events.push({ tag: "accepted", start: this.output.length, stop });
     if (this.#attempt?.stop !== stop) this.#attempt = null;
   }
