@@ -48,7 +48,6 @@ from blindpair.protocol.privacy_pass import keyring
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tickets import NotNow, Ticket
 
-_MARGIN_POLLS = 2  # one to fetch the last output, and one because a timer may be late
 _ADMISSION_POLLS = 25  # a question that is still free by then is refused
 _RETRY_S = 10
 
@@ -187,10 +186,6 @@ class Request:
         kind = Refused if self.book.is_free else Paused
         self._change(_Change.STOPPED, kind(reason, retry_after_s))
 
-    @property
-    def _span_s(self) -> float:
-        return self._rules.deadline_s - _MARGIN_POLLS * self._rules.poll_period_s
-
     def _counted_from_s(self, now_s: float) -> float:
         """A try has one deadline, from its beginning. Only a later part has one of its own."""
         return now_s if self._parts_done else self._began_at_s
@@ -198,7 +193,7 @@ class Request:
     def _left_s(self, now_s: float) -> int:
         if self._accepted_stop:
             return int(max(0, self._ends_at_s - now_s))
-        return int(max(0, self._span_s - int(now_s - self._counted_from_s(now_s))))
+        return int(max(0, self._rules.span_s - int(now_s - self._counted_from_s(now_s))))
 
     @property
     def _stop(self) -> int:
@@ -393,7 +388,7 @@ class Request:
     def _accept_part(self, attempt: Attempt, now_s: float) -> None:
         if not self._accepted_stop:
             self._accepted_stop = attempt.stop
-            self._ends_at_s = self._counted_from_s(now_s) + self._span_s
+            self._ends_at_s = self._counted_from_s(now_s) + self._rules.span_s
             self._events.append(events.Accepted(len(self.output), attempt.stop))
             if self._attempt and self._attempt.stop != attempt.stop:
                 self._attempt = None
@@ -408,7 +403,7 @@ class Request:
         self._events.append(events.PartEnded(attempt.stop))
         self._attempt, self._accepted_stop, self._place = None, None, attempt.choice.place
         self._parts_done += 1
-        self._ends_at_s = now_s + self._span_s
+        self._ends_at_s = now_s + self._rules.span_s
         self._change(_Change.DECIDED)
         if attempt.stop == self._query.length:
             self._change(_Change.ANSWERED)

@@ -65,7 +65,7 @@ def objection_to_newcomer(
 
     Otherwise it is told how much would fit, and in what parts a long answer could come.
     """
-    trial = _Trial.of(members, ask, rules)
+    trial = _Trial.of(members, ask, rules, is_new=True)
     if not all(map(Volunteer.has_room, members, Seat)) or not trial.spares_the_others(ask.job):
         return NO_ROOM
     if any(_is_pressed(host, now_s) for host in members[:2]):
@@ -110,7 +110,7 @@ def objection_to_retry(members: Members, ask: Ask, rules: Rules) -> Objection | 
         line_s = _FASTEST_LINE * (need.reading_s + need.length * need.token_s)
         return max(line_s, (need.reading_turns + need.length) * fastest_s) + _FETCH_S <= ask.left_s
 
-    trial, given = _Trial.of(members, ask, rules), ask.input_length
+    trial, given = _Trial.of(members, ask, rules, is_new=False), ask.input_length
     if not (needs := needs_of(members, ask.job, trial.model)):
         return Objection(Reason.TOO_LONG, part=0) if trial.has_model else NO_ROOM
     if not all(map(has_a_chance, needs)):  # It would only use up a ticket.
@@ -125,12 +125,14 @@ class _Trial(NamedTuple):
     members: Members
     model: bytes
     left_s: float
+    span_s: float  # what a client has that has not had to wait
     whole: int  # An answer of up to so many tokens is never split.
 
     @classmethod
-    def of(cls, members: Members, ask: Ask, rules: Rules) -> "_Trial":
+    def of(cls, members: Members, ask: Ask, rules: Rules, *, is_new: bool) -> "_Trial":
         whole = always_whole(rules.exchanges_per_token)
-        return cls(members, ask.model or rules.model_digest, ask.left_s, whole)
+        span_s = max(ask.left_s, rules.span_s) if is_new else ask.left_s
+        return cls(members, ask.model or rules.model_digest, ask.left_s, span_s, whole)
 
     @property
     def has_model(self) -> bool:
@@ -138,7 +140,7 @@ class _Trial(NamedTuple):
         return bool(needs_of(self.members, _LEAST_JOB, self.model))
 
     def fits_alone(self, job: Job) -> bool:
-        return self._takes_s(job, alone) <= self.left_s
+        return self._takes_s(job, alone) <= self.span_s
 
     def fits_now(self, job: Job) -> bool:
         hosted, left_s = one_more, self.left_s
@@ -163,7 +165,7 @@ class _Trial(NamedTuple):
         for host in hosts:
             reading_s, token_s = at_host(host, longest, one_more(host))
             reading_s = max(host.prompt_s(1), reading_s + pause_s)
-            if _with_a_retry_s(longest.length, reading_s, token_s) > self.left_s:
+            if _with_a_retry_s(longest.length, reading_s, token_s) > self.span_s:
                 return False
         return True
 

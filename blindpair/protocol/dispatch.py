@@ -70,6 +70,10 @@ class AdvertisedCapacity(Message, tag="seats"):
     forwarding: Count | None = None
     """If given, how many dealers' streams it can carry for others. None is spare for retries."""
 
+    def is_belied_by(self, token_us: tuple[int, int]) -> bool:
+        """Whether a host with this promise must not wait for its next advert to say so."""
+        return sum(token_us) > 1.5 * sum(self.token_us)
+
 
 class Draft(NamedTuple):
     """`Tokens` that are yet to be signed."""

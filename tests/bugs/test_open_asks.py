@@ -67,15 +67,6 @@ def test_no_ask_of_this_seed_fails_that_had_a_way_to_finish():
     assert not result.has(Kind.NEEDLESS_FAILURE), result.violations
 
 
-@known_bug("N-offers-1", "did not finish within")
-def test_an_ask_is_not_accepted_just_before_its_hosts_are_known_to_be_too_slow():
-    world = Rehearsal()
-    world.set_pace(0.4)
-    person = world.ask(300)
-    world.finish()
-    assert person.is_answered or person.is_refused, person.request.error
-
-
 @pytest.mark.parametrize(
     "newcomers_at", [0, pytest.param(1, marks=known_bug("U-offers-1", "did not finish within"))]
 )

@@ -140,7 +140,6 @@ def test_a_pair_that_has_time_for_one_long_answer_does_not_take_any_number() -> 
 def test_a_usual_answer_is_not_admitted_where_every_pair_is_far_slower_than_its_line() -> None:
     world = Rehearsal()
     world.set_pace(0.4)
-    world.run(1)  # for the gateway to hear of it
     person = world.ask(300)
     world.finish()
     assert person.is_answered or person.is_refused, person.request.error
@@ -168,7 +167,6 @@ def test_a_spurt_of_16_tokens_admits_no_answer_that_needs_that_pace_throughout()
     world.ask(16)
     world.finish()
     world.set_pace(0.25)
-    world.run(1)  # for the gateway to hear of it
     person = world.ask(400, in_parts=False)
     world.finish()
     assert isinstance(person.request.error, TooLong)

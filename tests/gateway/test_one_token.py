@@ -22,7 +22,6 @@ def test_a_client_gives_up_88_seconds_after_it_asked() -> None:
     assert took_s <= 90, f"it ended {took_s:.0f} s after it was asked"
 
 
-@known_bug("N-check-7", r"it ended 1[01]\d s after it was asked")
 def test_so_does_one_that_had_to_wait_for_its_offer() -> None:
     world = Rehearsal()
     asked_at_s, person = world.now_s, world.ask()

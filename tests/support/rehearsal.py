@@ -352,8 +352,10 @@ class Rehearsal:
             self.carry_out(core)
 
     def _step_core(self, core: Core) -> None:
-        for volunteer in self.volunteers.values() if self.now_s % 1 == 0 else ():
-            self.tell(core, volunteer, volunteer.advertise())
+        for volunteer in self.volunteers.values():
+            known = core.health.volunteers.get(volunteer.key)
+            if self.now_s % 1 == 0 or (known and known.heartbeat.is_belied_by(volunteer.token_us)):
+                self.tell(core, volunteer, volunteer.advertise())
         for work in list(self.work[core].values()):
             for host, tokens in work.run(STEP_S):
                 self.tell(core, host, tokens)

@@ -74,8 +74,12 @@ class Volunteer:
     def sealing_key(self) -> bytes:
         return crypto_scalarmult_base(self.sealing_secret)
 
-    def advertise(self) -> AdvertisedCapacity:
+    @property
+    def token_us(self) -> tuple[int, int]:
         fixed_s, each_s = self.promise or Promise(self.pace_s)
+        return round(1e6 * fixed_s), round(1e6 * each_s)
+
+    def advertise(self) -> AdvertisedCapacity:
         return AdvertisedCapacity(
             self.nonce,
             self.seats,
@@ -83,7 +87,7 @@ class Volunteer:
             self.round_trip_ms,
             self.is_leaving,
             spare=(self.spare, self.spare),
-            token_us=(round(1e6 * fixed_s), round(1e6 * each_s)),
+            token_us=self.token_us,
             memory_kb=self.memory_kb,
             means=self.means,
             forwarding=self.forwarding,

@@ -37,6 +37,15 @@ def test_a_slow_host_shows_in_its_partners_promise_until_that_fades() -> None:
     assert promised_s(rig, honest) < 0.03
 
 
+def test_a_gateway_hears_within_a_tick_that_a_host_is_far_slower() -> None:
+    rig = Rig()
+    host = rig.member(Seat.HOST_A)
+    for token_s in (0.1, 0.2, 0.4, 0.8):
+        host.core._advertiser._promise = lambda *_, token_s=token_s: Promise(token_s)
+        rig.wait(TICK_S)
+        assert promised_s(rig, host) == token_s
+
+
 @pytest.mark.parametrize("seat", [Seat.DEALER_A, Seat.DEALER_B])
 def test_a_dealer_that_holds_an_answer_up_makes_neither_host_look_slow(seat: Seat) -> None:
     rig = Rig()
