@@ -20,3 +20,6 @@ In those records 55 honest asks ended over 90 s after they were sent. That rule 
 
 **Narrowed in protocol 7.** [The offer is now the acceptance](the-offer-is-the-acceptance.md), so the 88 s usually start with the first reply. This bug's test, now in `tests/gateway/test_one_token.py`, passes. One of O4's could not, and was replaced: an outage of the ledger after the offer now uses the answer's time.
 **Still open:** an offer may take up to 25 s, so a first try can last 114 s, and a later try 134 s. `test_so_does_one_that_had_to_wait_for_its_offer` is expected to fail, by the argument above.
+
+**Fixed** by [one deadline](admitting-once.md), from the first poll. That now costs far less than when it was tried, since a free question waits 25 s at most, and is admitted only if it fits what is left.
+The expected failure passes. O4's test of 90 s from the acceptance was replaced by two in `tests/gateway/test_lost_answers.py`: a request that waited gets all the rest of its time, and is refused for free if that would not do.

@@ -187,8 +187,8 @@ class Request:
         self._change(_Change.STOPPED, kind(reason, retry_after_s))
 
     def _counted_from_s(self, now_s: float) -> float:
-        """A try has one deadline, from its beginning. Only a later part has one of its own."""
-        return now_s if self._parts_done else self._began_at_s
+        """A try has one deadline, from when its first poll is due. A later part has its own."""
+        return now_s if self._parts_done else self._began_at_s + self._rules.poll_period_s / 2
 
     def _left_s(self, now_s: float) -> int:
         if self._accepted_stop:

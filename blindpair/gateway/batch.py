@@ -22,6 +22,7 @@ _OWN_PAUSE_S = 1.0
 _MOST_UNDER_WAY = 2  # batches, which last a ledger until it counts as lost
 _POLL_JITTER_S = 0.05
 _POLLS_BETWEEN_PARTS = 15  # to fetch, ask and submit, if each is held for as long as a client bears
+_DEADLINES_ALIKE_S = 10  # Any finer, and their order would show who had asked first in a batch.
 _FEWEST_PLACES = 4  # for restarts, at each volunteer
 _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each have more to restart
 
@@ -102,14 +103,14 @@ class Queue:
         self._started += 1
 
     def release(self, volunteers: int) -> list[Attempt]:
-        """All that were gathered, except for the restarts that find no place."""
+        """All that were gathered, but for restarts with no place. The nearest deadline goes first."""
         places = max(_FEWEST_PLACES, _PLACES_IN_ALL // max(1, volunteers))
         self._restarting = [each for each in self._restarting if _awaits_output(each)]
         taken = Counter(key for each in self._restarting for key in each.committee.members)
         leaving = [each for each in self._ready if each.state is State.QUEUED]
         in_line = [each for each in self._held_back if each.state is State.QUEUED]
         self._ready, self._held_back = [], []
-        for attempt in in_line:
+        for attempt in sorted(in_line, key=lambda each: each.deadline_s // _DEADLINES_ALIKE_S):
             if any(taken[key] >= places for key in attempt.committee.members):
                 self._held_back.append(attempt)
             else:

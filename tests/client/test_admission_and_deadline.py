@@ -27,7 +27,7 @@ async def as_answered(*_: object) -> Replay:
 @pytest.mark.parametrize("is_accepted", [True, False])
 @pytest.mark.parametrize("draw_s", [0, 12, 40])
 def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_accepted: bool) -> None:
-    """Within 25 s of the call it is accepted or refused, and only then do the 90 s start.
+    """Within 25 s of the call it is accepted or refused, and within 90 s it has ended.
 
     The gateway begins the answer and is never heard again, or is never heard at all.
     A silent issuer is waited for for 8 s, so 12 s is one that is down and one that is slow.
@@ -69,7 +69,7 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
         decided_at_s = heard_at_s.get(Accepted(0, 300), ended_at_s)
         assert decided_at_s <= 26, f"it was decided {decided_at_s:.0f} s after it was asked"
         if isinstance(raised.value, Failed):
-            assert DEADLINE_S - 3 <= ended_at_s - decided_at_s <= DEADLINE_S
+            assert DEADLINE_S - 3 <= ended_at_s <= DEADLINE_S
 
     with (
         mock.patch.object(wallet, "draw_up_to", draw),

@@ -37,7 +37,7 @@ _VOLUNTEERS, _SEATS, _GATEWAYS = 2500, 54, 6
 _RISE_S, _PEAK_S, _RISE_RATE = 20, 300, 190
 _LISTED_FOR_S, _NOTICED_WITHIN_S = 6, 15
 # Of a gateway's main process: its share with no load, for each answer, and seconds for an offer.
-_IDLE_SHARE, _ANSWER_SHARE, _OFFER_S = 0.27, 0.00011, 0.0009
+_IDLE_SHARE, _ANSWER_SHARE, _OFFER_S = 0.22, 0.00016, 0.0009
 
 _PEAK = Scenario(
     300,

@@ -5,11 +5,12 @@ clock.
 import pytest
 from msgspec.structs import replace
 
+from blindpair.base.errors import Refused
 from blindpair.model import catalogue
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.roster import Roster
 from tests.support.mishaps import amend, close_to
-from tests.support.rehearsal import Rehearsal, midway
+from tests.support.rehearsal import Person, Rehearsal, midway
 
 
 @pytest.mark.parametrize("change", ["a rule", "the model"])
@@ -53,23 +54,37 @@ def test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee(
     assert len(counted) <= 3
 
 
-def test_an_accepted_request_gets_its_90_seconds() -> None:
-    """The client counts from sending, so the wait for admission is taken from the answer's time."""
-    world = Rehearsal()
-    world.set_pace(0.05)
+def _accepted_after_20_s(world: Rehearsal) -> Person:
     world.ledger.is_up = False
     world.run(5)
     person = world.ask()
     world.run(20)
     world.ledger.is_up = True
-    world.run_until(lambda: person.accepted_at_s)
-    accepted_at_s = world.now_s
+    world.run_until(lambda: person.accepted_at_s or person.request.is_over)
+    return person
+
+
+def test_a_request_that_waited_for_its_offer_gets_all_the_rest_of_its_90_seconds() -> None:
+    world = Rehearsal()
+    world.set_pace(0.05)
+    person = _accepted_after_20_s(world)
     world.run_until(lambda: len(person.text) > 250)
     world.down.add(world.core)
-    world.run(52)
+    world.run(32)
     world.cores = {key: world.new_core(key) for key in world.cores}
     world.finish()
-    assert person.is_answered, f"given up {person.ended_at_s - accepted_at_s} s after acceptance"  # type: ignore[operator]
+    assert person.is_answered, f"given up {person.took_s} s after it was asked"
+
+
+def test_and_is_refused_as_busy_if_that_rest_would_not_do() -> None:
+    world = Rehearsal()
+    world.set_pace(0.25)
+    late = _accepted_after_20_s(world)
+    prompt = world.ask()
+    world.finish()
+    assert prompt.is_answered
+    assert type(late.request.error) is Refused
+    assert late.request.book.is_free
 
 
 @pytest.mark.parametrize("away_s", [6, 9])

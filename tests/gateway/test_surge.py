@@ -7,7 +7,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from blindpair.gateway.attempt import Ending
+from blindpair.gateway.attempt import Ending, State
+from blindpair.gateway.batch import Queue
 from blindpair.gateway.core import Core
 from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import FromGateway, Run, TagMismatch
@@ -84,6 +85,18 @@ def test_a_retry_that_comes_while_others_wait_for_a_place_is_not_refused() -> No
     assert survivor.queue._held_back
     assert straggler.attempts[-1].manifest in [each.manifest for each in survivor.in_flight]
     assert not any(isinstance(each.decision, Refusal) for each in straggler.replies[before:])
+
+
+def test_of_the_restarts_that_wait_for_a_place_the_nearest_deadline_goes_first() -> None:
+    world = Rehearsal()
+    queue, committee = Queue(Random(1), world.rules), world.draw_committee()
+    waiting = {"state": State.QUEUED, "due_at_s": 0, "committee": committee}
+    for deadline_s in [*range(20, 90), *range(10, 20)]:
+        queue.add(mock.Mock(**waiting, deadline_s=deadline_s), is_restart=True)
+    queue.gather(1.5)
+    leaving = [each.deadline_s for each in queue.release(volunteers=512 // 15)]
+    assert sorted(leaving[:10]) == [*range(10, 20)] != leaving[:10]
+    assert {each // 10 for each in leaving[10:]} == {2}
 
 
 @pytest.mark.parametrize(("stall_s", "attempts"), [(6, 1), (7.5, 2), (12, 1), (25, 1)])

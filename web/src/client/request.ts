@@ -181,9 +181,9 @@ export class Request {
     return this.#rules.deadlineS - MARGIN_POLLS * this.#rules.pollPeriodS;
   }
 
-  /** A try has one deadline, from its beginning. Only a later part has one of its own. */
+  /** A try has one deadline, from when its first poll is due. A later part has its own. */
   #countedFromS(nowS: number): number {
-    return this.#partsDone ? nowS : this.#beganAtS;
+    return this.#partsDone ? nowS : this.#beganAtS + this.#rules.pollPeriodS / 2;
   }
 
   /** Where the present part ends. */
@@ -295,8 +295,10 @@ export class Request {
   }
 
   #leftS(nowS: number): number {
-    const waitedS = Math.floor(nowS - this.#countedFromS(nowS));
-    return Math.floor(Math.max(0, this.#acceptedStop ? this.#endsAtS - nowS : this.#spanS - waitedS));
+    const waitedS = Math.trunc(nowS - this.#countedFromS(nowS));
+    return Math.floor(
+      Math.max(0, this.#acceptedStop ? this.#endsAtS - nowS : this.#spanS - waitedS),
+    );
   }
 
   #choose(nowS: number): Choice | null {
