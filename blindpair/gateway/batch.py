@@ -103,7 +103,7 @@ class Queue:
         self._started += 1
 
     def release(self, volunteers: int) -> list[Attempt]:
-        """All that were gathered, but for restarts with no place. The nearest deadline goes first."""
+        """All that were gathered, but for restarts with no place. The nearest deadline is first."""
         places = max(_FEWEST_PLACES, _PLACES_IN_ALL // max(1, volunteers))
         self._restarting = [each for each in self._restarting if _awaits_output(each)]
         taken = Counter(key for each in self._restarting for key in each.committee.members)
