@@ -18,15 +18,15 @@ from typing import Any
 import msgspec
 import psutil
 import uvloop
-from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
-from blindpair.ledger.books import Terms
+from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.founding import found_seats
 from blindpair.ledger.seat import node as ledger
 from blindpair.ledger.seat.founding import seat_key
 from blindpair.ledger.store import StoreSettings
+from blindpair.ledger.succession import Succession
 from blindpair.model import catalogue
 from blindpair.net.bursts import collect_seldom
 from blindpair.net.folder import Folder
@@ -57,6 +57,7 @@ GOAL_S = 90
 PATIENCE_S = 300
 MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
 _JUDGING = [f"court{at}" for at in range(FEWEST_JUDGES)]  # With no committee, draws come early.
+_KEEPERS = [f"keeper{at}" for at in range(FEWEST_SEATS)]  # of a seat; four run a registry too
 _CALLERS_PER_PROCESS = 8000
 _STARTS_PER_S = 1000  # in all, which is more than a door admits
 
@@ -91,9 +92,10 @@ class _Bench:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
-        self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING)}
+        self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING, *_KEEPERS)}
         self._config = self._write_config()
-        self._settings = self._describe_registries(self._start_ledger())
+        self._start_ledger()
+        self._settings = [self._equip_registry(at) for at in range(len(self._config.registries))]
         self._registries = [self._start(registry.run, each) for each in self._settings]
         self._crowds: list[psutil.Process] = []
         (folder / "credential").write_bytes(encode(self._invite(LENDING_GROUPS[0], 1)))
@@ -228,41 +230,38 @@ class _Bench:
         roles = (Role.GATEWAY,), (Role.JUDGE,)
         config = Config(
             "bench",
-            tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
+            tuple(Registry(key, self._address(), _KEEPERS[at]) for at, key in enumerate(keys)),
             tuple(
                 Group(name, key.public, roles[name in _JUDGING])
                 for name, key in self._groups.items()
             ),
             with_model(Rules("", bytes(32), epoch_s=2.25 * STEADY_S), catalogue.load("tiny")),
+            tuple(Replica(it, self._address(), key=seat_key(self._folder / it)) for it in _KEEPERS),
         )
         (self._folder / "config").write_bytes(encode(config))
         (self._folder / "publication").write_bytes(encode(Publication()))
         return config
 
-    def _start_ledger(self) -> StoreSettings:
-        keepers = {f"keeper{at}": Signer.generate() for at in range(FEWEST_SEATS)}
-        folders = [self._folder / name for name in keepers]
-        seats = tuple(Replica(it.name, self._address(), key=seat_key(it)) for it in folders)
-        groups = tuple(Group(name, signer.public) for name, signer in keepers.items())
-        config = replace(self._config, groups=groups, replicas=seats)
-        terms = Terms(b"", is_for_tests=True)
-        found_seats(self._folder / "founder", folders, config, keepers, terms)
-        for folder, seat in zip(folders, seats, strict=True):
+    def _start_ledger(self) -> None:
+        folders = [self._folder / name for name in _KEEPERS]
+        found_seats(self._folder / "founder", folders, self._config, self._groups)
+        for folder, seat in zip(folders, self._config.replicas, strict=True):
             self._start(ledger.run, ledger.Settings(str(folder), seat.client))
-        # The registries here share one certificate, and only a tester's may write all their keys.
-        return StoreSettings(str(folders[0]))
 
-    def _describe_registries(self, store: StoreSettings) -> list[registry.Settings]:
-        return [
-            registry.Settings(
-                dir=str(self._folder / f"registry-{index}"),
-                config=str(self._folder / "config"),
-                listen=entry.address,
-                publication=str(self._folder / "publication"),
-                store=store,
-            )
-            for index, entry in enumerate(self._config.registries)
-        ]
+    def _equip_registry(self, at: int) -> registry.Settings:
+        """With a certificate of its own, since a seat gives each holder a share of its time."""
+        entry, folder = self._config.registries[at], self._folder / f"registry-{at}"
+        holder = holder_in(self._config, "registry", entry.operator, entry.key)
+        office = self._folder / "founder"
+        Authority(office).admit_client(folder, holder, self._groups[entry.operator])
+        Succession.read(office).save(folder)
+        return registry.Settings(
+            dir=str(folder),
+            config=str(self._folder / "config"),
+            listen=entry.address,
+            publication=str(self._folder / "publication"),
+            store=StoreSettings(str(folder)),
+        )
 
     def _start_volunteer(self) -> psutil.Process:
         """A real one, by its own command, so that it holds nothing of this benchmark's."""
