@@ -51,6 +51,7 @@ REPORT_TRIES = 90
 REPORT_PAUSE_S = 2.0
 FIRST_RETRY_S = 0.1
 LAST_RETRY_S = 4.0
+SERVICE_RETRY_S = 0.25  # They are few, and must not wait at a full door as long as thousands do.
 REFUSED_RETRY_S = 30.0
 # How long one registry has for a download before we ask the next. It grows with the roster.
 TURN_S = 0.5
@@ -352,7 +353,8 @@ class Follower:
                         await self.tell(entry.notice)
 
     async def _follow_forever(self, registry: Registry) -> None:
-        retry_s = FIRST_RETRY_S
+        retry_s, is_volunteer = FIRST_RETRY_S, self.enrolment.machine.role is Role.VOLUNTEER
+        most_s = LAST_RETRY_S if is_volunteer else SERVICE_RETRY_S
         while True:
             started_s = time.monotonic()
             try:
@@ -368,7 +370,7 @@ class Follower:
                 raise
             except BlindpairError:
                 has_lasted = time.monotonic() - started_s > heartbeat.LINK_SILENCE_S
-                retry_s = FIRST_RETRY_S if has_lasted else min(1.5 * retry_s, LAST_RETRY_S)
+                retry_s = FIRST_RETRY_S if has_lasted else min(1.5 * retry_s, most_s)
                 await asyncio.sleep(random.uniform(retry_s / 2, retry_s))
 
     async def _join(self, link: Link) -> None:

@@ -506,6 +506,9 @@ class Links:
     turned_away = 0
     """How many callers we have had no time or room for."""
 
+    door_pause_s = 0.0
+    """Before each few handshakes. Raise it while something else should have the processor."""
+
     def __init__(self, signer: Signer) -> None:
         self.signer = signer
         self._dialling = tls.make_context(signer, server=False)
@@ -551,7 +554,9 @@ class Links:
         """
         with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
             listener.setblocking(False)
-            door = _Door(self._answering, handle, slots, self._count_turned_away)
+            door = _Door(
+                self._answering, handle, slots, self._count_turned_away, lambda: self.door_pause_s
+            )
             watcher(slots).add_reader(listener.fileno(), lambda: door.answer(listener))
             try:
                 yield listener.getsockname()[1]
@@ -580,9 +585,10 @@ class _Door:
         handle: Handler,
         slots: SlotScheduler | None,
         on_turned_away: Callable[[], None] = _nothing,
+        pause_s: Callable[[], float] = float,
     ) -> None:
         self._context, self._handle, self._slots = context, handle, slots
-        self._on_turned_away = on_turned_away
+        self._on_turned_away, self._pause_s = on_turned_away, pause_s
         self._welcomed: dict[int, None] = {}  # the last so many sources, oldest first
         self._welcomed_at_s: dict[bytes, float] = {}  # likewise, by key
         self._loop = asyncio.get_running_loop()
@@ -632,7 +638,7 @@ class _Door:
         try:
             async with self._starts:
                 if is_timely := self._loop.time() - came_s < _LONGEST_WAIT_S:
-                    await asyncio.sleep(0)
+                    await asyncio.sleep(self._pause_s())
                 return is_timely
         finally:
             self._waiting -= 1

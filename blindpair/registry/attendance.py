@@ -143,10 +143,11 @@ class Attendance:
         self._judges: dict[bytes, Presence] = {}  # and those that are judges
         self.recalled: dict[bytes, Finding] = {}  # from before our start, of those not yet back
         self._turned_away_s = -math.inf  # when the door last had no time for a caller
-        self._most_away = 0  # of those without a link, since it has had none
+        self._most_away = 0  # of the listed without a link, since it has had none
         self._needed: set[bytes] = set()  # the judges that stay listed even if they are silent
         self._ticked_s, self.clock_s, self._last_arrival_s = now_s, 0.0, 0.0
         self.has_heard_all = False  # since our start, every living machine has had time to find us
+        self.is_drawing = False  # the registries are at work on a listing
         self.last_signed: RosterVersion | None = None  # of those that machines have shown us
 
     @property
@@ -176,7 +177,7 @@ class Attendance:
         after a restart, so meanwhile we speak for them by what we knew before."""
         if self.has_heard_all or self.knows(roster):
             return True
-        if not (self.is_crowded and self.recalled and self.clock_s > QUIET_S):
+        if not (self.recalled and self.clock_s > QUIET_S):
             return False
         serving = [each.key for role in Role for each in roster.serving(role)]
         known = sum(key in self.presences or key in self.recalled for key in serving)
@@ -194,18 +195,20 @@ class Attendance:
         ]
 
     def tick(self, now_s: float) -> None:
-        self.clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
+        self.clock_s += (step_s := min(now_s - self._ticked_s, MAX_STEP_S))
         self._ticked_s = now_s
         is_quiet = self.clock_s - self._last_arrival_s > QUIET_S
-        listed = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
-        patience_s = max(STARTUP_S, listed / _ARRIVALS_PER_S)
+        expected = len(self.directory.newest.listing.machines) if self.directory.rosters else 0
+        patience_s = max(STARTUP_S, expected / _ARRIVALS_PER_S)
         self.has_heard_all |= (is_quiet and not self.is_crowded) or self.clock_s > patience_s
         judging = (self._groups[it.name] for it in self.config.groups if Role.JUDGE in it.roles)
         enrolments = (presence.enrolment for group in judging for presence in group.values())
         self._needed = self._last_judges(self._judges_to_keep(enrolments))
         away = [key for key, presence in self.presences.items() if not presence.linked]
-        self._most_away = max(self._most_away, len(away)) if self.is_crowded else 0
+        listed = sum(bool(self.directory.machine(key)) for key in away)
+        self._most_away = max(self._most_away, listed) if self.is_crowded else 0
         for key in away:
+            self.presences[key].heard_s += step_s * self.holds_door  # That silence is our doing.
             if self._is_silent(self.presences[key].enrolment.machine):
                 self._forget(key)
         if self.has_heard_all:
@@ -218,6 +221,12 @@ class Attendance:
     @property
     def is_crowded(self) -> bool:
         return self.clock_s - self._turned_away_s <= REDIAL_S
+
+    @property
+    def holds_door(self) -> bool:
+        """A crowd waits for a draw. Side by side, each of the draw's calls to the ledger would wait
+        for dozens of handshakes, and no removal is signed until it ends."""
+        return self.is_drawing and self.is_crowded
 
     def findings(self) -> dict[bytes, Finding]:
         found = ((key, presence.finding) for key, presence in self.presences.items())

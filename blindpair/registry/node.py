@@ -47,6 +47,7 @@ TICK_S = 0.25
 # For machines to fetch a new model and record its scripts. A roster then follows within 5 minutes.
 PREPARATION_S = 285.0
 _SAVE_AGAIN_S = 1.0
+_HELD_DOOR_S = 0.5  # between two few callers, so that a flood cannot shut the door for good
 _WAIT_FILE = "waiting.json"  # for which version, and since when
 
 SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not removed", ["role"])
@@ -203,6 +204,7 @@ class Node:
         if self._turned_away != self._links.turned_away:
             self._turned_away = self._links.turned_away
             self._attendance.note_crowd()
+        self._links.door_pause_s = _HELD_DOOR_S * self._attendance.holds_door
         self._outlook.tick(time.monotonic())
         if self._log_changes != self._directory.log.changes:
             self._archive.charge_for_convicts()

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault
-from blindpair.net.follower import Session
+from blindpair.net.follower import SERVICE_RETRY_S, Session
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Links
 from blindpair.protocol import heartbeat
@@ -68,7 +68,7 @@ class Peers:
         while True:
             with contextlib.suppress(BlindpairError):
                 await self._converse(registry)
-            await asyncio.sleep(_AGAIN_S)
+            await asyncio.sleep(SERVICE_RETRY_S)
 
     async def _converse(self, registry: Registry) -> None:
         with await self._links.dial(registry.address, registry.key, _DIALLING_S) as link:

@@ -49,6 +49,7 @@ LOST_EPOCH_FILE = "lost-epoch"  # from the bundle of a restore
 BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
+_STALLED_S = 5.0  # A draw that stands still for so long lacks the ledger, or a majority.
 # An opinion takes a pass over every machine, and a wish takes several. So both are kept a while.
 _JUDGED_PER_S, _WEIGHED_PER_S = 20_000, 5000
 
@@ -85,6 +86,7 @@ class Seat:
             lost_epoch = records.number((folder.path / LOST_EPOCH_FILE).read_bytes())
         self._agreement = Agreement(config, signer, self._saved, lost_epoch)
         self.has_read = False  # the table, and published its roster if it has one
+        self._published_epoch = config.epochs.start - 1
         self._wish: tuple[float, Roster | None, bool] | None = None  # when, and of which roster
         self._opinion: tuple[float, Listing, Changes] | None = None  # and when we formed it
         self._publication = Publication()
@@ -98,8 +100,11 @@ class Seat:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
         keys = _keys(layout.AGENDAS, self._config) + _keys(layout.STATEMENTS, self._config)
         lookout = Lookout(self._store, lambda: self._store.get_together(keys), keys)
-        with contextlib.closing(lookout) as table:
-            await self._follow(table, keys, page_hash, publish)
+        try:
+            await self._follow(lookout, keys, page_hash, publish)
+        finally:
+            lookout.close()
+            self._attendance.is_drawing = False
 
     async def _follow(
         self,
@@ -114,6 +119,7 @@ class Seat:
                 entries = await table.read(is_quiet=not is_busy)
                 if entries != last:
                     last, changed_s = entries, time.monotonic()
+                    self._attendance.is_drawing = True  # until the round shows that we are not
                 # While the table stands still, only time can give us something new to say.
                 if changed_s > thought_s or time.monotonic() - thought_s >= _OPINION_S:
                     thought_s = time.monotonic()
@@ -123,7 +129,8 @@ class Seat:
                         table.close()
                         await self._store.compare_and_set(keys[at], version, value)
                         changed_s = time.monotonic()
-            is_busy = time.monotonic() - changed_s < IDLE_ROUND_S
+            is_busy = (still_s := time.monotonic() - changed_s) < IDLE_ROUND_S
+            self._attendance.is_drawing &= still_s < _STALLED_S
             await table.pause(BUSY_ROUND_S if is_busy else IDLE_ROUND_S)
 
     async def _round(
@@ -139,9 +146,11 @@ class Seat:
             self._attendance.note_signed(self._progress.newest.signed.certificate)
         written, known = _as_written(entries[:count]), self._attendance.last_signed
         agreement.read(written, statements, time.time(), known)
+        self._attendance.is_drawing &= self._published_epoch < agreement.epoch
         await self._load_votes()
         if signed := agreement.certified():
             await publish(signed)
+            self._published_epoch = signed.certificate.version.epoch
         self.has_read = True
         if self._may_call():
             agreement.wish(agreement.phase is Phase.IDLE and await self._wants_new_epoch())
@@ -191,6 +200,7 @@ class Seat:
         return last[2] or bool(roster and has_run_out(roster, time.time()))
 
     async def _call(self, page_hash: bytes) -> None:
+        self._attendance.is_drawing = True
         publication = await self._next_publication()
         if page_hash:
             publication = replace(publication, page_hash=page_hash)

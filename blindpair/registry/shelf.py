@@ -6,17 +6,19 @@ Votes are nearly alike, so a copy mostly points into the vote before it, and is 
 
 import contextlib
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from msgspec import Raw
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Store
+from blindpair.ledger.store import ABSENT, Change, Entry, Store
 from blindpair.protocol.config import MAX_REGISTRIES
 from blindpair.registry.votes import MAX_VOTE_BYTES, Vote, vote_digest
 
 _LENGTH_BYTES = 4
+_PAGES_A_CALL = 4  # A larger block would keep the gateways' tickets waiting.
 
 
 class Copy(Message):
@@ -30,18 +32,33 @@ _decode_copy: Decoder[Copy] = Decoder(Copy)
 _decode_fields: Decoder[list[list[Raw]]] = Decoder(list[list[Raw]])
 
 
+class _Slot(NamedTuple):
+    key: str
+    digest: bytes  # empty while a vote is being written
+    version: int
+
+    def page(self, number: int) -> str:
+        return f"{self.key}/{number}"
+
+
 class Shelf:
-    """That of one registry's `operator`. A slot's key holds the digest of its vote."""
+    """That of one registry's `operator`. A slot's key holds the digest of its vote.
+
+    Every seat sends all that is read, so nothing is read that we have: neither our own vote, nor
+    the pages that we are about to replace.
+    """
 
     def __init__(self, store: Store, operator: str) -> None:
         self._store = store
         self._keys = [f"{layout.VOTES}{operator}:{slot}" for slot in range(layout.VOTE_SLOTS)]
+        self._last = b"", b""  # the vote that we last put here, after its digest
         self._kept: tuple[bytes, set[bytes]] = b"", set()  # a vote of ours, and the copies after it
 
     async def get(self, digest: bytes, beside: bytes | None = None) -> bytes:
         """An encoded vote, or nothing. It is a copy if it lies `beside` another. Check it."""
-        _, content = await self._read(beside or digest)
-        own, *copies = _records(content)
+        if digest == self._last[0]:
+            return self._last[1]
+        own, *copies = _records(await self._read(beside or digest))
         if beside in (None, digest):
             return own
         with contextlib.suppress(PeerFault):
@@ -53,52 +70,66 @@ class Shelf:
     async def put(self, vote: bytes, needed: Collection[bytes]) -> None:
         """In place of one whose digest is not `needed`."""
         digest, slots = vote_digest(vote), await self._slots()
-        if digest in slots.values() and await self.get(digest) == vote:
-            return
-        slot = min(slots, key=lambda key: (slots[key] != digest, slots[key] in needed))
-        self._kept = b"", set()
-        await self._write(slot, _record(vote), 0)
-        await self._set(slot, digest)
+        slot = min(slots, key=lambda it: (it.digest != digest, it.digest in needed))
+        if slot.digest != digest or await self.get(digest) != vote:
+            self._last, self._kept = (b"", b""), (b"", set())
+            await self._write(slot._replace(digest=b""), digest, _record(vote))
+        self._last = digest, vote
 
     async def keep(self, votes: Mapping[bytes, Vote], beside: bytes) -> None:
-        """Add copies of these, by their digests, to those that follow a vote of our own."""
+        """Add copies of these, by their digests, to those that follow our own among them."""
         kept = self._kept[1] if self._kept[0] == beside else {beside}
         if kept >= votes.keys():
             return
-        slot, content = await self._read(beside)
-        own, *_ = _records(content)
-        if vote_digest(own) != beside:  # The ledger has been restored, and this epoch will fail.
+        slot = await self._slot_of(beside)
+        if not (
+            slot and beside in votes
+        ):  # The ledger has been restored, and this epoch will fail.
             return
-        others = (encode(vote) for digest, vote in votes.items() if digest != beside)
-        copies = b"".join(_record(encode(copied(each, own))) for each in others)
-        await self._write(slot, _record(own) + copies, len(own) // layout.PAGE_BYTES)
+        own, others = encode(votes[beside]), (it for key, it in votes.items() if key != beside)
+        copies = b"".join(_record(encode(copied(encode(each), own))) for each in others)
+        await self._write(slot, beside, _record(own) + copies, len(own) // layout.PAGE_BYTES)
         self._kept = beside, {beside, *votes}
 
-    async def _slots(self) -> dict[str, bytes]:
-        entries = zip(self._keys, await self._store.get_together(self._keys), strict=True)
-        return {key: entry.value if entry else b"" for key, entry in entries}
+    async def _slots(self) -> list[_Slot]:
+        return list(map(_slot_in, self._keys, await self._store.get_together(self._keys)))
 
-    async def _read(self, digest: bytes) -> tuple[str, bytes]:
+    async def _slot_of(self, digest: bytes) -> _Slot | None:
+        return next((each for each in await self._slots() if each.digest == digest), None)
+
+    async def _read(self, digest: bytes) -> bytes:
         """A slot ends with its first page that is not full. Later ones are of an earlier vote."""
-        slot = next((key for key, held in (await self._slots()).items() if held == digest), "")
-        entries, pages = await self._store.list(slot + "/") if slot else {}, list[bytes]()
-        for number in range(layout.VOTE_PAGES):
-            pages.append(entry.value if (entry := entries.get(f"{slot}/{number}")) else b"")
-            if len(pages[-1]) < layout.PAGE_BYTES:
-                break
-        return slot, b"".join(pages)
+        pages = list[bytes]()
+        if not (slot := await self._slot_of(digest)):
+            return b""
+        for first in range(0, layout.VOTE_PAGES, _PAGES_A_CALL):
+            keys = [slot.page(at) for at in range(layout.VOTE_PAGES)[first:][:_PAGES_A_CALL]]
+            for entry in await self._store.get_together(keys):
+                pages.append(entry.value if entry else b"")
+                if len(pages[-1]) < layout.PAGE_BYTES:
+                    return b"".join(pages)
+        return b"".join(pages)
 
-    async def _write(self, slot: str, content: bytes, first_page: int) -> None:
-        """The last page first, so that a reader finds either all that is added or none of it."""
-        size = layout.PAGE_BYTES
-        for number in reversed(range(len(content) // size + 1)[first_page : layout.VOTE_PAGES]):
-            await self._set(f"{slot}/{number}", content[number * size : (number + 1) * size])
+    async def _write(self, slot: _Slot, digest: bytes, content: bytes, first_page: int = 0) -> None:
+        """The last pages first, so that a reader finds either all that is added or none of it.
 
-    async def _set(self, key: str, value: bytes) -> None:
-        """It compares, so that a write that was held up cannot land on a later vote."""
-        [entry] = await self._store.get_together([key])
-        if not await self._store.compare_and_set(key, entry.version if entry else ABSENT, value):
-            raise Unavailable("an earlier write to the shelf has just landed")
+        Each call compares and rewrites the slot's key, so one that was held up cannot land on a
+        later vote. The key gets the `digest` with the last.
+        """
+        size, version = layout.PAGE_BYTES, slot.version
+        left = range(len(content) // size + 1)[first_page : layout.VOTE_PAGES]
+        while left:
+            left, now = left[:-_PAGES_A_CALL], left[-_PAGES_A_CALL:]
+            pages = {slot.page(at): content[at * size : (at + 1) * size] for at in now}
+            pages[slot.key] = slot.digest if left else digest
+            if not await self._store.commit(Change({slot.key: version}, pages)):
+                raise Unavailable("an earlier write to the shelf has just landed")
+            if left:
+                version = _slot_in(slot.key, await self._store.get(slot.key)).version
+
+
+def _slot_in(key: str, entry: Entry | None) -> _Slot:
+    return _Slot(key, entry.value, entry.version) if entry else _Slot(key, b"", ABSENT)
 
 
 def copied(vote: bytes, own: bytes) -> Copy:

@@ -58,23 +58,17 @@ PATIENCE_S = 300
 MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
 _JUDGING = [f"court{at}" for at in range(FEWEST_JUDGES)]  # With no committee, draws come early.
 _KEEPERS = [f"keeper{at}" for at in range(FEWEST_SEATS)]  # of a seat; four run a registry too
-_CALLERS_PER_PROCESS = 8000
 _STARTS_PER_S = 1000  # in all, which is more than a door admits
 
 Report = dict[str, float]
 
 
-async def measure(
-    folder: Path, machines: int, operators: int, overload: int = 0, *, is_brief: bool = False
-) -> Report:
+async def measure(folder: Path, machines: int, operators: int, *, is_brief: bool = False) -> Report:
     with contextlib.ExitStack() as stack:
-        bench = _Bench(folder, stack)
+        bench = Bench(folder, stack)
         async with belong(bench.watcher):
             await bench.gather(machines, operators)
             async with background(bench.watch_rosters()):
-                if overload:
-                    await bench.overload(overload)
-                    return bench.report
                 await bench.restart_all()
                 await bench.hold_steady()
                 await bench.drop_links()
@@ -87,30 +81,33 @@ async def measure(
     return bench.report
 
 
-class _Bench:
+class Bench:
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
         self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING, *_KEEPERS)}
-        self._config = self._write_config()
+        self.config = self._write_config()
         self._start_ledger()
-        self._settings = [self._equip_registry(at) for at in range(len(self._config.registries))]
-        self._registries = [self._start(registry.run, each) for each in self._settings]
+        self._settings = [self._equip_registry(at) for at in range(len(self.config.registries))]
+        self.registries = [self._start(registry.run, each) for each in self._settings]
         self._crowds: list[psutil.Process] = []
-        (folder / "credential").write_bytes(encode(self._invite(LENDING_GROUPS[0], 1)))
+        (folder / "credential").write_bytes(encode(self.invite(LENDING_GROUPS[0], 1)))
         paths = {name: str(folder / name) for name in ("dir", "config", "credential")}
         self.watcher = make_member(MemberSettings(**paths), Role.GATEWAY)
         self._directory = self.watcher.follower.directory
         self._volunteer = self._start_volunteer()
 
-    async def gather(self, machines: int, operators: int) -> None:
-        invited = [self._invite(volunteer_operator(index), machines) for index in range(operators)]
-        credentials = [invited[index % operators] for index in range(machines - 1)]
-        self._start(court, self._config, [self._invite(group, 1) for group in _JUDGING])
+    async def seat_judges(self) -> None:
+        self._start(court, self.config, [self.invite(group, 1) for group in _JUDGING])
         await self._time(lambda: self._directory.rosters and self._directory.newest.judges_by_group)
+
+    async def gather(self, machines: int, operators: int) -> None:
+        invited = [self.invite(volunteer_operator(index), machines) for index in range(operators)]
+        credentials = [invited[index % operators] for index in range(machines - 1)]
+        await self.seat_judges()
         for number in range(CROWDS):
-            self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
+            self._crowds.append(self._start(crowd, self.config, credentials[number::CROWDS]))
         asyncio.get_running_loop().call_later(
             GOAL_S, lambda: self._note(listed_at_90_s=self._serving())
         )
@@ -118,28 +115,20 @@ class _Bench:
         download = encode(self._directory.newest.signed)
         self._note(roster_kb=len(download) / 1e3, roster_gzip_kb=len(gzip.compress(download)) / 1e3)
 
-    async def overload(self, callers: int) -> None:
-        invited = [self._invite(f"{group}/more", callers) for group in LENDING_GROUPS]
-        for first in range(0, callers, _CALLERS_PER_PROCESS):
-            count = min(_CALLERS_PER_PROCESS, callers - first)
-            self._start(throng, self._config, random.choices(invited, k=count))
-        await asyncio.sleep(2 * STEADY_S)
-        await self.pass_epoch()
-
     async def restart_all(self) -> None:
         """They stay down until an epoch is due, so that the time is all theirs."""
         await asyncio.sleep(STEADY_S)  # until everyone has the listing
-        for each in self._registries:
+        for each in self.registries:
             each.kill()
         await asyncio.sleep(self._due_s(self._directory.newest) - time.time())
-        self._registries = [self._start(registry.run, each) for each in self._settings]
+        self.registries = [self._start(registry.run, each) for each in self._settings]
         await self._next_epoch("epoch_after_restart_s")
         self._note(listed_after_restart=self._serving())
 
     async def hold_steady(self) -> None:
         await asyncio.sleep(PEAK_S)  # until everyone has the listing
         self._note(steady_core_share=await self._busiest_share(asyncio.sleep(2 * PEAK_S)))
-        self._note(memory_mb=max(each.memory_info().rss for each in self._registries) / 1e6)
+        self._note(memory_mb=max(each.memory_info().rss for each in self.registries) / 1e6)
 
     async def drop_links(self) -> None:
         """A fifth lose theirs together, and call again. `watch_rosters` sees what that costs."""
@@ -173,8 +162,8 @@ class _Bench:
             self.report[name] = round(max(share, self.report.get(name, 0)), 2)
 
     async def restart_one(self) -> None:
-        self._registries[0].kill()
-        self._registries[0] = self._start(registry.run, self._settings[0])
+        self.registries[0].kill()
+        self.registries[0] = self._start(registry.run, self._settings[0])
         await asyncio.sleep(2 * STEADY_S)
 
     async def lose_crowd(self) -> None:
@@ -197,7 +186,7 @@ class _Bench:
         sys.stderr.write(f"{rounded}\n")
 
     def _due_s(self, roster: Roster) -> float:
-        return roster.listing.expires_at_s - self._config.rules.roster_grace_s
+        return roster.listing.expires_at_s - self.config.rules.roster_grace_s
 
     def _serving(self) -> int:
         return len(self._directory.newest.serving(Role.VOLUNTEER))
@@ -214,15 +203,15 @@ class _Bench:
             self._note(**{name: time.monotonic() - started_s})
 
     async def _busiest_share(self, during: Awaitable[None]) -> float:
-        started_s, before = time.monotonic(), self._core_s()
+        started_s, before = time.monotonic(), self.core_s()
         await during
-        spent_s = max(late - early for early, late in zip(before, self._core_s(), strict=True))
+        spent_s = max(late - early for early, late in zip(before, self.core_s(), strict=True))
         return spent_s / (time.monotonic() - started_s)
 
-    def _core_s(self) -> list[float]:
-        return [sum(each.cpu_times()[:2]) for each in self._registries]
+    def core_s(self) -> list[float]:
+        return [sum(each.cpu_times()[:2]) for each in self.registries]
 
-    def _invite(self, operator: str, machine_limit: int) -> Credential:
+    def invite(self, operator: str, machine_limit: int) -> Credential:
         return invite(self._groups[operator.partition("/")[0]], operator, machine_limit)
 
     def _write_config(self) -> Config:
@@ -244,14 +233,14 @@ class _Bench:
 
     def _start_ledger(self) -> None:
         folders = [self._folder / name for name in _KEEPERS]
-        found_seats(self._folder / "founder", folders, self._config, self._groups)
-        for folder, seat in zip(folders, self._config.replicas, strict=True):
+        found_seats(self._folder / "founder", folders, self.config, self._groups)
+        for folder, seat in zip(folders, self.config.replicas, strict=True):
             self._start(ledger.run, ledger.Settings(str(folder), seat.client))
 
     def _equip_registry(self, at: int) -> registry.Settings:
         """With a certificate of its own, since a seat gives each holder a share of its time."""
-        entry, folder = self._config.registries[at], self._folder / f"registry-{at}"
-        holder = holder_in(self._config, "registry", entry.operator, entry.key)
+        entry, folder = self.config.registries[at], self._folder / f"registry-{at}"
+        holder = holder_in(self.config, "registry", entry.operator, entry.key)
         office = self._folder / "founder"
         Authority(office).admit_client(folder, holder, self._groups[entry.operator])
         Succession.read(office).save(folder)
@@ -265,7 +254,7 @@ class _Bench:
 
     def _start_volunteer(self) -> psutil.Process:
         """A real one, by its own command, so that it holds nothing of this benchmark's."""
-        (self._folder / "invited").write_bytes(encode(self._invite(f"{LENDING_GROUPS[0]}/real", 1)))
+        (self._folder / "invited").write_bytes(encode(self.invite(f"{LENDING_GROUPS[0]}/real", 1)))
         settings = {"dir": "real", "config": "config", "credential": "invited"}
         (file := self._folder / "real.toml").write_bytes(msgspec.toml.encode(settings))
         command = [sys.executable, "-m", "blindpair", "volunteer", str(file)]
@@ -299,14 +288,6 @@ async def _come_and_go(many: Crowd, credential: Credential) -> None:
     while True:
         async with background(many.stand_in(credential)):
             await asyncio.sleep(random.expovariate(1 / MEAN_STAY_S))
-
-
-async def throng(config: Config, credentials: list[Credential]) -> None:
-    many = Crowd(config)
-    async with asyncio.TaskGroup() as tasks:
-        for credential in credentials:
-            tasks.create_task(many.caller(credential))
-            await asyncio.sleep(0)
 
 
 @contextlib.contextmanager

@@ -22,13 +22,14 @@ class Crowd:
     """Those of one process."""
 
     def __init__(self, config: Config) -> None:
-        self._config, self._shared = config, Directory(config)
+        self._shared = Directory(config)
         self._present: set[_Skimmer] = set()
 
     async def stand_in(self, credential: Credential, role: Role = Role.VOLUNTEER) -> None:
         links = Links(Signer.generate())
-        async with links.serve(f"{LOOPBACK}:0", _hang_up) as port:
-            follower = self._enrol(links, credential, role, f"{LOOPBACK}:{port}")
+        async with links.serve(f"{LOOPBACK}:0", hang_up) as port:
+            enrolment = enrol_stand_in(credential, links.signer, f"{LOOPBACK}:{port}", role)
+            follower = _Skimmer(self._shared, links, enrolment)
             self._present.add(follower)
             try:
                 await follower.run()
@@ -36,21 +37,17 @@ class Crowd:
                 self._present.remove(follower)
                 sys.stderr.write(farewell(links.signer.public))
 
-    async def caller(self, credential: Credential) -> None:
-        """One that listens nowhere, and calls only the first registry, as a volunteer would."""
-        follower = self._enrol(Links(Signer.generate()), credential, Role.VOLUNTEER, "")
-        await follower._follow_forever(self._config.registries[0])
-
     def drop_links(self) -> None:
         for follower in self._present:
             for session in follower._sessions.values():
                 session.link.close()
 
-    def _enrol(self, links: Links, credential: Credential, role: Role, address: str) -> "_Skimmer":
-        signer, operator = links.signer, credential.invitation.terms.operator
-        sealing_key = Signer.generate().public
-        machine = Machine(signer.public, sealing_key, operator, role, address)
-        return _Skimmer(self._shared, links, enrol(credential, signer, machine))
+
+def enrol_stand_in(
+    credential: Credential, signer: Signer, address: str, role: Role = Role.VOLUNTEER
+) -> Enrolment:
+    operator, sealing_key = credential.invitation.terms.operator, Signer.generate().public
+    return enrol(credential, signer, Machine(signer.public, sealing_key, operator, role, address))
 
 
 def farewell(key: bytes) -> str:
@@ -105,5 +102,5 @@ def _requests(before: Roster | None, roster: Roster) -> list[heartbeat.Locate]:
     return [heartbeat.Locate(roster.epoch, new[at : at + most]) for at in range(0, len(new), most)]
 
 
-async def _hang_up(_: Link) -> None:
+async def hang_up(_: Link) -> None:
     pass

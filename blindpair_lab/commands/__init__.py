@@ -21,6 +21,7 @@ def register(app: typer.Typer) -> None:
     bench.app.command("federation")(bench.bench_federation)
     bench.app.command("ledger")(bench.bench_ledger)
     bench.app.command("registry")(bench.bench_registry)
+    bench.app.command("arrivals")(bench.bench_arrivals)
     bench.app.command("upgrade")(bench.bench_upgrade)
     bench.app.command("cores")(sizing.bench_cores)
     bench.app.command("days")(sizing.bench_days)

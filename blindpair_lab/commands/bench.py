@@ -65,17 +65,26 @@ def bench_ledger(
 def bench_registry(
     machines: Annotated[int, typer.Option(min=10, max=10_000)] = 2500,
     operators: Annotated[int, typer.Option(min=4)] = 900,
-    overload: Annotated[
-        int, typer.Option(min=0, help="In place of the faults, so many more call one registry.")
-    ] = 0,
     brief: Annotated[bool, typer.Option(help="Leave out the phases that take an epoch.")] = False,
 ) -> None:
     """Load four registries with stand-in volunteers, for 3 to 6 minutes. Prints JSON."""
     from blindpair_lab.bench.registry_bench import measure
 
     with tempfile.TemporaryDirectory() as folder:
-        run = measure(Path(folder), machines, operators, overload, is_brief=brief)
+        run = measure(Path(folder), machines, operators, is_brief=brief)
         typer.echo(json.dumps(asyncio.run(run)))
+
+
+def bench_arrivals(
+    rates: Annotated[list[int], typer.Argument(min=1, help="Newcomers a second.")],
+    stolen: _Stolen = 0,
+) -> None:
+    """Offer one registry each rate in turn, for 15 s. Prints a line of JSON for each."""
+    from blindpair_lab.bench.arrivals import measure
+
+    with tempfile.TemporaryDirectory() as folder:
+        for figures in asyncio.run(measure(Path(folder), rates, stolen)):
+            typer.echo(json.dumps(figures))
 
 
 def bench_front(

@@ -6,6 +6,7 @@ where a fresh interpreter would take seconds. It holds no secret, so a node inhe
 
 import contextlib
 import gc
+import math
 import os
 import signal
 import sys
@@ -16,7 +17,8 @@ from pathlib import Path
 from typing import NoReturn
 
 from blindpair.model import catalogue
-from blindpair.mpc.replay import warm_up, warm_up_for_long_jobs
+from blindpair.mpc.replay import warm_up
+from blindpair.volunteer.means import means_for
 from blindpair.volunteer.pace import time_a_token
 from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.local import helper
@@ -46,7 +48,7 @@ def main() -> None:
 def _fork(birth: Birth) -> Process:
     if birth.model:
         warm_up(model := catalogue.load(birth.model))
-        warm_up_for_long_jobs(model)
+        means_for(model, None, math.inf, math.inf)
         time_a_token(model)
     gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})

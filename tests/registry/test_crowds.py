@@ -84,6 +84,42 @@ def test_the_dead_are_gone_in_time_though_strangers_fill_the_door(dead: int, is_
     assert hall.gone() == dead
 
 
+def test_strangers_that_come_and_go_do_not_keep_the_dead_listed() -> None:
+    hall = Hall(8)
+    hall.attendance.has_heard_all = True
+    dead, *_ = (hall.join(each) for each in hall.machines)
+    dead.linked = False
+    for number in range(200):
+        hall.join(hall.federation.add(Role.VOLUNTEER, operator_of(100 + number))).linked = False
+    for _ in range(int(hall.federation.config.rules.silence_s) + 1):
+        hall.pass_second(is_crowded=True)
+    assert hall.gone() == 1
+
+
+@pytest.mark.parametrize("is_crowded", [True, False])
+def test_only_a_crowd_waits_for_a_draw_and_that_wait_is_nobodys_silence(is_crowded: bool) -> None:
+    hall = Hall(8)
+    hall.attendance.has_heard_all = hall.attendance.is_drawing = True
+    dropped, *_ = (hall.join(each) for each in hall.machines)
+    dropped.linked = False
+    for _ in range(20):
+        hall.pass_second(is_crowded)
+    assert (hall.attendance.holds_door, hall.gone()) == (is_crowded, not is_crowded)
+    hall.attendance.is_drawing = False
+    for _ in range(int(hall.federation.config.rules.silence_s) + 1):
+        hall.pass_second(is_crowded)
+    assert (hall.attendance.holds_door, hall.gone()) == (False, 1)
+
+
+def test_a_door_that_is_held_still_lets_a_few_in() -> None:
+    async def play():
+        door = links._Door(mock.Mock(), mock.AsyncMock(), None, pause_s=lambda: 0.5)
+        turns = await asyncio.gather(*(door._has_turn() for _ in range(100)))
+        assert sum(turns) == 16, "four in each half second, for the two seconds that one may wait"
+
+    on_paper(play())
+
+
 def test_after_a_restart_it_waits_for_the_listed_at_its_door_and_not_for_newcomers() -> None:
     hall = Hall(8)
     for _ in range(30):

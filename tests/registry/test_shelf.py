@@ -3,6 +3,7 @@
 import contextlib
 import os
 from collections.abc import AsyncIterator
+from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -10,8 +11,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import PeerFault
-from blindpair.ledger.store import Store
+from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.ledger.store import Change, Store
 from blindpair.registry.shelf import Copy, Shelf, copied, restored
 from blindpair.registry.votes import Vote, vote_digest
 from tests.support.federation import Federation
@@ -42,6 +43,28 @@ async def test_copies_come_back_whole_beside_a_vote_of_several_pages(store: Stor
     for digest, vote in kept.items():
         assert await Shelf(store, "keeper0").get(digest, beside) == encode(vote)
     assert await shelf.get(bytes(32), beside) == await shelf.get(bytes(32)) == b""
+
+
+async def test_a_long_vote_is_found_whole_or_not_at_all_and_a_late_write_spoils_none(store: Store):
+    first, second = (
+        encode(replace(VOTE, reachable=tuple(bytes([fill]) * 32 for _ in range(40_000))))
+        for fill in (1, 2)
+    )
+    shelf, reader, commit = Shelf(store, "keeper0"), Shelf(store, "keeper0"), store.commit
+    held_up: list[Change] = []
+
+    async def hold_up_the_second(change: Change) -> bool:
+        held_up.append(change)
+        if len(held_up) == 2:
+            raise Unavailable("held up")
+        return await commit(change)
+
+    with mock.patch.object(store, "commit", hold_up_the_second), pytest.raises(Unavailable):
+        await shelf.put(first, ())
+    assert await reader.get(vote_digest(first)) == await shelf.get(vote_digest(first)) == b""
+    await shelf.put(second, ())
+    assert not await commit(held_up[1])
+    assert await reader.get(vote_digest(second)) == second
 
 
 def test_a_copy_of_a_like_vote_is_small() -> None:
