@@ -11,16 +11,22 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import cache, partial
 
 from prometheus_client import Counter
 
 from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.net.links import MAX_FRAME_BYTES, Link
+from blindpair.net.bypass import MARK
+from blindpair.net.datagrams import Detour, Port
+from blindpair.net.links import MAX_FRAME_BYTES, Link, Taker
 from blindpair.net.member import Member, background
 from blindpair.net.slots import SlotScheduler
-from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, decode_hello
+from blindpair.protocol.committee_messages import (
+    SILENCE_S,
+    decode_hello,
+    most_chunk_bytes,
+)
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import ConflictNotice, Logged
 from blindpair.volunteer.calling import Caller, channel_of
@@ -44,7 +50,6 @@ _MAX_BYTES = {
     Peer.GATEWAY: MAX_FROM_GATEWAY_BYTES,
     Peer.HOST_A: _PARTNER_FRAME_BYTES,
     Peer.HOST_B: _PARTNER_FRAME_BYTES,
-    Peer.DEALER: MAX_CHUNK_BYTES,
     Peer.FED_HOST: _SMALL_FRAME_BYTES,
 }
 
@@ -60,6 +65,7 @@ class Switchboard:
         threads: Threads,
         whereabouts: Whereabouts,
     ) -> None:
+        self._models = equipment.models
         self.core = Volunteer(equipment, member.follower.directory, self)
         self._member, self._throttle, self._threads = member, throttle, threads
         self.slots = SlotScheduler()
@@ -67,6 +73,8 @@ class Switchboard:
         directory = member.follower.directory
         self.forwarding = Forwarding(member.signer.public, directory, throttle, self.slots)
         self._links: dict[Channel, Link] = {}
+        self._detours: dict[Channel, Detour] = {}  # one for each partner's link
+        self._port_at = cache(partial(Port, number=whereabouts.own_port))
         self._dialling: set[Channel] = set()
         self._news = asyncio.Event()  # the core may want other links now
         self._demand: defaultdict[Channel, asyncio.Event] = defaultdict(asyncio.Event)
@@ -81,11 +89,13 @@ class Switchboard:
             data = message if isinstance(message, bytes) else encode(message)
             self._throttle.note_sent(len(data))
             try:  # noqa: SIM105 (`suppress` is three calls more in each exchange)
-                link.post(data, max(_MAX_BYTES[channel.peer], MAX_FRAME_BYTES))
+                link.post(data, max(self._most_bytes(channel), MAX_FRAME_BYTES))
             except Unavailable:
                 pass  # its reader will tell the core
 
     def close(self, channel: Channel) -> None:
+        if detour := self._detours.pop(channel, None):
+            detour.close()
         if link := self._links.pop(channel, None):
             link.close()
 
@@ -149,7 +159,17 @@ class Switchboard:
                 if link.read_bytes > read_bytes.get(link, 0):
                     self.core.note_life(channel)
             read_bytes = {link: link.read_bytes for link in feeds.values()}
+            for detour in self._detours.values():
+                detour.look_for_loss()
             self.core.tick()
+            self._sort_feeds()
+            if self.slots:
+                self.slots.read_patient()
+
+    def _sort_feeds(self) -> None:
+        hurried = self.core.hurried_feeds()
+        for channel, link in self._links.items():
+            link.set_patient(channel not in hurried)
 
     async def _follow(self) -> None:
         while True:
@@ -195,9 +215,13 @@ class Switchboard:
     async def _read(self, channel: Channel, link: Link) -> None:
         received = _RECEIVED.labels(channel.peer.name.lower())
 
-        def take(data: bytes) -> float:
+        def take(data: bytes, is_inner: bool = False) -> float:
             if self._links.get(channel) is not link:
                 raise Unavailable("the link has been closed or replaced")
+            if detour and data[:1] == MARK and not is_inner:
+                if (pause_s := detour.take_message(data)) is not None:
+                    return pause_s
+                return self._throttle.rest_after_reading(channel.peer, len(data))
             # The short path keeps no accounts. But each token's last exchange comes this way.
             size_bytes = len(data) + link.answered_bytes
             received.inc(size_bytes)
@@ -209,17 +233,38 @@ class Switchboard:
             link.reading_s = 0.0
             return self._throttle.rest_after_reading(channel.peer, size_bytes, took_s)
 
-        answer = partial(self.core.answer, channel) if channel.peer in PARTNERS else None
+        answer = detour = None
+        if channel.peer in PARTNERS and self._links.get(channel) is link:
+            answer = partial(self.core.answer, channel)
+            detour = self._add_detour(channel, link, partial(take, is_inner=True))
         while True:
-            pause_s = await link.hand_over(take, _MAX_BYTES[channel.peer], answer)
+            pause_s = await link.hand_over(take, self._most_bytes(channel), answer)
             if self._links.get(channel) is link:
                 self.core.note_rest(channel, pause_s)
             await asyncio.sleep(pause_s)
+
+    def _most_bytes(self, channel: Channel) -> int:
+        return _MAX_BYTES.get(channel.peer) or most_chunk_bytes(self._models.values())
+
+    def _add_detour(self, partner: Channel, link: Link, take: Taker) -> Detour:
+        def answer_or_take(data: bytes) -> float:
+            if reply := self.core.answer(partner, data):
+                link.answered_bytes += len(data)
+                self.send(partner, reply)
+                return 0.0
+            if (pause_s := take(data)) and self._links.get(partner) is link:
+                self.core.note_rest(partner, pause_s)
+            return pause_s
+
+        port, note_sent = self._port_at(link.near_end[0]), self._throttle.note_sent
+        self._detours[partner] = Detour(link, port, _PARTNER_FRAME_BYTES, answer_or_take, note_sent)
+        return self._detours[partner]
 
     def _hand_over(self, channel: Channel, data: bytes) -> None:
         self.core.receive(channel, data)
         if channel.peer is Peer.GATEWAY:
             self._announce()
+            self._sort_feeds()
         elif channel.peer is Peer.FED_HOST:
             self._demand[channel].set()
 

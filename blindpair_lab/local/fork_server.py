@@ -47,7 +47,7 @@ def main() -> None:
 
 def _fork(birth: Birth) -> Process:
     if birth.model:
-        warm_up(model := catalogue.load(birth.model))
+        warm_up(model := catalogue.load_any(birth.model))
         means_for(model, None, math.inf, math.inf)
         time_a_token(model)
     gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.
