@@ -365,11 +365,12 @@ class Rehearsal:
             self.carry_out(core)
 
     def _step_core(self, core: Core) -> None:
-        if self.now_s % 1 == 0:
-            orphans = [work.committee for lost in self._lost() for work in self.work[lost].values()]
-            hosted = Counter(member for each in orphans for member in each[:2])
-            dealt = Counter(member for each in orphans for member in each[2:])
-            for it in self.volunteers.values():
+        orphans = [work.committee for lost in self._lost() for work in self.work[lost].values()]
+        hosted = Counter(member for each in orphans for member in each[:2])
+        dealt = Counter(member for each in orphans for member in each[2:])
+        for it in self.volunteers.values():
+            known = core.health.volunteers.get(it.key)
+            if self.now_s % 1 == 0 or (known and known.heartbeat.is_belied_by(it.token_us)):
                 self.tell(
                     core, it, it.advertise(hosted[it], dealt[it]) if orphans else it.advertise()
                 )

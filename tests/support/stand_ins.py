@@ -82,12 +82,15 @@ class Volunteer:
     def sealing_key(self) -> bytes:
         return crypto_scalarmult_base(self.sealing_secret)
 
+    @property
+    def token_us(self) -> tuple[int, int]:
+        fixed_s, each_s = self.promise or Promise(self.pace_s)
+        return round(1e6 * fixed_s), round(1e6 * each_s)
+
     def advertise(self, hosted: int = 0, dealt: int = 0) -> AdvertisedCapacity:
         """It has so many attempts of gateways that are lost."""
-        fixed_s, each_s = self.promise or Promise(self.pace_s)
-        fixed_s += hosted * each_s
+        (fixed_us, each_us), most = self.token_us, self.seats + self.spare
         hosting, dealing = max(0, self.seats - hosted), max(0, self.seats - dealt)
-        most = self.seats + self.spare
         return AdvertisedCapacity(
             self.nonce,
             hosting,
@@ -95,7 +98,7 @@ class Volunteer:
             self.round_trip_ms,
             self.is_leaving,
             spare=(max(0, most - hosted - hosting), max(0, most - dealt - dealing)),
-            token_us=(round(1e6 * fixed_s), round(1e6 * each_s)),
+            token_us=(fixed_us + hosted * each_us, each_us),
             memory_kb=self.memory_kb,
             means=self.means,
             forwarding=self.forwarding,
