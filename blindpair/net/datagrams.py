@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ipaddress
 import math
 import os
 import socket
@@ -80,6 +79,10 @@ class Port:
             self._loop.call_later(pause_s, self._listen)
 
 
+def _is_loopback(ip: str) -> bool:
+    return ip.startswith("127.") or ip == "::1"
+
+
 def _bind(ip: str, wanted: int) -> socket.socket:
     with contextlib.ExitStack() as on_failure:
         family = socket.AF_INET6 if ":" in ip else socket.AF_INET
@@ -105,7 +108,7 @@ class Detour:
     ) -> None:
         self._link, self._max_bytes, self._take, self._note_sent = link, max_bytes, take, note_sent
         # A peer on loopback comes through a tunnel, which carries no datagrams.
-        self._port = None if ipaddress.ip_address(link.far_end[0]).is_loopback else port
+        self._port = None if _is_loopback(link.far_end[0]) else port
         self._loop = asyncio.get_running_loop()
         self._bypass: Bypass | None = None
         self._alarm: asyncio.TimerHandle | None = None

@@ -234,6 +234,9 @@ class Link(links.Link):
     def pace(self, bytes_per_s: float) -> None:
         """These wires have no routers to queue in."""
 
+    def retransmitted(self) -> int:
+        return 0
+
     def break_if_unacknowledged(self, limit_s: float) -> None:
         self._patience_s = limit_s
 
