@@ -148,8 +148,8 @@ class Circuit:
         last = job.input_length - 1
         firsts = [last - sum(it.reach for it in layers[n + 1 :]) for n in range(len(layers))]
         first_opened = job.input_length - histories.opened_last(self.model, intake.positions)
-        for position in range(job.input_length):
-            yield intake._replace(is_opened=position >= first_opened), position
+        forms = intake._replace(is_opened=False), intake._replace(is_opened=True)
+        yield from ((forms[at >= first_opened], at) for at in range(job.input_length))
         for position in range(max(firsts[0], 0), last + job.answer_length):
             depth = sum(position >= first for first in firsts)
             slots = tuple(_slots(layer, position, intake.positions) for layer in layers[:depth])

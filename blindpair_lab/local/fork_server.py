@@ -16,7 +16,9 @@ from pathlib import Path
 from typing import NoReturn
 
 from blindpair.model import catalogue
-from blindpair.mpc.replay import warm_up, warm_up_for_long_jobs
+from blindpair.mpc.replay import warm_up
+from blindpair.protocol.needs import MOST
+from blindpair.volunteer.means import means_for
 from blindpair.volunteer.pace import time_a_token
 from blindpair_lab.internet.namespace import Namespace
 from blindpair_lab.local import helper
@@ -46,7 +48,7 @@ def main() -> None:
 def _fork(birth: Birth) -> Process:
     if birth.model:
         warm_up(model := catalogue.load_any(birth.model))
-        warm_up_for_long_jobs(model)
+        means_for(model, None, MOST, MOST)
         time_a_token(model)
     gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})
