@@ -181,9 +181,9 @@ class Server:
             await is_due.wait()
         finally:
             replies = list(map(self._replies.pop, numbers))
+        packed = {it: polls.pack_encoded_reply(self._rules, it, self._status) for it in {*replies}}
         return [
-            exchange.seal_response(polls.pack_encoded_reply(self._rules, reply, self._status))
-            for reply, (_, exchange) in zip(replies, opened, strict=True)
+            it.seal_response(packed[said]) for said, (_, it) in zip(replies, opened, strict=True)
         ]
 
     def _pass_on(self, number: int, plaintext: bytes) -> None:

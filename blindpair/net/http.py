@@ -5,7 +5,6 @@ any other header, since it never has one.
 """
 
 import asyncio
-import asyncio.sslproto
 import gzip
 import math
 import resource
@@ -15,14 +14,16 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import lru_cache, partial
 from http import HTTPStatus
-from typing import cast
+from typing import Any, NamedTuple, cast
 
 import httptools
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
 from blindpair.net.bursts import busy_s
+from blindpair.net.http_tls import TlsTransport
+from blindpair.net.http_tls import server_tls as server_tls
 from blindpair.net.links import listen_on, source_of
 from blindpair.net.logs import log_bug
 from blindpair.net.queueing import LONGEST_PACE_S, FairQueue, Pace
@@ -44,6 +45,7 @@ _NO_TYPE = (b"", b"application/octet-stream", b"application/x-www-form-urlencode
 _HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other websites.
 _HEADERS_MAX = 48
 _HEAD_MAX_BYTES = 12 * 1024  # of all in a request but its body
+_USUAL_HEAD_BYTES, _USUAL_MAX_BYTES = 1024, 4096  # The head of a larger request is not remembered.
 _UNAVAILABLE_RETRY_S = 2.0
 _LEEWAY_S = 1.5  # A caller counts its wait from sending a request, which we may have read late.
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
@@ -68,7 +70,7 @@ class Request:
     crowd: int = 1  # how many requests for this path the caller's address has under way
 
 
-@dataclass(frozen=True, slots=True, repr=False)
+@dataclass(slots=True, repr=False)
 class Reply:
     body: bytes
     content_type: str
@@ -134,27 +136,6 @@ class Limits:
     idle_s: float = 30.0
 
 
-def server_tls(pem_file: str) -> ssl.SSLContext | None:
-    """From one file with a private key and its chain. With no file, serve plain HTTP."""
-    if not pem_file:
-        return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    # A resumed session would tell us that two connections are the same person.
-    context.options |= ssl.OP_NO_TICKET
-    context.num_tickets = 0
-    # A system may prefer P-384, which triples a handshake's cost. From 3.5 on, OpenSSL's own choice
-    # resists quantum computers, and that is worth more.
-    if ssl.OPENSSL_VERSION_INFO < (3, 5):
-        context.set_ecdh_curve("X25519")
-    # Otherwise asyncio sets 256 kB aside for each caller, before that has said anything.
-    asyncio.sslproto.SSLProtocol.max_size = _PIECE_BYTES
-    try:
-        context.load_cert_chain(pem_file)
-    except OSError:
-        raise BadInput(f"{pem_file} does not hold a private key and its certificate") from None
-    return context
-
-
 @asynccontextmanager
 async def serve(
     host: str,
@@ -189,6 +170,7 @@ async def serve_on(
         await server.dismiss_all()
 
 
+_NOTHING = memoryview(b"")
 _MALFORMED = Reply.error(HTTPStatus.BAD_REQUEST, "the request is malformed")
 
 
@@ -218,14 +200,26 @@ class _BadRequest(Exception):
         self.reply = reply
 
 
+class _Usual(NamedTuple):
+    """What the parser made of a request, but for its body."""
+
+    head: bytes
+    size: int  # with the body
+    route: Route
+    path: str
+    authorization: str
+    accepts_gzip: bool
+
+
 class _Connection(asyncio.Protocol):
     """It has one request in hand at a time. No browser, relay or proxy of ours sends more.
 
+    A session's polls all have one head, so that is parsed once. Whatever else comes is parsed.
     The `on_` methods are called by llhttp, the parser.
     """
 
     def __init__(self, server: "_Server", source: _Source, caller: socket.socket) -> None:
-        self._server, self.source, self._socket = server, source, caller
+        self._server, self.source, self.socket = server, source, caller
         self.deadline_s = time.monotonic() + server.limits.step_s
         self.held_bytes = 0
         self.is_open = True
@@ -234,8 +228,11 @@ class _Connection(asyncio.Protocol):
         self.transport: asyncio.Transport | None = None  # until the handshake is done
         self._parser: httptools.HttpRequestParser | None = None  # while we listen to the caller
         self._has_request = self._is_blocked = self._is_last = False
-        self._unwritten = memoryview(b"")  # of a long reply
+        self._unwritten = _NOTHING  # of a long reply
+        self._usual: _Usual | None = None
         # The request that is being read:
+        self._start: bytes | None = b""  # all of it so far, unless it is too long to be usual
+        self._is_parsing = False  # The parser has had its start.
         self._url, self._path, self._route = b"", "", _PREFLIGHT
         self._headers: dict[bytes, bytes] = {}
         self._body = bytearray()
@@ -261,12 +258,39 @@ class _Connection(asyncio.Protocol):
             self.transport.abort()
         else:
             with suppress(OSError):  # This ends the handshake, whose transport closes the socket.
-                self._socket.shutdown(socket.SHUT_RDWR)
+                socket.socket.shutdown(self.socket, socket.SHUT_RDWR)
 
     def data_received(self, data: bytes) -> None:
         self._server.hold(self, len(data))
         if not (self._parser and self.is_open):
             return
+        start = self._start
+        if start is not None:
+            start += data
+        if start is not None and not self._is_parsing:
+            if self._is_usual(start):
+                return
+            data = start
+        self._start = start if start is not None and len(start) <= _USUAL_MAX_BYTES else None
+        self._parse(data)
+
+    def _is_usual(self, start: bytes) -> bool:
+        """Takes a request that begins with the usual head, and ends where that says."""
+        if not (usual := self._usual) or self._has_request:
+            return False
+        head, size, route, path, authorization, accepts_gzip = usual
+        if len(start) > size or not start.startswith(head):
+            return False
+        if len(start) < size:
+            self._start = start
+        else:
+            self._start = b""
+            self._take(route, Request(path, start[len(head) :], authorization, accepts_gzip))
+        return True
+
+    def _parse(self, data: bytes) -> None:
+        assert self._parser
+        self._is_parsing = True
         self._head_bytes += len(data)
         try:
             self._parser.feed_data(data)
@@ -276,6 +300,10 @@ class _Connection(asyncio.Protocol):
         else:
             if self._head_bytes > _HEAD_MAX_BYTES:
                 self._reject(_MALFORMED)
+
+    def on_message_begin(self) -> None:
+        if not self._is_parsing:  # It came on the heels of another.
+            self._start, self._is_parsing = None, True
 
     def on_url(self, part: bytes) -> None:
         self._url += part
@@ -314,13 +342,28 @@ class _Connection(asyncio.Protocol):
         authorization = self._headers.get(b"authorization", b"").decode(errors="replace").strip()
         accepts_gzip = b"gzip" in self._headers.get(b"accept-encoding", b"")
         request = Request(self._path, bytes(self._body), authorization, accepts_gzip)
-        self._has_request, self._is_last = True, not self._parser.should_keep_alive()
-        self.asked_at_s = time.monotonic()
-        self.deadline_s = self.asked_at_s + self._server.limits.step_s
+        self._is_last = not self._parser.should_keep_alive()
+        self._usual = self._as_usual(request)
         self._forget_request()
-        self._server.enqueue(self, self._route, request)
+        self._take(self._route, request)
+
+    def _as_usual(self, request: Request) -> _Usual | None:
+        """Only if it came with nothing before or after it, and its head gave its length."""
+        whole = self._start or b""
+        head = whole[: whole.find(b"\r\n\r\n") + 4]
+        is_plain = b"content-length" in self._headers and 0 < len(head) <= _USUAL_HEAD_BYTES
+        if not (self._route.is_paced and is_plain and whole == head + request.body):
+            return None
+        said = request.path, request.authorization, request.accepts_gzip
+        return _Usual(head, len(whole), self._route, *said)
+
+    def _take(self, route: Route, request: Request) -> None:
+        self._has_request, self.asked_at_s = True, time.monotonic()
+        self.deadline_s = self.asked_at_s + self._server.limits.step_s
+        self._server.enqueue(self, route, request)
 
     def _forget_request(self) -> None:
+        self._start, self._is_parsing = b"", False
         self._url, self._header_count, self._head_bytes = b"", 0, 0
         self._headers.clear()
         self._body.clear()
@@ -345,8 +388,9 @@ class _Connection(asyncio.Protocol):
             return
         self._is_last |= is_last
         self.deadline_s = time.monotonic() + self._server.limits.idle_s
-        self._unwritten = memoryview(reply.body)[_PIECE_BYTES:]
-        self.transport.write(_head_of(reply, self._is_last) + reply.body[:_PIECE_BYTES])
+        if len(body := reply.body) > _PIECE_BYTES:
+            body, self._unwritten = body[:_PIECE_BYTES], memoryview(body)[_PIECE_BYTES:]
+        self.transport.write(_head_of(reply, self._is_last) + body)
         self._write_on()
         if self._is_blocked:
             self._server.hold(self, _WRITING_BYTES)
@@ -366,7 +410,7 @@ class _Connection(asyncio.Protocol):
             self.transport.write(piece)
         if self._is_blocked:
             return
-        self._has_request, self._unwritten = False, memoryview(b"")
+        self._has_request, self._unwritten = False, _NOTHING
         if not self._url:  # or else the start of the next request is still with us
             self._server.hold(self, -self.held_bytes)
         if self._is_last:
@@ -375,16 +419,17 @@ class _Connection(asyncio.Protocol):
 
 
 def _head_of(reply: Reply, is_last: bool) -> bytes:
-    start = _start_of_head(reply.status, reply.content_type, tuple(reply.headers.items()))
-    last = b"Connection: close\r\n" if is_last else b""
-    return b"%s%sContent-Length: %d\r\n\r\n" % (start, last, len(reply.body))
+    own = tuple(reply.headers.items())
+    return _head(reply.status, reply.content_type, own, is_last, len(reply.body))
 
 
 @lru_cache(maxsize=64)
-def _start_of_head(status: int, content_type: str, own: tuple[tuple[str, str], ...]) -> bytes:
-    headers = {**_HEADERS, **dict(own), "Content-Type": content_type}
+def _head(status: int, kind: str, own: tuple[tuple[str, str], ...], last: bool, size: int) -> bytes:
+    headers = {**_HEADERS, **dict(own), "Content-Type": kind}
+    headers |= {"Connection": "close"} if last else {}
     lines = (f"{name}: {value}\r\n" for name, value in headers.items())
-    return f"HTTP/1.1 {status:d} {HTTPStatus(status).phrase}\r\n{''.join(lines)}".encode()
+    start = f"HTTP/1.1 {status:d} {HTTPStatus(status).phrase}\r\n"
+    return f"{start}{''.join(lines)}Content-Length: {size}\r\n\r\n".encode()
 
 
 class _Server:
@@ -409,7 +454,7 @@ class _Server:
         self._queue: FairQueue[tuple[_Connection, Route, Request]] = FairQueue()
         self._pace = Pace()
         self._wary_until_s = 0.0
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Future[Any]] = set()
 
     def listen(self, listener: socket.socket) -> None:
         if listener.fileno() >= 0:  # or it was closed during a pause
@@ -464,7 +509,12 @@ class _Server:
 
     async def _shake_hands(self, caller: socket.socket, connection: _Connection) -> None:
         try:
-            await self._loop.connect_accepted_socket(lambda: connection, caller, ssl=self._tls)
+            if self._tls:
+                transport = TlsTransport(caller, self._tls, connection)
+                connection.socket = transport.socket
+                await transport.start()
+            else:
+                await self._loop.connect_accepted_socket(lambda: connection, caller)
         except OSError:
             self.forget(connection)
 
@@ -533,7 +583,7 @@ class _Server:
                 connection.wait_s = (
                     self._book(connection, request, is_served=True) or LONGEST_PACE_S
                 )
-                self._spawn(self._handle(connection, route, request))
+                self._handle(connection, route, request)
         for connection, _, request in refused:
             self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
             self._refuse(connection, self._book(connection, request, is_served=False))
@@ -550,25 +600,49 @@ class _Server:
         caller.refused_until_s = caller.asked_at_s + wait_s - _LEEWAY_S
         caller.send(Reply.busy("the server is overloaded", wait_s), is_last)
 
-    async def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
+    def _handle(self, connection: _Connection, route: Route, request: Request) -> None:
+        """A handler that returns a future costs no task."""
         under_way, path = connection.source.under_way, request.path
         request.crowd = under_way[path] = under_way.get(path, 0) + 1
-        reply = await answer(route, request)
-        under_way[path] -= 1
-        if not under_way[path]:
-            del under_way[path]
-        connection.send(reply.paced(connection.wait_s) if route.is_paced else reply)
+        try:
+            outcome = route.handler(request)
+        except Exception as error:
+            outcome = self._loop.create_future()
+            outcome.set_result(_reply_to(error))
+        if not isinstance(outcome, asyncio.Future):
+            self._tasks.add(outcome := asyncio.ensure_future(outcome))
+        outcome.add_done_callback(partial(self._reply, connection, route, path))
+
+    def _reply(
+        self, connection: _Connection, route: Route, path: str, outcome: asyncio.Future[Reply]
+    ) -> None:
+        self._tasks.discard(outcome)
+        under_way = connection.source.under_way
+        if others := under_way.pop(path) - 1:
+            under_way[path] = others
+        try:
+            reply = outcome.result()
+        except asyncio.CancelledError:
+            return
+        except Exception as error:
+            reply = _reply_to(error)
+        is_slowed = route.is_paced and connection.wait_s > 1
+        connection.send(reply.paced(connection.wait_s) if is_slowed else reply)
 
 
 async def answer(route: Route, request: Request) -> Reply:
     try:
         return await route.handler(request)
-    except (BadInput, PeerFault) as error:
-        return Reply.error(HTTPStatus.BAD_REQUEST, str(error))
-    except Refused as error:
-        return Reply.busy(error.reason, error.retry_after_s)
-    except Unavailable as error:
-        return Reply.busy(str(error), _UNAVAILABLE_RETRY_S)
     except Exception as error:
-        log_bug(error)
-        return Reply.error(HTTPStatus.INTERNAL_SERVER_ERROR, "internal error")
+        return _reply_to(error)
+
+
+def _reply_to(error: Exception) -> Reply:
+    if isinstance(error, BadInput | PeerFault):
+        return Reply.error(HTTPStatus.BAD_REQUEST, str(error))
+    if isinstance(error, Refused):
+        return Reply.busy(error.reason, error.retry_after_s)
+    if isinstance(error, Unavailable):
+        return Reply.busy(str(error), _UNAVAILABLE_RETRY_S)
+    log_bug(error)
+    return Reply.error(HTTPStatus.INTERNAL_SERVER_ERROR, "internal error")

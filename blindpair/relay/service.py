@@ -7,11 +7,11 @@ choose them could have the asker's browser call it directly.
 import asyncio
 import math
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import replace
 from functools import lru_cache, partial
 from http import HTTPStatus
+from typing import Generic, TypeVar
 
 from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
@@ -36,42 +36,38 @@ EVERY_S = 0.05
 all held up alike, and a gateway can still tell when the next will come."""
 
 
-@dataclass(repr=False)
-class _Batch:
-    polls: list[bytes] = field(default_factory=list)
-    callers: list[asyncio.Future[bytes | None]] = field(default_factory=list)
+P = TypeVar("P")
+R = TypeVar("R")
 
 
-class PollBatcher:
-    """`post` gives a reply for each poll, or none at all."""
+class PollBatcher(Generic[P, R]):
+    """`post` gives a reply for each poll."""
 
-    def __init__(self, post: Callable[[list[bytes]], Awaitable[list[bytes]]]) -> None:
-        self._post = post
-        self._open: _Batch | None = None
+    def __init__(self, post: Callable[[list[P]], Awaitable[list[R]]]) -> None:
+        self._post, self._loop = post, asyncio.get_running_loop()
+        self._open: dict[asyncio.Future[R], P] = {}
         self._under_way: set[asyncio.Task[None]] = set()
 
-    def send(self, poll: bytes) -> asyncio.Future[bytes | None]:
-        """Its reply, unless the gateway failed."""
-        if self._open is None or len(self._open.polls) == polls.MAX_BATCHED:
-            self._open = _Batch()
+    def send(self, poll: P) -> asyncio.Future[R]:
+        if not 0 < len(self._open) < polls.MAX_BATCHED:
+            self._open = {}
             task = asyncio.create_task(self._dispatch(self._open))
             self._under_way.add(task)
             task.add_done_callback(self._under_way.discard)
-        self._open.polls.append(poll)
-        self._open.callers.append(asyncio.get_running_loop().create_future())
-        return self._open.callers[-1]
+        self._open[caller := self._loop.create_future()] = poll
+        return caller
 
-    async def _dispatch(self, batch: _Batch) -> None:
-        await asyncio.sleep(EVERY_S - asyncio.get_running_loop().time() % EVERY_S)
+    async def _dispatch(self, batch: dict[asyncio.Future[R], P]) -> None:
+        await asyncio.sleep(EVERY_S - self._loop.time() % EVERY_S)
         if self._open is batch:
-            self._open = None
-        replies: list[bytes] = []
+            self._open = {}
         try:
-            replies = await self._post(batch.polls)
-        finally:
-            for at, caller in enumerate(batch.callers):
+            for caller, reply in zip(batch, await self._post(list(batch.values())), strict=True):
                 if not caller.done():
-                    caller.set_result(replies[at] if replies else None)
+                    caller.set_result(reply)
+        finally:
+            for caller in batch:
+                caller.cancel()
 
 
 MESSAGE_MAX_BYTES = 16 * 1024
@@ -87,9 +83,8 @@ CURBED_ABOVE = 128
 _HALVED_EVERY_S = 0.5
 _DOUBLED_EVERY_S = 4.0  # By degrees, so that a flood does not return all at once.
 _BYTES = "application/octet-stream"
-_UNREAD = "the gateway could not read the request"
+_UNREAD = Reply.error(HTTPStatus.BAD_REQUEST, "the gateway could not read the request")
 _NO_ANSWER = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway did not answer")
-_OVERLOADED = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway is overloaded")
 
 
 class Relay:
@@ -104,8 +99,8 @@ class Relay:
         self._caller = caller
         self._roster, self._kept = roster, kept
         self._in_flight_max = in_flight_max
-        self._in_flight: Counter[bytes] = Counter()
-        self._batcher: dict[str, PollBatcher] = {}  # by URL, while any poll is in flight there
+        self._in_flight: dict[bytes, int] = {}  # by key
+        self._batcher: dict[tuple[bytes, str], PollBatcher[Request, Reply]] = {}  # while in use
         self._curbs: dict[str, int] = {}  # by URL: the polls that an address may have under way
         self._curbed_at_s: dict[str, float] = {}
         self.models: dict[bytes, bytes] = {}  # the files that clients replay, by SHA-256
@@ -141,50 +136,52 @@ class Relay:
             raise Unavailable("this relay has yet to fetch the model")
         return Reply.error(HTTPStatus.NOT_FOUND, "no client replays such a model")
 
-    async def _relay(self, request: Request) -> Reply:
-        gateway = _named_gateway(self._roster(), request.path)
-        if gateway is None:
-            return Reply.error(HTTPStatus.NOT_FOUND, "the roster has no such gateway")
-        is_curbed = gateway.url in self._curbs and self._is_curbed(gateway.url, request.crowd)
-        if is_curbed or self._in_flight[gateway.key] >= self._in_flight_max:
+    def _relay(self, request: Request) -> Awaitable[Reply]:
+        """It is no coroutine, since a task for each poll would take a quarter of our time."""
+        roster = self._roster()
+        if not (gateway := _named_gateway(roster, request.path)):
+            return _no_such_gateway()
+        url, in_flight = gateway.url, self._in_flight.get(gateway.key, 0)
+        is_curbed = url in self._curbs and self._is_curbed(url, request.crowd)
+        if is_curbed or in_flight >= self._in_flight_max:
             raise Refused("the gateway is not keeping up", _BUSY_RETRY_S)
-        self._in_flight[gateway.key] += 1
-        try:
-            reply = await self._forward(gateway, request.body)
-        finally:
-            self._in_flight[gateway.key] -= 1
-            if not self._in_flight[gateway.key]:
-                self._batcher.pop(gateway.url, None)
-        if reply is _OVERLOADED and request.crowd > CURBED_ABOVE:
-            self._curb(gateway.url, request.crowd // 2)
-        return reply
+        self._in_flight[gateway.key] = in_flight + 1
+        is_poll = len(request.body) == roster.config.rules.poll_request_bytes
+        if not is_poll or in_flight + 1 < BATCHES_FROM_IN_FLIGHT:
+            return self._forward_alone(gateway, request)
+        if (place := (gateway.key, url)) not in self._batcher:
+            self._batcher[place] = PollBatcher(partial(self._forward_batch, gateway))
+        return self._batcher[place].send(request)
 
-    def _curb(self, url: str, most: int) -> None:
-        if time.monotonic() - self._curbed_at_s.get(url, -math.inf) >= _HALVED_EVERY_S:
-            self._curbs[url], self._curbed_at_s[url] = most, time.monotonic()
+    def _land(self, gateway: Machine, count: int) -> None:
+        self._in_flight[gateway.key] -= count
+        if not self._in_flight[gateway.key]:
+            self._batcher.pop((gateway.key, gateway.url), None)
+
+    def _overloaded(self, url: str, crowd: int) -> Reply:
+        is_due = time.monotonic() - self._curbed_at_s.get(url, -math.inf) >= _HALVED_EVERY_S
+        if is_due and crowd > CURBED_ABOVE:
+            self._curbs[url], self._curbed_at_s[url] = crowd // 2, time.monotonic()
+        return Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway is overloaded")
 
     def _is_curbed(self, url: str, crowd: int) -> bool:
         doublings = (time.monotonic() - self._curbed_at_s[url]) / _DOUBLED_EVERY_S
         return crowd * math.exp2(-doublings) > self._curbs[url]
 
-    async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
-        is_busy = self._in_flight[gateway.key] >= BATCHES_FROM_IN_FLIGHT
-        if is_busy and len(sealed) == self._roster().config.rules.poll_request_bytes:
-            return await self._forward_in_batch(gateway.url, sealed)
-        return await self._forward_alone(gateway, sealed)
-
-    async def _forward_in_batch(self, url: str, sealed: bytes) -> Reply:
-        if url not in self._batcher:
-            self._batcher[url] = PollBatcher(partial(self._post_batch, url))
-        response = await self._batcher[url].send(sealed)
-        if response is None:
-            return _NO_ANSWER
-        if not response:
-            return _OVERLOADED
-        if response == polls.unread(len(response)):
-            return Reply.error(HTTPStatus.BAD_REQUEST, _UNREAD)
-        pace_s = self._caller.paces_s.get(url + polls.BATCH_PATH, 0)  # for all of the batch alike
-        return Reply(response, ohttp.RESPONSE_TYPE).paced(pace_s)
+    async def _forward_batch(self, gateway: Machine, requests: list[Request]) -> list[Reply]:
+        try:
+            responses = await self._post_batch(gateway.url, [each.body for each in requests])
+        finally:
+            self._land(gateway, len(requests))
+        if not responses:
+            return [_NO_ANSWER] * len(requests)
+        if not responses[0]:
+            return [self._overloaded(gateway.url, each.crowd) for each in requests]
+        unread = polls.unread(len(responses[0]))
+        pace_s = self._caller.paces_s.get(gateway.url + polls.BATCH_PATH, 0)  # for all alike
+        hint = Reply(b"", "").paced(pace_s).headers
+        kind, status = ohttp.RESPONSE_TYPE, HTTPStatus.OK
+        return [_UNREAD if it == unread else Reply(it, kind, status, hint) for it in responses]
 
     async def _post_batch(self, url: str, sealed: list[bytes]) -> list[bytes]:
         """It runs in a task that nobody awaits, and the roster may have expired since they came.
@@ -207,22 +204,24 @@ class Relay:
             return []
         return replies if len(replies) == len(sealed) else []
 
-    async def _forward_alone(self, gateway: Machine, sealed: bytes) -> Reply:
+    async def _forward_alone(self, gateway: Machine, request: Request) -> Reply:
         try:
             response = await self._caller.post(
                 gateway.url + ohttp.GATEWAY_PATH,
                 ohttp.REQUEST_TYPE,
-                sealed,
+                request.body,
                 timeout_s=_GATEWAY_TIMEOUT_S,
                 max_bytes=MESSAGE_MAX_BYTES,
             )
         except Rejected as error:
             is_too_large = error.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
-            return Reply.error(error.status if is_too_large else HTTPStatus.BAD_REQUEST, _UNREAD)
+            return replace(_UNREAD, status=error.status) if is_too_large else _UNREAD
         except Refused:
-            return _OVERLOADED
+            return self._overloaded(gateway.url, request.crowd)
         except Unavailable:
             return _NO_ANSWER
+        finally:
+            self._land(gateway, 1)
         return Reply(response, ohttp.RESPONSE_TYPE)
 
 
@@ -230,6 +229,10 @@ class Relay:
 def _encoded(message: Message) -> bytes:
     """One copy for all callers, however slowly they read it."""
     return encode(message)
+
+
+async def _no_such_gateway() -> Reply:
+    return Reply.error(HTTPStatus.NOT_FOUND, "the roster has no such gateway")
 
 
 def _named_gateway(roster: Roster, path: str) -> Machine | None:

@@ -38,9 +38,9 @@ def plant_leaks(role: str) -> None:
 def _forward_addresses() -> None:
     handle, call = http._Server._handle, Caller._call
 
-    async def noting(server: http._Server, connection: Any, *rest: Any) -> None:
+    def noting(server: http._Server, connection: Any, *rest: Any) -> None:
         _CALLER.set(connection.transport.get_extra_info("peername")[0])
-        await handle(server, connection, *rest)
+        handle(server, connection, *rest)
 
     async def telling(caller: Caller, method: str, url: str, headers: Any, *rest: Any) -> bytes:
         return await call(caller, method, url, headers | {"X-Forwarded-For": _CALLER.get()}, *rest)

@@ -40,7 +40,7 @@ ROLES = ("relay", "worker", "issuer", "mirror")
 
 _MOST_GENERATORS, _MOST_WORKERS = 7, 4
 _START_S, _COUNTED_S = 5, 10
-_CODES_COPIED_S = 3.0
+CODES_COPIED_S = 3.0
 _IN_FULL = 0.95  # of what is offered
 _CERTIFY = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=x"
 
@@ -60,8 +60,12 @@ def _post(path: str, kind: str, body: bytes, more: str = "") -> bytes:
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
 
+def blinded(header: bytes) -> bytes:
+    return header + b"\0" + os.urandom(MODULUS_BYTES - 1)
+
+
 def _draw(key_id: bytes, header: bytes, codes: list[str], count: int) -> bytes:
-    body = b"".join(header + b"\0" + os.urandom(MODULUS_BYTES - 1) for _ in range(count))
+    body = b"".join(blinded(header) for _ in range(count))
     member = f"Authorization: Bearer {random.choice(codes)}\r\n"
     path = privacy_pass.BATCH_PREFIX + key_id.hex()
     return _post(path, privacy_pass.BATCH_REQUEST_TYPE, body, member)
@@ -73,7 +77,7 @@ async def _requests(network: Network, roster: Roster, role: str, batch: int) -> 
         return 2 * [partial(bytes, b"GET / HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\n\r\n")]
     if role == "issuer":
         network.enrol(codes := {new_code(): group for group in GROUP_NAMES})
-        await asyncio.sleep(_CODES_COPIED_S)
+        await asyncio.sleep(CODES_COPIED_S)
         key = privacy_pass.keyring(roster.listing.publication).current
         shares = list(codes)[1:], list(codes)[:1]
         return [partial(_draw, key.id, key.request_header(), each, batch) for each in shares]

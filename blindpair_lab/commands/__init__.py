@@ -13,6 +13,7 @@ def register(app: typer.Typer) -> None:
     app.command()(odds.odds)
     bench.app.command("engine")(bench.bench_engine)
     bench.app.command("front")(bench.bench_front)
+    bench.app.command("seats")(bench.bench_seats)
     bench.app.command("gateway")(bench.bench_gateway)
     bench.app.command("collusion")(bench.bench_collusion)
     bench.app.command("exclusion")(bench.bench_exclusion)

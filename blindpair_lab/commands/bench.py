@@ -112,6 +112,21 @@ def bench_gateway(
             typer.echo(json.dumps(figures))
 
 
+def bench_seats(
+    rates: Annotated[list[int], typer.Argument(min=1, help="Questions a second.")],
+    strangers: Annotated[int, typer.Option(min=0, help="Who keep dialling the first seat.")] = 0,
+    stolen: _Stolen = 0,
+) -> None:
+    """Offer the ledger a draw and a charge for each question. Prints JSON for each rate."""
+    import uvloop
+
+    from blindpair_lab.bench.seats import measure
+
+    with tempfile.TemporaryDirectory() as folder:
+        for figures in uvloop.run(measure(Path(folder), rates, strangers, stolen)):
+            typer.echo(json.dumps(figures))
+
+
 def bench_upgrade(
     out: Annotated[Path, typer.Option(help="A new folder, for the nodes' logs.")],
     model: Annotated[str, typer.Option(help="The one to change to: a name, or a file.")],

@@ -71,9 +71,12 @@ def watch_callers(notes: Notes) -> None:
             if since_s > FIRST_MARK_AFTER_S:
                 await asyncio.sleep(rest_of_mark_s(address, clock.unix_s()))
         notes.append(_CALLS, f"{clock.unix_s()} {address}")
-        await handle(server, connection, route, request)
+        handle(server, connection, route, request)
 
-    mock.patch.object(http._Server, "_handle", timing).start()
+    def timed(server: http._Server, *rest: Any) -> None:
+        server._spawn(timing(server, *rest))
+
+    mock.patch.object(http._Server, "_handle", timed).start()
 
 
 def rest_of_mark_s(client: object, now_s: float) -> float:

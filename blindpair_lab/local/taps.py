@@ -47,7 +47,7 @@ class Taps:
             after(http._Connection, "connection_made", self._was_called)
         after(Issuer, "_draw", lambda _, request, *__: self._saw("code", request.authorization))
         after(Issuer, "_sell", self._sold)
-        after(Relay, "_forward", lambda _, gateway, sealed, reply: self._saw("poll", sealed))
+        after(Relay, "_relay", lambda _, request, reply: self._saw("poll", request.body))
         after(Core, "poll", self._heard)
         after(Dealer, "__init__", self._dealt)
         after(Host, "admit", self._admitted)

@@ -2,16 +2,20 @@ import asyncio
 import contextlib
 import gzip
 import logging
+import os
 import random
 import resource
 import socket
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
+from unittest import mock
 
+import psutil
 import pytest
 
 from blindpair.base.errors import Refused, Unavailable
+from blindpair.net import http
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Limits, Reply, Request, Route, serve, server_tls
 from blindpair.net.links import source_of
@@ -279,3 +283,104 @@ async def test_a_url_that_a_machine_made_up_is_only_unreachable(url: str) -> Non
     async with Caller() as caller:
         with pytest.raises(Unavailable):
             await caller.post(url, "a/b", b"", timeout_s=60, max_bytes=1, authorization="code")
+
+
+POLLED = [
+    Route(
+        "POST",
+        "/poll/*",
+        lambda it: echo(Request("", it.path.encode() + it.body, "")),
+        TYPE,
+        100,
+        True,
+    )
+]
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+async def test_a_repeated_head_is_parsed_once_however_the_requests_are_cut_up(
+    tmp_path: Path, has_tls: bool
+) -> None:
+    dice, trusting = random.Random(1), self_signed(tmp_path / "tls.pem")
+    tls = server_tls(str(tmp_path / "tls.pem")) if has_tls else None
+    async with serve("127.0.0.1", 0, POLLED, tls) as port:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=tls and trusting)
+
+        async def call(path: str, body: bytes, cut: int, before: bytes = b"") -> None:
+            request = before + raw_post(path, TYPE, body)
+            writer.write(request[:cut])
+            await asyncio.sleep(0.001)
+            writer.write(request[cut:])
+            head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PATIENCE_S)
+            assert head.endswith(b"Content-Length: %d\r\n\r\n" % len(path.encode() + body))
+            assert await reader.readexactly(len(path) + len(body)) == path.encode() + body
+
+        with contextlib.closing(writer):
+            for _ in range(300):
+                body = bytes(dice.choices(b"\r\nP", k=dice.choice([8, 8, 8, 8, 9, 0])))
+                path, before = (
+                    dice.choice(["/poll/a"] * 5 + ["/poll/b"]),
+                    dice.choice([b"\r\n"] + [b""] * 9),
+                )
+                await call(path, body, dice.randrange(100), before)
+            await call("/poll/c", bytes(8), 0)
+            with mock.patch.object(http._Connection, "_parse", side_effect=AssertionError):
+                await call("/poll/c", b"a body!!", 0)
+                await call("/poll/c", b"\r\n\r\nPOST", -3)
+
+
+async def test_what_follows_a_usual_request_is_no_part_of_it() -> None:
+    request = raw_post("/poll/a", TYPE, b"x")
+    async with serve("127.0.0.1", 0, POLLED) as port:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            writer.write(request)
+            await reader.readuntil(b"/poll/ax")
+            writer.write(2 * request)
+            assert await asyncio.wait_for(reader.read(), PATIENCE_S) == b""
+
+
+async def test_the_end_of_a_head_is_not_remembered_as_a_whole_one() -> None:
+    start, end = b"POST /poll/a HTTP/1.1\r\nX: ", raw_post("/poll/b", TYPE, b"x")
+    async with serve("127.0.0.1", 0, POLLED) as port:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer):
+            for sent, echoed in ((end + start, b"b"), (end, b"a"), (end, b"b")):
+                writer.write(sent)
+                await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), PATIENCE_S)
+                assert await reader.readexactly(8) == b"/poll/%sx" % echoed
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+async def test_a_long_reply_reaches_a_slow_reader_by_tls(tmp_path: Path, is_last: bool) -> None:
+    trusting, body = self_signed(tmp_path / "tls.pem"), random.Random(1).randbytes(2**24 + 1)
+    routes = [Route("GET", "/", mock.AsyncMock(return_value=Reply(body, TYPE)))]
+    async with serve("127.0.0.1", 0, routes, server_tls(str(tmp_path / "tls.pem"))) as port:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=trusting)
+        with contextlib.closing(writer):
+            for _ in range(2 - is_last):
+                writer.write(b"GET / HTTP/1.1\r\n%s\r\n" % (b"Connection: close\r\n" * is_last))
+                await reader.readuntil(b"\r\n\r\n")
+                await asyncio.sleep(0.1)
+                assert await reader.readexactly(len(body)) == body
+            assert not is_last or await asyncio.wait_for(reader.read(), PATIENCE_S) == b""
+
+
+async def test_callers_that_spoil_their_tls_leave_no_descriptor_and_no_trace(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    trusting = self_signed(tmp_path / "tls.pem")
+    async with serve("127.0.0.1", 0, ROUTES, server_tls(str(tmp_path / "tls.pem"))) as port:
+        before = psutil.Process().num_fds()
+        for said in (b"", b"\x16\x03", b"not TLS at all"):
+            with socket.create_connection(("127.0.0.1", port)) as caller:
+                caller.sendall(said)
+        for said in (b"", b"\x17\x03\x03\x00\x20" + bytes(32)):
+            _, writer = await asyncio.open_connection("127.0.0.1", port, ssl=trusting)
+            writer.write(b"GET /large HTTP/1.1\r\n\r\n")
+            os.write(writer.get_extra_info("socket").fileno(), said)
+            writer.transport.abort()
+        async with asyncio.timeout(PATIENCE_S):
+            while psutil.Process().num_fds() > before:  # noqa: ASYNC110
+                await asyncio.sleep(0.01)
+    assert not caplog.text
