@@ -1,8 +1,9 @@
 """What an issuer answers. It keeps nothing between requests, so any issuer can finish any draw."""
 
 import asyncio
+import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from http import HTTPStatus
 
@@ -26,6 +27,9 @@ _LATEST, _FEWEST_IN_FLIGHT = 1000, 512
 # Repeats are free, so without this one member could keep every other group waiting.
 GROUP_IN_FLIGHT_MAX = 1024
 _BUSY_RETRY_S = 2.0
+# A block costs every seat as much as fifty draws do. So once a few have come within a second, they
+# go to the ledger together with the other issuers', at multiples of this in Unix time.
+_ROUND_S, _FEW_DRAWS = 0.5, 4
 
 _UNKNOWN_CODE = Reply.error(
     HTTPStatus.UNAUTHORIZED, "the member's code is not known", {"WWW-Authenticate": "Bearer"}
@@ -52,6 +56,8 @@ class Issuer:
         self._copier = copier
         self._in_flight: Counter[str] = Counter()
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
+        self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
+        self._round: asyncio.Task[None] | None = None
         self.cover_has_drawn = asyncio.Event()
 
     def routes(self) -> list[Route]:
@@ -116,6 +122,7 @@ class Issuer:
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
         self._in_flight[group] += len(messages)
         try:
+            await self._await_round()
             await self._copier.catch_up()
             if self._group_of(code) != group:
                 raise _Revoked
@@ -127,6 +134,13 @@ class Issuer:
             return b"".join([await self._sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)
+
+    async def _await_round(self) -> None:
+        self._came_at_s.append(now_s := time.monotonic())
+        if now_s - self._came_at_s[0] < 2 * _ROUND_S:
+            if not self._round or self._round.done():
+                self._round = asyncio.create_task(asyncio.sleep(-time.time() % _ROUND_S))
+            await asyncio.shield(self._round)
 
     def _group_of(self, code: str) -> str | None:
         groups = self._roster().config.groups

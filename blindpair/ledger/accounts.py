@@ -1,7 +1,6 @@
 """The groups' credit: what the federation grants, and what issuers draw as tokens."""
 
 import asyncio
-import random
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
@@ -18,8 +17,6 @@ from blindpair.ledger.store import ABSENT, Store, Transaction
 COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
 
 _DRAWS_AT_ONCE = 400
-_REST_TRIES = (3, 7)  # after a write we rest for a random time: as long as so many tries take
-_LONGEST_TRY_S = 0.2
 
 
 @dataclass(eq=False)
@@ -40,9 +37,8 @@ class Accounts:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        # Draws on one group would only spoil each other's compare-and-set, so they take turns.
+        # A batch writes a key only once, so the draws on one group take turns.
         self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._rests_until_s: defaultdict[str, float] = defaultdict(float)
         self._waiting: defaultdict[str, list[_Draw]] = defaultdict(list)
 
     async def balance(self, group: str) -> int:
@@ -94,28 +90,16 @@ class Accounts:
 
     async def _draw_waiting(self, group: str) -> None:
         """A group's balance is one key, so its draws share a write: singly, a distant ledger
-        takes about ten a second, and a meeting that lets out asks for many more.
-
-        Then we rest. An issuer that went straight on would spoil the others' every try.
-        """
-        clock = asyncio.get_running_loop()
-        await asyncio.sleep(self._rests_until_s[group] - clock.time())
+        takes about ten a second, and a meeting that lets out asks for many more."""
+        await asyncio.sleep(0)  # for those that have come in the same turn of the loop
         draws = [draw for draw in self._waiting[group] if not draw.is_decided][:_DRAWS_AT_ONCE]
-        tries_at_s = []
-
-        async def body(transaction: Transaction) -> None:
-            tries_at_s.append(clock.time())
-            await _draw_all(draws, transaction)
-
         try:
-            await self._store.transact(body)
+            await self._store.transact(partial(_draw_all, draws))
         except Full as full:  # A repeat needs no room, though it shared this write.
             saved = await self._store.get_together(keys := list({draw.key for draw in draws}))
             for draw in draws:
                 if not saved[keys.index(draw.key)]:
                     draw.refusal = full
-        try_s = min(_LONGEST_TRY_S, clock.time() - tries_at_s[-1])
-        self._rests_until_s[group] = clock.time() + try_s * random.uniform(*_REST_TRIES)
         for draw in draws:
             draw.is_decided = True
 

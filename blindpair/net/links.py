@@ -543,7 +543,11 @@ class Links:
 
     @contextlib.asynccontextmanager
     async def serve(
-        self, listen: str | socket.socket, handle: Handler, slots: SlotScheduler | None = None
+        self,
+        listen: str | socket.socket,
+        handle: Handler,
+        slots: SlotScheduler | None = None,
+        strangers_per_s: float | None = None,
     ) -> AsyncIterator[int]:
         """Run `handle` for each link, then close it. Yields the port.
 
@@ -552,6 +556,7 @@ class Links:
         with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
             listener.setblocking(False)
             door = _Door(self._answering, handle, slots, self._count_turned_away)
+            door.per_s = strangers_per_s or door.per_s
             watcher(slots).add_reader(listener.fileno(), lambda: door.answer(listener))
             try:
                 yield listener.getsockname()[1]
@@ -588,6 +593,7 @@ class _Door:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
+        self.per_s: float = HANDSHAKES_PER_S  # of those who are not welcomed
         self._starts, self._waiting = asyncio.Semaphore(_STARTS_AT_ONCE), 0
         self._recent_sources: deque[int] = deque(maxlen=HANDSHAKE_BURST)
 
@@ -608,14 +614,11 @@ class _Door:
         shares = 1 if source in self._recent_sources else 2 + (source in self._welcomed)
         burst = shares * HANDSHAKE_BURST
         backlog_s = max(0.0, self._booked_until_s - self._loop.time())
-        if (
-            len(self._tasks) >= MAX_LINKS
-            or max(backlog_s * HANDSHAKES_PER_S, self._waiting) > burst
-        ):
+        if len(self._tasks) >= MAX_LINKS or max(backlog_s * self.per_s, self._waiting) > burst:
             self._turn_away(caller)
             return
         self._recent_sources.append(source)
-        self._booked_until_s = self._loop.time() + backlog_s + 1 / HANDSHAKES_PER_S
+        self._booked_until_s = self._loop.time() + backlog_s + 1 / self.per_s
         task = self._loop.create_task(self._serve(caller, source))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -646,7 +649,7 @@ class _Door:
 
     def _welcome(self, source: int) -> None:
         """So a crowd of our own comes in as fast as we get through it."""
-        self._booked_until_s -= 1 / HANDSHAKES_PER_S
+        self._booked_until_s -= 1 / self.per_s
         _remember(self._welcomed, source, None)
 
     async def _serve(self, caller: socket.socket, source: int) -> None:

@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import os
 import signal
+from unittest import mock
 
 import pytest
 
@@ -173,3 +174,14 @@ async def test_an_issuer_without_the_token_key_fails_the_status_probe(issuers: I
         await issuers.caller.get(
             issuers.url() + privacy_pass.READY_PATH, timeout_s=5, max_bytes=4096
         )
+
+
+async def test_a_few_draws_go_at_once_and_more_wait_for_the_round_together() -> None:
+    issuer = service.Issuer(*4 * [mock.Mock()])
+    with mock.patch.object(service, "time", mock.Mock(monotonic=lambda: 5.0, time=lambda: 9.9)):
+        draws = [asyncio.create_task(issuer._await_round()) for _ in range(6)]
+        await asyncio.sleep(0)
+        assert [each.done() for each in draws] == 3 * [True] + 3 * [False]
+        draws.pop().cancel()
+        await draws[-1]
+        assert all(each.done() for each in draws)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, ClientFault, PeerFault, Unavailable
 from blindpair.ledger import calls, layout, records, returning, rights, shares, vetting
-from blindpair.ledger.books import checkpoint, chores, members
+from blindpair.ledger.books import checkpoint, chores, draws, members
 from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.books.members import Terms
 from blindpair.ledger.books.table import OWN, Draft, Snapshot, Table
@@ -304,7 +304,7 @@ def _batch(draft: Draft, caller: Caller, batch: Batch, complaints: list[str]) ->
     if is_checked and is_full and any(map(needs_room, batch.parts)):
         raise Full
     keys, outcomes, shown = members.token_keys(draft), [], list[Kept | None]()
-    for part in batch.parts:
+    for part in (draws.brought_up_to_date(draft, each) for each in batch.parts):
         try:
             holds = _holds(draft, part) and (not is_checked or vetting.vet(part, keys, draft.now_s))
         except ClientFault as fault:

@@ -33,6 +33,7 @@ _TELL_EVERY_S = 1.0
 _RETRY_S = 0.5
 _OVERDUE_S = 3.0  # A confirmed block that is missing for so long is not merely on its way.
 _FAR_BLOCKS = 32
+_STRANGERS_PER_S = 20  # Their handshakes then take a twenty-fifth of a core. Members do not count.
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -215,7 +216,7 @@ async def run(settings: Settings, make_seat: type[Seat] = Seat) -> None:
         seat = make_seat(disk, links, succession)
         async with (
             serve_metrics(settings.metrics_listen),
-            links.serve(settings.listen, lambda link: seat.serve(link)),
+            links.serve(settings.listen, lambda link: seat.serve(link), None, _STRANGERS_PER_S),
         ):
             while True:
                 try:

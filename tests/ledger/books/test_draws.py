@@ -1,0 +1,47 @@
+"""Two issuers read one account, and both write it."""
+
+import pytest
+
+from blindpair.ledger import accounts, records
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.audit import take_audit
+from blindpair.ledger.store import Transaction
+from tests.support.books import BareLedger
+
+
+@pytest.fixture
+async def ledger(tmp_path):
+    await (ledger := BareLedger(tmp_path)).publish(0)
+    await Accounts(ledger.office.store).grant("group", 100, b"credit")
+    return ledger
+
+
+async def prepared(ledger, name, count):
+    key, transfer = records.draw_key("group", name, 0), records.Transfer("group", count)
+    transaction = Transaction(ledger.issuer.store)
+    await accounts._draw_all([accounts._Draw(key, transfer, 0, True)], transaction)
+    return transaction.change()
+
+
+@pytest.mark.parametrize(("first", "holds"), [(10, True), (40, True), (41, False)])
+async def test_a_late_debit_applies_while_it_leaves_as_much_again(ledger, first, holds):
+    store = ledger.issuer.store
+    early, late = await prepared(ledger, b"a", first), await prepared(ledger, b"b", 30)
+    assert await store.commit(early)
+    assert await store.commit(late) == holds
+    assert await Accounts(store).balance("group") == 100 - first - 30 * holds
+    assert not (await take_audit(ledger.office.store)).violations()
+
+
+async def test_one_draw_at_two_issuers_is_debited_once(ledger):
+    store = ledger.issuer.store
+    changes = [await prepared(ledger, b"same", 5) for _ in range(2)]
+    assert [await store.commit(each) for each in (*changes, *changes)] == [True] + 3 * [False]
+    assert await Accounts(store).balance("group") == 95
+
+
+async def test_a_late_debit_undoes_no_grant(ledger):
+    late = await prepared(ledger, b"a", 5)
+    await Accounts(ledger.office.store).grant("group", 7, b"more")
+    assert await ledger.issuer.store.commit(late)
+    assert await Accounts(ledger.issuer.store).balance("group") == 102
