@@ -137,16 +137,17 @@ class Relay:
         return Reply.error(HTTPStatus.NOT_FOUND, "no client replays such a model")
 
     def _relay(self, request: Request) -> Awaitable[Reply]:
-        """It is no coroutine, since a task for each poll would take a quarter of our time."""
-        roster = self._roster()
-        if not (gateway := _named_gateway(roster, request.path)):
-            return _no_such_gateway()
+        gateway = _named_gateway(self._roster(), request.path)
+        return self._forward(gateway, request) if gateway else _no_such_gateway()
+
+    def _forward(self, gateway: Machine, request: Request) -> Awaitable[Reply]:
+        """It is no coroutine, so that a poll in a batch needs no task."""
         url, in_flight = gateway.url, self._in_flight.get(gateway.key, 0)
         is_curbed = url in self._curbs and self._is_curbed(url, request.crowd)
         if is_curbed or in_flight >= self._in_flight_max:
             raise Refused("the gateway is not keeping up", _BUSY_RETRY_S)
         self._in_flight[gateway.key] = in_flight + 1
-        is_poll = len(request.body) == roster.config.rules.poll_request_bytes
+        is_poll = len(request.body) == self._roster().config.rules.poll_request_bytes
         if not is_poll or in_flight + 1 < BATCHES_FROM_IN_FLIGHT:
             return self._forward_alone(gateway, request)
         if (place := (gateway.key, url)) not in self._batcher:

@@ -1,4 +1,4 @@
-"""Very many HTTP callers in one process, on loopback, as cheaply as Python allows.
+"""Very many HTTP callers in one process, as cheaply as Python allows.
 
 Each calls once a second on a connection of its own, as a session does, and waits for longer if a
 reply tells it to. One that loses its connection, or has no reply in five seconds, dials again.
@@ -12,7 +12,7 @@ import ssl
 import struct
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -21,6 +21,18 @@ from blindpair.ops.roles import allow_many_files
 _PATIENCE_S = 5.0  # a client's
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)  # so that no port is left waiting
 _LENGTH, _HINT = re.compile(rb"Content-Length: *(\d+)"), re.compile(rb"Retry-After: *(\d+)")
+
+
+def post(path: str, kind: str, body: bytes, more: str = "") -> bytes:
+    head = f"POST {path} HTTP/1.1\r\nHost: relay.example.org\r\nContent-Type: {kind}\r\n{more}"
+    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+class Call(NamedTuple):
+    server: tuple[str, int]
+    has_tls: bool
+    request: bytes
+    is_last: bool = False  # on its connection
 
 
 class Stage(NamedTuple):
@@ -40,12 +52,14 @@ class Tally:
     reached: set[int] = field(default_factory=set)  # the callers that were served at all
     refused: int = 0
     dialled: int = 0
-    size: int = 0  # of a request and its reply
+    moved_bytes: int = 0  # of the requests that had a reply, and of those
 
 
 @dataclass(slots=True)
 class _Caller:
-    address: str
+    number: int
+    address: str  # or empty, for any
+    call: Call = Call(("", 0), False, b"")  # noqa: RUF009 (it is a tuple)
     link: socket.socket | None = None
     is_ready: bool = False  # to send on
     sent_at_s: float = 0.0  # of the call under way
@@ -57,20 +71,18 @@ class _Caller:
 class Callers:
     """Those that do not `obey` take no hint, as a flood would not."""
 
-    def __init__(
-        self, port: int, addresses: list[str], make: Callable[[], bytes], has_tls: bool, obey: bool
-    ) -> None:
-        self._port, self._make, self._obey = port, make, obey
-        self._callers = list(map(_Caller, addresses))
-        self._tls = ssl._create_unverified_context() if has_tls else None
+    def __init__(self, addresses: list[str], make: Callable[[int], Call], obey: bool) -> None:
+        """`make` is given the caller's number."""
+        self._make, self._obey = make, obey
+        self._callers = [_Caller(*each) for each in enumerate(addresses)]
+        self._tls = ssl._create_unverified_context()
         self._linked: dict[int, _Caller] = {}
         self._events, self._buffer = select.epoll(), bytearray(2**20)
-        self._tally, self._served, self._began_s, self._sent_bytes = Tally(), Counter[int](), 0.0, 0
+        self._tally, self._served, self._began_s = Tally(), Counter[int](), 0.0
 
-    def run(self, start_s: float, stages: Sequence[Stage]) -> list[Tally]:
+    def run(self, start_s: float, stages: Sequence[Stage]) -> Iterator[Tally]:
         allow_many_files()
         gc.disable()
-        tallies = []
         for stage in stages:
             for caller in self._callers[stage.callers :]:
                 self._hang_up(caller)
@@ -78,12 +90,11 @@ class Callers:
             self._run(stage.callers, start_s, stage.count_from_s)
             self._tally = Tally(self._served)
             self._run(stage.callers, stage.count_from_s, start_s := stage.end_s)
-            tallies.append(self._tally)
+            yield self._tally
         self._tally = Tally()
         for caller in self._callers:
             self._hang_up(caller)
         self._events.close()
-        return tallies
 
     def _run(self, count: int, start_s: float, end_s: float) -> None:
         """A caller keeps its fraction of the second from stage to stage."""
@@ -110,7 +121,10 @@ class Callers:
             self._hang_up(caller)
         if caller.sent_at_s or now_s < caller.next_at_s:
             return
-        caller.sent_at_s, caller.head = now_s, b""
+        call = self._make(caller.number)
+        if call.server != caller.call.server:
+            self._hang_up(caller)
+        caller.call, caller.sent_at_s, caller.head = call, now_s, b""
         self._try(self._send if caller.link else self._dial, caller)
 
     def _dial(self, caller: _Caller) -> None:
@@ -120,13 +134,13 @@ class Callers:
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._linked[link.fileno()] = caller
         self._events.register(link, select.EPOLLOUT)
-        link.bind((caller.address, 0))
-        link.connect_ex(("127.0.0.1", self._port))
+        if caller.address:
+            link.bind((caller.address, 0))
+        link.connect_ex(caller.call.server)
 
     def _send(self, caller: _Caller) -> None:
         assert caller.link
-        caller.link.sendall(request := self._make())
-        self._sent_bytes = len(request)
+        caller.link.sendall(caller.call.request)
 
     def _attend(self, caller: _Caller) -> None:
         assert caller.link
@@ -134,7 +148,7 @@ class Callers:
             self._read(caller, caller.link.recv_into(self._buffer))
             return
         self._events.modify(caller.link, select.EPOLLIN)
-        if self._tls and not isinstance(caller.link, ssl.SSLSocket):
+        if caller.call.has_tls and not isinstance(caller.link, ssl.SSLSocket):
             caller.link.getpeername()  # If it has been reset, wrapping it would lose the socket.
             caller.link = self._tls.wrap_socket(caller.link, do_handshake_on_connect=False)
         if isinstance(caller.link, ssl.SSLSocket):
@@ -148,7 +162,7 @@ class Callers:
         if not caller.head:
             caller.head = bytes(self._buffer[: self._buffer.index(b"\r\n\r\n") + 4])
             caller.unread = len(caller.head) + int(_LENGTH.findall(caller.head)[0])
-            self._tally.size = max(self._tally.size, self._sent_bytes + caller.unread)
+            self._tally.moved_bytes += len(caller.call.request) + caller.unread
         caller.unread -= size
         if caller.unread:
             return
@@ -161,6 +175,8 @@ class Callers:
         else:
             self._tally.refused += 1
         caller.sent_at_s = 0.0
+        if caller.call.is_last:
+            self._hang_up(caller)
 
     def _hang_up(self, caller: _Caller) -> None:
         if not caller.link:

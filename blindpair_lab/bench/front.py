@@ -30,7 +30,7 @@ from blindpair.protocol import ohttp, polls, privacy_pass
 from blindpair.protocol.blind_rsa import MODULUS_BYTES
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Roster
-from blindpair_lab.bench.callers import Callers, Stage, Tally
+from blindpair_lab.bench.callers import Call, Callers, Stage, Tally, post
 from blindpair_lab.bench.metered import Row
 from blindpair_lab.bench.starving import set_apart
 from blindpair_lab.local.network import Network, Node, launch
@@ -55,11 +55,6 @@ class Load(NamedTuple):
     stolen: float  # of the server's core
 
 
-def _post(path: str, kind: str, body: bytes, more: str = "") -> bytes:
-    head = f"POST {path} HTTP/1.1\r\nHost: relay.example.org\r\nContent-Type: {kind}\r\n{more}"
-    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
-
-
 def blinded(header: bytes) -> bytes:
     return header + b"\0" + os.urandom(MODULUS_BYTES - 1)
 
@@ -68,7 +63,7 @@ def _draw(key_id: bytes, header: bytes, codes: list[str], count: int) -> bytes:
     body = b"".join(blinded(header) for _ in range(count))
     member = f"Authorization: Bearer {random.choice(codes)}\r\n"
     path = privacy_pass.BATCH_PREFIX + key_id.hex()
-    return _post(path, privacy_pass.BATCH_REQUEST_TYPE, body, member)
+    return post(path, privacy_pass.BATCH_REQUEST_TYPE, body, member)
 
 
 async def _requests(network: Network, roster: Roster, role: str, batch: int) -> Sequence[_Make]:
@@ -89,8 +84,8 @@ async def _requests(network: Network, roster: Roster, role: str, batch: int) -> 
     )
     body = b"".join(ohttp.seal_request(config, idle)[0] for _ in range(batch))
     if role == "worker":
-        return 2 * [partial(bytes, _post(polls.BATCH_PATH, polls.BATCH_TYPE, body))]
-    return 2 * [partial(bytes, _post(ohttp.relay_path(gateway.key), ohttp.REQUEST_TYPE, body))]
+        return 2 * [partial(bytes, post(polls.BATCH_PATH, polls.BATCH_TYPE, body))]
+    return 2 * [partial(bytes, post(ohttp.relay_path(gateway.key), ohttp.REQUEST_TYPE, body))]
 
 
 async def _give_certificate(network: Network, relay: Node) -> None:
@@ -104,7 +99,11 @@ async def _give_certificate(network: Network, relay: Node) -> None:
 
 
 def _generate(callers: Callable[[], Callers], start_s: float, stages: list[Stage]) -> list[Tally]:
-    return callers().run(start_s, stages)
+    return list(callers().run(start_s, stages))
+
+
+def _call(port: int, has_tls: bool, make: _Make, _: int) -> Call:
+    return Call(("127.0.0.1", port), has_tls, make())
 
 
 def _addresses(generator: int, count: int) -> list[str]:
@@ -151,7 +150,7 @@ async def _offer(
             loop.run_in_executor(
                 pool,
                 _generate,
-                partial(Callers, port, addresses, make, has_tls, obey),
+                partial(Callers, addresses, partial(_call, port, has_tls, make), obey),
                 start_s,
                 [Stage(it, at_s - _COUNTED_S, at_s) for it, at_s in zip(its, ends_s, strict=True)],
             )
@@ -186,7 +185,8 @@ def _figures(
     each_second = sum((tally.served for tally in tallies), Counter[int]())
     in_two = [each_second[at] + each_second[at + 1] for at in range(load.seconds - 1)]
     short = [at for at, count in enumerate(in_two) if count < 2 * _IN_FULL * callers]
-    per_s, size = load.batch / _COUNTED_S, max(tally.size for tally in tallies)
+    per_s = load.batch / _COUNTED_S
+    size = sum(tally.moved_bytes for tally in tallies) / max(1, len(waits_s))
     served, flooded = len(waits_s) * per_s, sum(len(it.waits_s) for it in flood) * per_s
     row: Row = {
         "offered_per_s": callers * load.batch,

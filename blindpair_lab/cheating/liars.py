@@ -90,8 +90,8 @@ class Liar:
     def relay(self) -> None:
         forward, earlier = Relay._forward, [Reply(b"", "")]
 
-        async def meddle(relay: Relay, gateway: Any, sealed: bytes) -> Reply:
-            reply = await forward(relay, gateway, sealed)
+        async def meddle(relay: Relay, gateway: Any, request: Any) -> Reply:
+            reply = await forward(relay, gateway, request)
             if not self.is_lying() or self.random.randrange(_ONE_POLL_IN):
                 earlier[0] = reply
                 return reply
@@ -104,7 +104,7 @@ class Liar:
                     await asyncio.sleep(_DELAY_S)
                     return reply
             await asyncio.sleep(_DELAY_S)
-            return await forward(relay, gateway, sealed)
+            return await forward(relay, gateway, request)
 
         mock.patch.object(Relay, forward.__name__, meddle).start()
         for serve in (Relay._mirror, Relay._certificate):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from blindpair.gateway.attempt import Ending, State
 from blindpair.gateway.core import Core
-from blindpair.net.http import Reply
+from blindpair.net.http import Reply, Request
 from blindpair.protocol import polls
 from blindpair.protocol.roster import Machine
 from blindpair.relay.service import Relay
@@ -27,8 +27,8 @@ class Meddler:
         """A relay cannot tell requests apart, so it spoils one poll's reply in `one_in`."""
         honest = Relay._forward
 
-        async def forward(relay: Relay, gateway: Machine, sealed: bytes) -> Reply:
-            reply = await honest(relay, gateway, sealed)
+        async def forward(relay: Relay, gateway: Machine, request: Request) -> Reply:
+            reply = await honest(relay, gateway, request)
             if not self.strikes():
                 return reply
             self.on_lie(b"")

@@ -166,6 +166,9 @@ def bench_federation(
     # 12 (docs/guides/runbook.md). They are off because each needs a core. Set them above that rate.
     # See journal/a-gateway-of-many-cores.md.
     workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
+    # They count what idle askers cost. They are off because the peak's take 15 cores. Set them to
+    # 120 for each question a second. See journal/cheaper-polls.md.
+    idlers: Annotated[int, typer.Option(min=0, help="Askers with nothing under way.")] = 0,
     seed: WorkloadSeed = None,
     cheaters: Annotated[float, typer.Option(help="With --real: their share.")] = 0.03,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="With --real.")] = 20,
@@ -183,6 +186,8 @@ def bench_federation(
     count = volunteers or (usual_volunteers(round_trip_ms) if real else 2500)
     if not real and (program or count < _FEWEST_STAND_INS):
         raise BadInput(f"--program, or fewer than {_FEWEST_STAND_INS} volunteers, needs --real")
+    if real and idlers:
+        raise BadInput("--idlers needs stand-ins, or a fleet")
     rate = (4 if real else 100) if rate is None else rate
     shares = churn, cheaters if real else 0
     traffic = Traffic(rate, seconds, *shares, count, burst_share=0.05, lengths=(600, 300))
@@ -197,7 +202,7 @@ def bench_federation(
             out, asyncio.run(real_federation.measure(out, traffic, seed, command, options))
         )
     else:
-        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
+        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed, idlers))
         _print_results(out, out / "report.html" if report.broken else None)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from blindpair.base.errors import BadInput
 from blindpair.net.member import background
 from blindpair.ops.roles import allow_many_files
 from blindpair_lab import clock
-from blindpair_lab.fleet import testimony
+from blindpair_lab.fleet import idlers, testimony
 from blindpair_lab.fleet.machine import LocalFaults, Machine
 from blindpair_lab.fleet.meter import Meter
 from blindpair_lab.fleet.references import digest_answers
@@ -156,11 +157,30 @@ class _Player:
         self._machine.office.equip_client(layout.client_file, GROUP_NAMES[-1], layout.wallet)
         numbers = [n for n, address in enumerate(self._script.crowds) if address == self._address]
         async with background(*([witness.keep_reading_books()] if reads_books else [])):
-            shares = await asyncio.gather(*map(self._crowd, numbers, self._plays(numbers)))
+            asking = asyncio.gather(*map(self._crowd, numbers, self._plays(numbers)))
+            shares, idle = await asyncio.gather(asking, self._idle())
         is_settled = reads_books and await self._settle()
         records = [testimony.Packed.of(record) for share in shares for record in share]
         books = list(testimony.revisions(witness.books))
-        testimony.write(self._out, testimony.OfAskers(self._address, records, books, is_settled))
+        seen = testimony.OfAskers(self._address, records, books, is_settled, idle)
+        testimony.write(self._out, seen)
+
+    async def _idle(self) -> list[idlers.Spell]:
+        async def play(number: int, count: int) -> list[idlers.Spell]:
+            helper = await Helper.start(idlers.__name__)
+            self._crowds[f"{idlers.IDLERS}-{number}"] = helper.process
+            span = -_GATHER_AHEAD_S, self._script.last_ask_at
+            try:
+                idle = idlers.Idle(self._layout.client_file, count, self._origin_s, *span)
+                await self._until(-_GATHER_AHEAD_S)
+                return list(await helper.call(idle))
+            finally:
+                await helper.stop()
+
+        count = self._script.idlers.get(self._address, 0)
+        parts = math.ceil(count / idlers.MOST_IN_A_PROCESS)
+        played = await asyncio.gather(*(play(at, (count + at) // parts) for at in range(parts)))
+        return [spell for spells in played for spell in spells]
 
     def _plays(self, crowds: list[int]) -> list[Play]:
         numbered = list(enumerate(read_asks(self._layout)))

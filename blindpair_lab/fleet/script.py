@@ -5,7 +5,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 
@@ -36,11 +36,15 @@ _MACHINES_FOR_ONE_GROUP_EACH = 8  # fewer would leave too little choice of commi
 
 
 class Machines(msgspec.Struct, forbid_unknown_fields=True):
-    """Each of `addresses` runs so many nodes of each role, and so many processes of askers."""
+    """Each of `addresses` runs so many nodes of each role, and so many processes of askers.
+
+    A machine with `crowds` may also have so many `idlers`: askers with nothing under way.
+    """
 
     addresses: list[str]
     nodes: dict[str, int] = {}
     crowds: int = 0
+    idlers: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class Map(msgspec.Struct, forbid_unknown_fields=True):
@@ -82,6 +86,7 @@ class Script(msgspec.Struct):
     cover_floor: float
     stand_ins: int
     batch_s: float
+    idlers: dict[str, int]  # by machine
 
     @property
     def machines(self) -> list[str]:
@@ -110,6 +115,11 @@ def write_script(layout: Layout, fleet: Map, events: Workload) -> Script:
     crowds = [at for each in fleet.machines for at in each.addresses for _ in range(each.crowds)]
     if not crowds or not events.asks:
         raise BadInput("a trial needs some asks, and a machine with crowds to ask them")
+    idlers = Counter[str]()
+    for each in fleet.machines:
+        idlers += Counter(dict.fromkeys(each.addresses, each.idlers))
+    if idlers.keys() - crowds:
+        raise BadInput("a machine with idlers needs a crowd too")
     casting.add_spares()
     last_ask_at, floor = events.asks[-1][0], rules.cover_floor
     script = Script(
@@ -121,6 +131,7 @@ def write_script(layout: Layout, fleet: Map, events: Workload) -> Script:
         floor,
         fleet.stand_ins,
         rules.batch_s,
+        dict(idlers),
     )
 
     sites = [part.site(layout) for part in script.parts]

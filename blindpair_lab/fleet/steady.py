@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
+from blindpair_lab.fleet.idlers import IDLERS
 from blindpair_lab.fleet.meter import Look, Metered, Use, Window, role_of
 from blindpair_lab.fleet.phases import Phase, phases
 from blindpair_lab.trial import service
@@ -12,6 +13,7 @@ from blindpair_lab.trial.history import Blow, Record
 from blindpair_lab.trial.service import percentile
 
 CROWD = "crowd"  # a process of askers: it is metered like a node, but is not one
+NO_NODES = (CROWD, IDLERS)
 
 _IDLE_CORE_SHARE = 0.05
 
@@ -92,7 +94,7 @@ def measure(
         first_token_p50_s=percentile(first_s, 50),
         first_token_p99_s=percentile(first_s, 99),
         core_s_per_answer=round(
-            sum(r.core_s_per_answer for n, r in roles.items() if n != CROWD), 3
+            sum(r.core_s_per_answer for n, r in roles.items() if n not in NO_NODES), 3
         ),
         mb_per_answer=round(sum(each.mb_per_answer for each in machines.values()), 2),
         serving_at_start=_serving(metered.values(), 0),

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from blindpair.net.folder import write_atomically
+from blindpair_lab.fleet.idlers import Spell
 from blindpair_lab.fleet.meter import Look
 from blindpair_lab.linking.passages import Passage
 from blindpair_lab.local.timing import Timings
@@ -109,6 +110,7 @@ class OfAskers(msgspec.Struct):
     records: list[Packed]
     books: list[Revision]
     is_settled: bool
+    idle: list[Spell]
 
 
 def path_of(folder: Path, machine: str, kind: type) -> Path:

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.errors import BadInput
-from blindpair_lab.fleet import stand_ins, steady, testimony, times
+from blindpair_lab.fleet import idlers, stand_ins, steady, testimony, times
 from blindpair_lab.fleet.meter import Metered, Window, role_of
 from blindpair_lab.fleet.references import Reference, references
 from blindpair_lab.fleet.script import Script, read_asks, read_script
@@ -52,7 +52,8 @@ def judge(
     history = _history(layout, script, list(nodes.values()), askers)
     last_at = script.last_ask_at
     window = window or Window(min(_FILLS_IN_S, last_at / 2), max(1.0, last_at))
-    figures = _measure(window, history, nodes, out)
+    spells = [spell for of in askers.values() for spell in of.idle]
+    figures = _measure(window, history, nodes, spells, out)
     violations = [Violation(Kind.CRASH, machine, "was lost") for machine in sorted(missing)]
     violations += checker.check(history) + [
         each for of in nodes.values() for each in of.node_violations
@@ -67,7 +68,13 @@ def judge(
     return summary, figures
 
 
-def _measure(window: Window, history: History, nodes: dict[str, OfNodes], out: Path) -> Steady:
+def _measure(
+    window: Window,
+    history: History,
+    nodes: dict[str, OfNodes],
+    spells: list[idlers.Spell],
+    out: Path,
+) -> Steady:
     metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}
     timings = Timings()
     for of in nodes.values():
@@ -77,6 +84,8 @@ def _measure(window: Window, history: History, nodes: dict[str, OfNodes], out: P
     out.mkdir(parents=True, exist_ok=True)
     (out / STEADY_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")
     found = times.tables(window, history.records, timings, list(metered.values()))
+    idle = idlers.table(window, spells, history.records, list(metered.values()))
+    found["What idle askers cost"] = list(idle)
     (out / times.TIMES_FILE).write_text(times.render(window, found))
     return figures
 
@@ -92,7 +101,7 @@ def _summarise(
         for node, use in look.use.items()
     ]
     cost = report.Cost(
-        sum(core_s for role, core_s in used if role != steady.CROWD),
+        sum(core_s for role, core_s in used if role not in steady.NO_NODES),
         round(sum(look.sent_bytes * weight for look, weight in looks)),
         sum(core_s for role, core_s in used if role == "judge"),
     )

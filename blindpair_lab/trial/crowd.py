@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
 from blindpair.net.bursts import collect_seldom
+from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.ops.roles import allow_many_files
 from blindpair.protocol.config import decode_config
@@ -58,6 +60,21 @@ class WorkOutAnswers:
     model: str
 
 
+@contextlib.asynccontextmanager
+async def following(client_file: Path, caller: Caller) -> AsyncIterator[Mirror]:
+    """On a fleet, the clock does not wait for the first roster."""
+    config = decode_config(read_file(client_settings.load(client_file).config))
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(_ROSTER_TRIES):
+            with contextlib.suppress(Unavailable):
+                mirror = await stack.enter_async_context(follow(config, caller))
+                break
+            await asyncio.sleep(1)
+        else:
+            raise Unavailable("the federation signed no roster")
+        yield mirror
+
+
 class _Crowd:
     def __init__(self, stack: contextlib.AsyncExitStack) -> None:
         self._stack = stack
@@ -83,18 +100,9 @@ class _Crowd:
         if request.leaky:
             plant_leaks(CLIENTS)
         self._replay_by = request.replay_by or self._stack.enter_context(replays.Worker())
-        settings = client_settings.load(request.client_file)
-        config = decode_config(read_file(settings.config))
         caller = await self._stack.enter_async_context(self._downloads)
-        # On a fleet, the clock does not wait for the first roster.
-        for _ in range(_ROSTER_TRIES):
-            with contextlib.suppress(Unavailable):
-                following = follow(config, caller)
-                self._mirror = await self._stack.enter_async_context(following)
-                await caller.note_arrival(self._mirror.config)
-                return
-            await asyncio.sleep(1)
-        raise Unavailable("the federation signed no roster")
+        self._mirror = await self._stack.enter_async_context(following(request.client_file, caller))
+        await caller.note_arrival(self._mirror.config)
 
     async def _play(self, play: Play) -> list[Record]:
         askers = []

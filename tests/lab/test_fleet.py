@@ -30,6 +30,7 @@ nodes = {{ ledger = 2, registry = 1, judge = 3, volunteer = 3 }}
 addresses = {machines[:2]!r}
 nodes = {{ gateway = 1, relay = 1, issuer = 1 }}
 crowds = 1
+idlers = 10
 [[machines]]
 addresses = {machines[2:]!r}
 nodes = {{ ledger = 1 }}
@@ -82,6 +83,8 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     assert report["link_pair_rate"] > report["link_pair_chance"] or report["link_pair_rate"] == 1
     times = (tmp_path / "out" / "times.md").read_text()
     assert all(f"| {row}" in times for row in (*PHASES, "Frames on the line", "volunteer |"))
+    assert "| Online, beside those who ask | 20 |" in times
+    assert "answered, in percent | 0.00 |" not in times
     next(gathered.glob("*.OfNodes.xz")).unlink()
     assert blindpair(*judge).returncode == 2
 

@@ -1,7 +1,7 @@
 """Lets issuers debit one account at the same time.
 
 An issuer writes the account as its draws would leave the one that it read. If another has changed
-it since, the same debit applies to what is there now. Otherwise all but one would have to try again.
+it since, the same debit applies to what is there now. Otherwise all but one would try again.
 """
 
 import contextlib
