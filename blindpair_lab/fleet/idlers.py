@@ -7,6 +7,7 @@ nothing but a look at their zeros.
 """
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Iterator
@@ -39,7 +40,7 @@ MOST_IN_A_PROCESS = 4000
 
 _SPELL_S = 5
 _SESSION_S = 150  # the shortest
-_RELAYS_A_ROUND = 2
+_RELAYS_A_ROUND, _KEPT_ALIVE_S = 2, 20
 
 
 @dataclass(frozen=True)
@@ -49,7 +50,6 @@ class Idle:
     client_file: Path
     count: int
     origin_s: float  # on the monotonic clock
-    from_s: float
     until_s: float
 
 
@@ -79,12 +79,13 @@ class _Idlers:
         self._follow(mirror.roster)
 
     async def play(self, idle: Idle) -> list[Spell]:
-        start_s = max(time.monotonic(), idle.origin_s + idle.from_s)
-        starts_s = range(int(start_s) + 1, int(idle.origin_s + idle.until_s), _SPELL_S)
+        first = math.ceil((time.monotonic() - idle.origin_s) / _SPELL_S)
+        last = max(first + 2, math.ceil(idle.until_s / _SPELL_S))
+        starts_s = [idle.origin_s + _SPELL_S * number for number in range(first, last)]
 
         def run(callers: Callers, count: int) -> list[tuple[int, float, int]]:
             stages = [Stage(count, at_s, at_s + _SPELL_S) for at_s in starts_s]
-            return list(map(_summary, callers.run(starts_s.start, stages)))
+            return list(map(_summary, callers.run(starts_s[0], stages)))
 
         rate = _RELAYS_A_ROUND / self._mirror._period_s + 1 / _SESSION_S
         counts = (self._poll, idle.count), (self._download, round(idle.count * rate))
@@ -92,7 +93,7 @@ class _Idlers:
         async with background(self._keep_following()):
             polled, fetched = await asyncio.gather(*jobs)
         return [
-            Spell(at_s + _SPELL_S - idle.origin_s, idle.count, *of_polls, downloads, size)
+            Spell(round(at_s + _SPELL_S - idle.origin_s), idle.count, *of_polls, downloads, size)
             for at_s, of_polls, (downloads, _, size) in zip(starts_s, polled, fetched, strict=True)
         ]
 
@@ -120,14 +121,16 @@ class _Idlers:
         is_last = self._random.random() < 1 / _SESSION_S
         return Call(*routes.relays[relay], routes.polls[at % len(routes.polls)], is_last)
 
-    def _download(self, _: int) -> Call:
-        """A client picks its relays anew for each round, and so seldom has a connection there."""
+    def _download(self, number: int) -> Call:
+        """A client picks its relays anew for each round, so it may have no connection there."""
         routes, rounds = self._routes, _SESSION_S / self._mirror._period_s
         patches = rounds * (time.monotonic() < routes.news_until_s)
         weights = 1, patches, _RELAYS_A_ROUND * rounds - patches
         (path,) = self._random.choices((MIRROR_PATH, PATCH_PATH, CERTIFICATE_PATH), weights)
         request = f"GET {path} HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\n\r\n".encode()
-        return Call(*self._random.choice(routes.relays), request, is_last=True)
+        missed = max(0, 1 - _RELAYS_A_ROUND / len(routes.relays))
+        is_last = self._random.random() < missed ** (_KEPT_ALIVE_S // self._mirror._period_s)
+        return Call(*routes.relays[(self._first + number) % len(routes.relays)], request, is_last)
 
 
 def _summary(tally: Tally) -> tuple[int, float, int]:
@@ -152,9 +155,7 @@ def table(
     if not inside:
         return
     hours = sum(it.online for it in inside) * _SPELL_S / 3600
-    span_s = min(
-        window.span_s, max(it.at for it in inside) - min(it.at for it in inside) + _SPELL_S
-    )
+    span_s = _SPELL_S * len({it.at for it in inside})
     online, answered = 3600 * hours / span_s, sum(it.answered for it in inside) / span_s
     ends = (
         (max(it.sent_at, window.from_s), min(it.ended_at or 0, window.until_s)) for it in records

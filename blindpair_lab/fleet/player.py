@@ -169,9 +169,9 @@ class _Player:
         async def play(number: int, count: int) -> list[idlers.Spell]:
             helper = await Helper.start(idlers.__name__)
             self._crowds[f"{idlers.IDLERS}-{number}"] = helper.process
-            span = -_GATHER_AHEAD_S, self._script.last_ask_at
+            until_s = self._script.last_ask_at
             try:
-                idle = idlers.Idle(self._layout.client_file, count, self._origin_s, *span)
+                idle = idlers.Idle(self._layout.client_file, count, self._origin_s, until_s)
                 await self._until(-_GATHER_AHEAD_S)
                 return list(await helper.call(idle))
             finally:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from blindpair.net.slots import SlotScheduler
 from blindpair_lab import clock
-from blindpair_lab.fleet import stand_ins
+from blindpair_lab.fleet import stand_ins, testimony
 from blindpair_lab.fleet.journeys import PHASES
 from tests.support.network import blindpair
 from tests.support.trials import but_for_long_waits
@@ -83,8 +83,9 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     assert report["link_pair_rate"] > report["link_pair_chance"] or report["link_pair_rate"] == 1
     times = (tmp_path / "out" / "times.md").read_text()
     assert all(f"| {row}" in times for row in (*PHASES, "Frames on the line", "volunteer |"))
-    assert "| Online, beside those who ask | 20 |" in times
-    assert "answered, in percent | 0.00 |" not in times
+    for askers in testimony.read(gathered, testimony.OfAskers, machines[:2]).values():
+        assert {spell.online for spell in askers.idle} == {10}
+        assert sum(spell.downloads for spell in askers.idle) > 0
     next(gathered.glob("*.OfNodes.xz")).unlink()
     assert blindpair(*judge).returncode == 2
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from hypothesis import given
 from hypothesis import strategies as st
 
-from blindpair_lab.fleet import steady, testimony
+from blindpair_lab.fleet import idlers, steady, testimony
 from blindpair_lab.fleet.meter import Look, Metered, Use, Window
 from blindpair_lab.fleet.phases import phases
 from blindpair_lab.fleet.references import digest_answers, references
@@ -88,3 +88,17 @@ def test_each_process_is_metered_before_a_blow_in_its_surge_and_after() -> None:
         (["kill gateway-0"], {"gateway-1": [0.9, 0.2]}, {"only": 0.6}),
         (["kill gateway-0"], {"gateway-1": [0.4, 0.2]}, {"only": 0.35}),
     ]
+
+
+def test_idle_askers_have_their_share_of_the_relays_and_workers() -> None:
+    spells = [idlers.Spell(at, 100, 450, 0.2, 500_000, 5, 50_000) for at in (5, 10, 10, 15, 15)]
+    use = {
+        "relay-0": Use([4.0], 0),
+        "gateway-0": Use([9.0, 1.0, 1.0], 0),
+        "issuer-0": Use([9.0], 0),
+    }
+    asking = [Record(number, 0, ended_at=20) for number in range(60)]
+    machine = Metered(1, [Look(15, 10, 0, 0, 0, use, 0)])
+    rows = idlers.table(Window(5, 15), spells, asking, [machine])
+    expected = [200, 90, 0.2, 2, 3.6, 0.36, 1.76, 0.3, 0.15]
+    assert [row["Idle askers"] for row in rows] == pytest.approx(expected)
