@@ -43,7 +43,7 @@ from blindpair.protocol.notices import (
     write_letter,
 )
 from blindpair.protocol.patches import patched
-from blindpair.protocol.roster import Certificate, Machine, Removal, Roster, SignedRoster
+from blindpair.protocol.roster import UNLIMITED, Certificate, Machine, Removal, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
 NEWS_TIMEOUT_S = 2.0  # a peer may hear of a roster a moment before we do
@@ -51,6 +51,7 @@ REPORT_TRIES = 90
 REPORT_PAUSE_S = 2.0
 FIRST_RETRY_S = 0.1
 LAST_RETRY_S = 4.0
+SERVICE_RETRY_S = 0.25  # They are few, and must not wait at a full door as long as thousands do.
 REFUSED_RETRY_S = 30.0
 # How long one registry has for a download before we ask the next. It grows with the roster.
 TURN_S = 0.5
@@ -159,6 +160,7 @@ class Follower:
         """Only a service has a `keeper`."""
         self.directory, self.keeper = Directory(config), keeper
         self.hosted: Callable[[], int] = lambda: 0  # a volunteer's, for its heartbeats
+        self.lent_gb = UNLIMITED  # likewise
         self.listening: heartbeat.Listening | None = None  # likewise; each new one is sent
         self.on_prompt: OnPrompt = _ignore
         self.on_dealers_conflict: Callable[[DealersConflict], None] = lambda _: None  # unchecked
@@ -352,7 +354,8 @@ class Follower:
                         await self.tell(entry.notice)
 
     async def _follow_forever(self, registry: Registry) -> None:
-        retry_s = FIRST_RETRY_S
+        retry_s, is_volunteer = FIRST_RETRY_S, self.enrolment.machine.role is Role.VOLUNTEER
+        most_s = LAST_RETRY_S if is_volunteer else SERVICE_RETRY_S
         while True:
             started_s = time.monotonic()
             try:
@@ -368,7 +371,7 @@ class Follower:
                 raise
             except BlindpairError:
                 has_lasted = time.monotonic() - started_s > heartbeat.LINK_SILENCE_S
-                retry_s = FIRST_RETRY_S if has_lasted else min(1.5 * retry_s, LAST_RETRY_S)
+                retry_s = FIRST_RETRY_S if has_lasted else min(1.5 * retry_s, most_s)
                 await asyncio.sleep(random.uniform(retry_s / 2, retry_s))
 
     async def _join(self, link: Link) -> None:
@@ -430,6 +433,7 @@ class Follower:
                 session.link.post(encode(listening := self.listening))
             is_leaving = self.draining or time.monotonic() < self.away_until_s
             beat = heartbeat.Heartbeat(is_leaving, self.ready_version, self.hosted(), newest)
+            beat = replace(beat, lent_gb=self.lent_gb)
             if told != self.sealing_keys:
                 told = self.sealing_keys
                 beat = replace(beat, enrolment=self.enrolment, sealing_keys=told)
