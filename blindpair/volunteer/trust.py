@@ -55,8 +55,8 @@ class Trust:
     def awaited(self) -> int:
         return sum(map(len, self._awaited.values()))
 
-    def awaits(self, manifest: bytes) -> bool:
-        return any(manifest in each for each in self._awaited.values())
+    def awaits(self, gateway: Channel, manifest: bytes) -> bool:
+        return manifest in self._awaited.get(gateway, ())
 
     def take(self, gateway: Channel, message: Run | Paid) -> None:
         if isinstance(message, Paid):
