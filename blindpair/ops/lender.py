@@ -25,7 +25,7 @@ from blindpair.net.member import Member, State, background, read_config
 from blindpair.ops import forecasts, roles
 from blindpair.ops.quota import QUOTA_FILE, Quota, Usage, read_usage, save_usage
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, write_settings
-from blindpair.ops.volunteering import SAVE_EVERY_S, describe, read_limits
+from blindpair.ops.volunteering import SAVE_EVERY_S, describe, give_up_former_address, read_limits
 from blindpair.protocol.routes import Reach
 from blindpair.volunteer.node import Node, Settings
 
@@ -47,7 +47,7 @@ _TROUBLES = {
     State.SUSPENDED: "Resting for about an hour, after a dispute that nobody could decide, or "
     "with the rest of your group after several. It does not mean that you are thought to cheat.",
     State.GONE: "The federation lost touch with this machine, and will take it back shortly. "
-    "If it happens often, check the connection or lend less.",
+    "That follows a sleep or a new address. Otherwise check the connection, or lend less.",
 }
 _DUTIES = {
     None: "The federation is checking how others can reach this machine.",
@@ -125,7 +125,7 @@ class _Lender:
 
     async def _work(self, node: Node) -> None:
         """One shift. A Ctrl-C that comes while it is ending anyway does not cut it short."""
-        settings, earlier, started_at_s = self._settings, self._usage, time.monotonic()
+        settings, earlier = self._settings, self._usage
         shift, cancelled = asyncio.create_task(node.run()), 0
         while not shift.done():
             node.member.follower.lent_gb = self._quota.told_gb
@@ -133,11 +133,13 @@ class _Lender:
                 await asyncio.wait([shift], timeout=_LOOK_EVERY_S)
             except asyncio.CancelledError:
                 self._stops += 1
+            if "same address" in node.member.follower.objection:
+                give_up_former_address(Path())
             is_over = bool(self._pause()) or self._settings != settings
             is_spent = self._usage.month_bytes >= self._quota.cap_bytes
             if cancelled < max(self._stops, _DRAIN * is_over, _HALT * is_spent):
                 cancelled += shift.cancel()
-            headline, is_well = _headline(node, time.monotonic() - started_at_s)
+            headline, is_well = _headline(node, time.monotonic() - node.ready_at_s)
             usage = replace(self._usage, headline=headline, is_well=is_well)
             self._show(
                 _with_work(usage, earlier, node), f"Working on {node.core.open_requests} now. "
@@ -230,6 +232,8 @@ def _headline(node: Node, running_s: float) -> tuple[str, bool]:
         return f"This machine cannot take work: {reason}.", False
     if follower.objection and not is_linked:
         return f"The federation refused this machine: {follower.objection}.", False
+    if running_s < 0:
+        return "Getting the model ready...", False
     if running_s < _PATIENCE_S and not (is_linked and node.whereabouts.reach):
         return "Checking whether others can reach this machine...", False
     if not is_linked:

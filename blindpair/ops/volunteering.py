@@ -1,6 +1,7 @@
 """A volunteer's folder: from an invitation and its owner's limits to files. `lender.py` runs it."""
 
 import contextlib
+import ipaddress
 import socket
 import time
 from collections.abc import Mapping
@@ -93,6 +94,16 @@ def read_limits(folder: Path) -> tuple[Settings, Quota]:
     settings = sites.read_settings(folder / SETTINGS_FILE, Settings)
     settings.capacity()
     return settings, sites.read_settings(folder / QUOTA_FILE, Quota)
+
+
+def give_up_former_address(folder: Path) -> None:
+    """Registries find a machine that has moved, so it keeps the address that it first enrolled.
+    But its owner's next machine may be given that one, and then each would put the other out."""
+    with contextlib.suppress(BadInput, Unavailable, OSError, ValueError):
+        host, _ = split_address(read_limits(folder)[0].address)
+        own = _own_address(config_of(folder, None))
+        if own != host and ipaddress.ip_address(host).is_private:
+            set_up(folder, None, own, 0, {})
 
 
 def describe(settings: Settings, quota: Quota) -> str:

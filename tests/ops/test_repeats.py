@@ -44,3 +44,9 @@ def test_a_volunteers_address_and_port_are_each_remembered(apart, tmp_path):
     assert after(None, "", 7500) == "home.test:7500"
     assert after(None, "2001:db8::1", 0) == "[2001:db8::1]:7500"
     assert after(None, "", 7501) == "[2001:db8::1]:7501"
+    # Once another of its owner's machines has enrolled that address:
+    volunteering.give_up_former_address(tmp_path)
+    assert after(None, "", 0) == "127.0.0.1:7501"
+    after(None, "home.test", 0)
+    volunteering.give_up_former_address(tmp_path)
+    assert after(None, "", 0) == "home.test:7501"
