@@ -85,7 +85,7 @@ async def volunteer(key):
     async def look_up(address):
         return address
 
-    later = [SimpleNamespace(addresses=SimpleNamespace(look_up=look_up))] * ("whereabouts" in Switchboard.__init__.__annotations__)
+    later = [SimpleNamespace(addresses=SimpleNamespace(look_up=look_up), own_port=0)] * ("whereabouts" in Switchboard.__init__.__annotations__)
     board = Switchboard(member, equipment, throttle, Threads(1, throttle), *later)
     if hook := os.environ.get("HOOK"):
         exec(open(hook).read(), {})

@@ -7,6 +7,7 @@
 #define cipher ON_PATH(cipher)
 #define load ON_PATH(load)
 #define store ON_PATH(store)
+#define words_at ON_PATH(words_at)
 #define repeat ON_PATH(repeat)
 #define set_key ON_PATH(set_key)
 #define in_turn ON_PATH(in_turn)
@@ -17,6 +18,7 @@
 #ifndef AES_WIDTH /* the blocks that one AES instruction takes */
 #define AES_WIDTH WIDTH
 #endif
+#define LANES (2 * WIDTH)
 #define STATES 8 /* under way at once; see EACH_FLIGHT */
 #define ABREAST (STATES * AES_WIDTH / WIDTH)
 
@@ -64,6 +66,8 @@ INLINE vector load(const block *from) {
 }
 
 INLINE void store(block *to, vector x) { memcpy(to, &x, sizeof x); }
+
+INLINE vector words_at(const uint64_t *words) { return load((const block *)words); }
 
 INLINE vector repeat(block x) { return (vector){EACH_BLOCK(WORDS, x.lo, x.hi)}; }
 
@@ -137,6 +141,8 @@ INLINE vector if_odd(vector nodes, vector x) { return x & -(SHUFFLE(nodes, 0, 0)
 #include "pcg.h"
 
 #include "trees.h"
+
+#include "fields.h"
 
 #include "run.h"
 

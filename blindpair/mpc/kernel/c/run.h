@@ -6,14 +6,13 @@
 #define run_strided ON_PATH(run_strided)
 #define run_each ON_PATH(run_each)
 #define run_instruction ON_PATH(run_instruction)
-#define words_at ON_PATH(words_at)
+#define run_lines ON_PATH(run_lines)
+#define run_scattered ON_PATH(run_scattered)
+#define run_row ON_PATH(run_row)
 #define signed_words ON_PATH(signed_words)
 
-#define LANES (2 * WIDTH)
 #define MOST_SUMS (WIDTH == 4 ? 8 : 4) /* as many as stay in registers */
 typedef int64_t signed_words __attribute__((vector_size(16 * WIDTH)));
-
-INLINE vector words_at(const uint64_t *words) { return load((const block *)words); }
 
 /* `vectors` of outputs whose `y` lie side by side, and which share their `x`. */
 INLINE void sum_matrix(const instruction *in, uint64_t *out, const uint64_t *x, const uint64_t *y,
@@ -91,13 +90,58 @@ INLINE void run_strided(const instruction *in, uint64_t *const at[], ptrdiff_t o
 }
 
 /* The compiler uses vectors where it knows the strides, and these are the common ones. */
-ENTRY void run_each(const instruction *in, uint64_t *const at[]) {
+ENTRY void run_scattered(const instruction *in, uint64_t *const at[]) {
     ptrdiff_t o = in->operands[0].strides[3];
     ptrdiff_t a = in->operands[1].strides[3], b = in->operands[2].strides[3];
-    if (o == 1 && a == 1 && b == 1) run_strided(in, at, 1, 1, 1);
-    else if (o == 1 && a == 1 && b == 0) run_strided(in, at, 1, 1, 0);
-    else if (o == 1 && a == 0 && b == 1) run_strided(in, at, 1, 0, 1);
+    if (WIDTH == 1 && o == 1 && a == 1 && b == 1) run_strided(in, at, 1, 1, 1);
+    else if (WIDTH == 1 && o == 1 && a == 1 && b == 0) run_strided(in, at, 1, 1, 0);
+    else if (WIDTH == 1 && o == 1 && a == 0 && b == 1) run_strided(in, at, 1, 0, 1);
     else run_strided(in, at, o, a, b);
+}
+
+/* The same for lines of at least a vector, whose inputs lie end to end or repeat one word. They are
+ * most instructions, and too short for a compiler's loop to pay: its ends cost more than its body.
+ * Here a line's last vector just overlaps the one before. */
+INLINE void run_lines(const instruction *in, uint64_t *const at[], ptrdiff_t a, ptrdiff_t b) {
+    const operand *of = in->operands;
+    ptrdiff_t last = in->sizes[3] - LANES;
+#define PUT(n, value)                                                      \
+    {                                                                      \
+        vector x = a ? words_at(xs + n) : (vector){0} + *xs;               \
+        vector y = b ? words_at(ys + n) : (vector){0} + *ys;               \
+        (void)y, store((block *)(out + n), value);                         \
+    }
+#define LINES(value)                                                       \
+    for (ptrdiff_t i = 0, j = 0;; j++) {                                   \
+        if (j == in->sizes[1] && (j = 0, ++i == in->sizes[0])) return;     \
+        uint64_t *out = LINE(0);                                           \
+        const uint64_t *xs = LINE(1), *ys = LINE(2);                       \
+        for (size_t k = in->sizes[2]; k--;) {                              \
+            for (ptrdiff_t n = 0; n < last; n += LANES) PUT(n, value)      \
+            PUT(last, value)                                               \
+            out += of[0].strides[2], xs += of[1].strides[2], ys += of[2].strides[2]; \
+        }                                                                  \
+    }
+    switch (in->operation) {
+    case COPY: LINES(x)
+    case ADD: LINES(x + y)
+    case SUBTRACT: LINES(x - y)
+    case MULTIPLY: LINES(x * y)
+    case AND: LINES(x & y)
+    case XOR: LINES(x ^ y)
+    case SHIFT_LEFT: LINES(x << y % 64)
+    case SHIFT_RIGHT: LINES(x >> y % 64)
+    }
+}
+
+INLINE void run_each(const instruction *in, uint64_t *const at[]) {
+    ptrdiff_t a = in->operands[1].strides[3], b = in->operands[2].strides[3];
+    int has_lines = WIDTH > 1 && in->operation <= SHIFT_RIGHT && in->sizes[3] >= LANES &&
+                    in->operands[0].strides[3] == 1;
+    if (has_lines && a == 1 && b == 1) run_lines(in, at, 1, 1);
+    else if (has_lines && a == 1 && b == 0) run_lines(in, at, 1, 0);
+    else if (has_lines && a == 0 && b == 1) run_lines(in, at, 0, 1);
+    else run_scattered(in, at);
 }
 
 INLINE void run_instruction(const instruction *in, const cipher *c, uint64_t *const at[]) {
@@ -115,7 +159,24 @@ INLINE void run_instruction(const instruction *in, const cipher *c, uint64_t *co
         run_trees(c, sizes, (block *)at[0], (block *)at[2], (block *)at[3], at[4],
                   in->operation == LOOK_UP ? (block *)at[5] : NULL);
         break;
-    default: run_each(in, at);
+    }
+}
+
+INLINE void run_row(const stage *now, const uintptr_t starts[]) {
+    const uint64_t *key = NULL;
+    cipher c;
+#define OPERAND(n) (uint64_t *)(starts[in->operands[n].region] + 8 * in->operands[n].offset)
+    for (const instruction *in = now->instructions; in < now->instructions + now->length; in++) {
+        if (in->operation < SUM_OF_PRODUCTS) {
+            run_each(in, (uint64_t *[]){OPERAND(0), OPERAND(1), OPERAND(2)});
+            continue;
+        }
+        uint64_t *at[OPERANDS];
+        for (size_t n = 0; n < in->operand_count; n++) at[n] = OPERAND(n);
+        /* A key is one of the row's inputs, so it changes only if its address does. */
+        if ((in->operation == HASH || in->operation >= SPREAD) && key != at[1])
+            set_key(&c, (const uint8_t *)(key = at[1]));
+        run_instruction(in, &c, at);
     }
 }
 
@@ -123,23 +184,12 @@ INLINE void run_instruction(const instruction *in, const cipher *c, uint64_t *co
  * `skipped` of `theirs`, runs stage `number`, and leaves our next frame. */
 TARGET void ON_PATH(run)(const batch *b, size_t number, const uint8_t *theirs, size_t skipped) {
     const stage *now = b->stages + number;
-    const instruction *end = now->instructions + now->length;
     size_t size = now->stop - now->start;
-    cipher c;
     if (theirs) take_frames(b, now - 1, theirs + skipped);
     EACH_ROW(b, p, row, earlier) {
         uintptr_t starts[REGIONS + 1] = {0};
         for (int n = 0; n < REGIONS; n++) starts[n] = start_of(b, p, row, earlier, n);
-        const uint64_t *key = NULL;
-        for (const instruction *in = now->instructions; in < end; in++) {
-            uint64_t *at[OPERANDS];
-            for (size_t n = 0; n < in->operand_count; n++)
-                at[n] = (uint64_t *)(starts[in->operands[n].region] + 8 * in->operands[n].offset);
-            /* A key is one of the row's inputs, so it changes only if its address does. */
-            if ((in->operation == HASH || in->operation >= SPREAD) && key != at[1])
-                set_key(&c, (const uint8_t *)(key = at[1]));
-            run_instruction(in, &c, at);
-        }
+        run_row(now, starts);
         if (size) memcpy(b->frame + earlier * size, (void *)(starts[SENT] + now->start), size);
     }
 }
