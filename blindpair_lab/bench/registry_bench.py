@@ -18,15 +18,15 @@ from typing import Any
 import msgspec
 import psutil
 import uvloop
-from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
-from blindpair.ledger.books import Terms
+from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.founding import found_seats
 from blindpair.ledger.seat import node as ledger
 from blindpair.ledger.seat.founding import seat_key
 from blindpair.ledger.store import StoreSettings
+from blindpair.ledger.succession import Succession
 from blindpair.model import catalogue
 from blindpair.net.bursts import collect_seldom
 from blindpair.net.folder import Folder
@@ -57,23 +57,18 @@ GOAL_S = 90
 PATIENCE_S = 300
 MEAN_STAY_S = 3600 / 0.3  # 30% leave in an hour, each for a new one
 _JUDGING = [f"court{at}" for at in range(FEWEST_JUDGES)]  # With no committee, draws come early.
-_CALLERS_PER_PROCESS = 8000
+_KEEPERS = [f"keeper{at}" for at in range(FEWEST_SEATS)]  # of a seat; four run a registry too
 _STARTS_PER_S = 1000  # in all, which is more than a door admits
 
 Report = dict[str, float]
 
 
-async def measure(
-    folder: Path, machines: int, operators: int, overload: int = 0, *, is_brief: bool = False
-) -> Report:
+async def measure(folder: Path, machines: int, operators: int, *, is_brief: bool = False) -> Report:
     with contextlib.ExitStack() as stack:
-        bench = _Bench(folder, stack)
+        bench = Bench(folder, stack)
         async with belong(bench.watcher):
             await bench.gather(machines, operators)
             async with background(bench.watch_rosters()):
-                if overload:
-                    await bench.overload(overload)
-                    return bench.report
                 await bench.restart_all()
                 await bench.hold_steady()
                 await bench.drop_links()
@@ -86,29 +81,33 @@ async def measure(
     return bench.report
 
 
-class _Bench:
+class Bench:
     def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
-        self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING)}
-        self._config = self._write_config()
-        self._settings = self._describe_registries(self._start_ledger())
-        self._registries = [self._start(registry.run, each) for each in self._settings]
+        self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING, *_KEEPERS)}
+        self.config = self._write_config()
+        self._start_ledger()
+        self._settings = [self._equip_registry(at) for at in range(len(self.config.registries))]
+        self.registries = [self._start(registry.run, each) for each in self._settings]
         self._crowds: list[psutil.Process] = []
-        (folder / "credential").write_bytes(encode(self._invite(LENDING_GROUPS[0], 1)))
+        (folder / "credential").write_bytes(encode(self.invite(LENDING_GROUPS[0], 1)))
         paths = {name: str(folder / name) for name in ("dir", "config", "credential")}
         self.watcher = make_member(MemberSettings(**paths), Role.GATEWAY)
         self._directory = self.watcher.follower.directory
         self._volunteer = self._start_volunteer()
 
-    async def gather(self, machines: int, operators: int) -> None:
-        invited = [self._invite(volunteer_operator(index), machines) for index in range(operators)]
-        credentials = [invited[index % operators] for index in range(machines - 1)]
-        self._start(court, self._config, [self._invite(group, 1) for group in _JUDGING])
+    async def seat_judges(self) -> None:
+        self._start(court, self.config, [self.invite(group, 1) for group in _JUDGING])
         await self._time(lambda: self._directory.rosters and self._directory.newest.judges_by_group)
+
+    async def gather(self, machines: int, operators: int) -> None:
+        invited = [self.invite(volunteer_operator(index), machines) for index in range(operators)]
+        credentials = [invited[index % operators] for index in range(machines - 1)]
+        await self.seat_judges()
         for number in range(CROWDS):
-            self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
+            self._crowds.append(self._start(crowd, self.config, credentials[number::CROWDS]))
         asyncio.get_running_loop().call_later(
             GOAL_S, lambda: self._note(listed_at_90_s=self._serving())
         )
@@ -116,28 +115,20 @@ class _Bench:
         download = encode(self._directory.newest.signed)
         self._note(roster_kb=len(download) / 1e3, roster_gzip_kb=len(gzip.compress(download)) / 1e3)
 
-    async def overload(self, callers: int) -> None:
-        invited = [self._invite(f"{group}/more", callers) for group in LENDING_GROUPS]
-        for first in range(0, callers, _CALLERS_PER_PROCESS):
-            count = min(_CALLERS_PER_PROCESS, callers - first)
-            self._start(throng, self._config, random.choices(invited, k=count))
-        await asyncio.sleep(2 * STEADY_S)
-        await self.pass_epoch()
-
     async def restart_all(self) -> None:
         """They stay down until an epoch is due, so that the time is all theirs."""
         await asyncio.sleep(STEADY_S)  # until everyone has the listing
-        for each in self._registries:
+        for each in self.registries:
             each.kill()
         await asyncio.sleep(self._due_s(self._directory.newest) - time.time())
-        self._registries = [self._start(registry.run, each) for each in self._settings]
+        self.registries = [self._start(registry.run, each) for each in self._settings]
         await self._next_epoch("epoch_after_restart_s")
         self._note(listed_after_restart=self._serving())
 
     async def hold_steady(self) -> None:
         await asyncio.sleep(PEAK_S)  # until everyone has the listing
         self._note(steady_core_share=await self._busiest_share(asyncio.sleep(2 * PEAK_S)))
-        self._note(memory_mb=max(each.memory_info().rss for each in self._registries) / 1e6)
+        self._note(memory_mb=max(each.memory_info().rss for each in self.registries) / 1e6)
 
     async def drop_links(self) -> None:
         """A fifth lose theirs together, and call again. `watch_rosters` sees what that costs."""
@@ -171,8 +162,8 @@ class _Bench:
             self.report[name] = round(max(share, self.report.get(name, 0)), 2)
 
     async def restart_one(self) -> None:
-        self._registries[0].kill()
-        self._registries[0] = self._start(registry.run, self._settings[0])
+        self.registries[0].kill()
+        self.registries[0] = self._start(registry.run, self._settings[0])
         await asyncio.sleep(2 * STEADY_S)
 
     async def lose_crowd(self) -> None:
@@ -195,7 +186,7 @@ class _Bench:
         sys.stderr.write(f"{rounded}\n")
 
     def _due_s(self, roster: Roster) -> float:
-        return roster.listing.expires_at_s - self._config.rules.roster_grace_s
+        return roster.listing.expires_at_s - self.config.rules.roster_grace_s
 
     def _serving(self) -> int:
         return len(self._directory.newest.serving(Role.VOLUNTEER))
@@ -212,15 +203,15 @@ class _Bench:
             self._note(**{name: time.monotonic() - started_s})
 
     async def _busiest_share(self, during: Awaitable[None]) -> float:
-        started_s, before = time.monotonic(), self._core_s()
+        started_s, before = time.monotonic(), self.core_s()
         await during
-        spent_s = max(late - early for early, late in zip(before, self._core_s(), strict=True))
+        spent_s = max(late - early for early, late in zip(before, self.core_s(), strict=True))
         return spent_s / (time.monotonic() - started_s)
 
-    def _core_s(self) -> list[float]:
-        return [sum(each.cpu_times()[:2]) for each in self._registries]
+    def core_s(self) -> list[float]:
+        return [sum(each.cpu_times()[:2]) for each in self.registries]
 
-    def _invite(self, operator: str, machine_limit: int) -> Credential:
+    def invite(self, operator: str, machine_limit: int) -> Credential:
         return invite(self._groups[operator.partition("/")[0]], operator, machine_limit)
 
     def _write_config(self) -> Config:
@@ -228,45 +219,42 @@ class _Bench:
         roles = (Role.GATEWAY,), (Role.JUDGE,)
         config = Config(
             "bench",
-            tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
+            tuple(Registry(key, self._address(), _KEEPERS[at]) for at, key in enumerate(keys)),
             tuple(
                 Group(name, key.public, roles[name in _JUDGING])
                 for name, key in self._groups.items()
             ),
             with_model(Rules("", bytes(32), epoch_s=2.25 * STEADY_S), catalogue.load("tiny")),
+            tuple(Replica(it, self._address(), key=seat_key(self._folder / it)) for it in _KEEPERS),
         )
         (self._folder / "config").write_bytes(encode(config))
         (self._folder / "publication").write_bytes(encode(Publication()))
         return config
 
-    def _start_ledger(self) -> StoreSettings:
-        keepers = {f"keeper{at}": Signer.generate() for at in range(FEWEST_SEATS)}
-        folders = [self._folder / name for name in keepers]
-        seats = tuple(Replica(it.name, self._address(), key=seat_key(it)) for it in folders)
-        groups = tuple(Group(name, signer.public) for name, signer in keepers.items())
-        config = replace(self._config, groups=groups, replicas=seats)
-        terms = Terms(b"", is_for_tests=True)
-        found_seats(self._folder / "founder", folders, config, keepers, terms)
-        for folder, seat in zip(folders, seats, strict=True):
+    def _start_ledger(self) -> None:
+        folders = [self._folder / name for name in _KEEPERS]
+        found_seats(self._folder / "founder", folders, self.config, self._groups)
+        for folder, seat in zip(folders, self.config.replicas, strict=True):
             self._start(ledger.run, ledger.Settings(str(folder), seat.client))
-        # The registries here share one certificate, and only a tester's may write all their keys.
-        return StoreSettings(str(folders[0]))
 
-    def _describe_registries(self, store: StoreSettings) -> list[registry.Settings]:
-        return [
-            registry.Settings(
-                dir=str(self._folder / f"registry-{index}"),
-                config=str(self._folder / "config"),
-                listen=entry.address,
-                publication=str(self._folder / "publication"),
-                store=store,
-            )
-            for index, entry in enumerate(self._config.registries)
-        ]
+    def _equip_registry(self, at: int) -> registry.Settings:
+        """With a certificate of its own, since a seat gives each holder a share of its time."""
+        entry, folder = self.config.registries[at], self._folder / f"registry-{at}"
+        holder = holder_in(self.config, "registry", entry.operator, entry.key)
+        office = self._folder / "founder"
+        Authority(office).admit_client(folder, holder, self._groups[entry.operator])
+        Succession.read(office).save(folder)
+        return registry.Settings(
+            dir=str(folder),
+            config=str(self._folder / "config"),
+            listen=entry.address,
+            publication=str(self._folder / "publication"),
+            store=StoreSettings(str(folder)),
+        )
 
     def _start_volunteer(self) -> psutil.Process:
         """A real one, by its own command, so that it holds nothing of this benchmark's."""
-        (self._folder / "invited").write_bytes(encode(self._invite(f"{LENDING_GROUPS[0]}/real", 1)))
+        (self._folder / "invited").write_bytes(encode(self.invite(f"{LENDING_GROUPS[0]}/real", 1)))
         settings = {"dir": "real", "config": "config", "credential": "invited"}
         (file := self._folder / "real.toml").write_bytes(msgspec.toml.encode(settings))
         command = [sys.executable, "-m", "blindpair", "volunteer", str(file)]
@@ -300,14 +288,6 @@ async def _come_and_go(many: Crowd, credential: Credential) -> None:
     while True:
         async with background(many.stand_in(credential)):
             await asyncio.sleep(random.expovariate(1 / MEAN_STAY_S))
-
-
-async def throng(config: Config, credentials: list[Credential]) -> None:
-    many = Crowd(config)
-    async with asyncio.TaskGroup() as tasks:
-        for credential in credentials:
-            tasks.create_task(many.caller(credential))
-            await asyncio.sleep(0)
 
 
 @contextlib.contextmanager

@@ -5,6 +5,7 @@ askers' sessions and a registry's count of the load are real. What pairs and gat
 is fitted to the second run of journal/where-the-time-goes.md. The rest is as in `tail_study.py`.
 """
 
+import gc
 import math
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
@@ -36,7 +37,7 @@ _VOLUNTEERS, _SEATS, _GATEWAYS = 2500, 54, 6
 _RISE_S, _PEAK_S, _RISE_RATE = 20, 300, 190
 _LISTED_FOR_S, _NOTICED_WITHIN_S = 6, 15
 # Of a gateway's main process: its share with no load, for each answer, and seconds for an offer.
-_IDLE_SHARE, _ANSWER_SHARE, _OFFER_S = 0.27, 0.00011, 0.0009
+_IDLE_SHARE, _ANSWER_SHARE, _OFFER_S = 0.22, 0.00016, 0.0009
 
 _PEAK = Scenario(
     300,
@@ -181,6 +182,7 @@ class Peak(Model):
 
 
 def play(name: str, seed: int) -> dict[str, float]:
+    gc.disable()  # It would walk a hundred thousand askers, over and over.
     return Peak(SCENARIOS[name], seed).run()
 
 
