@@ -37,16 +37,13 @@ class Clock:
     """
 
     def __init__(self, monotonic: Callable[[], float]) -> None:
-        self._monotonic = monotonic
+        # For our own signs of life. Others judge us by clocks that have not stood still.
+        self.real_s = self._monotonic = monotonic
         self._ticked_at_s = monotonic()
         self._counted_s, self._woke_at_s = 0.0, -math.inf
 
     def now_s(self) -> float:
         return self._counted_s + min(self._monotonic() - self._ticked_at_s, _LONGEST_TICK_S)
-
-    def real_s(self) -> float:
-        """For our own signs of life. Others judge us by clocks that have not stood still."""
-        return self._monotonic()
 
     @property
     def woke_at_s(self) -> float:
