@@ -115,7 +115,7 @@ class Detour:
 
     def look_for_loss(self) -> None:
         if self._port and not self._bypass:
-            now_s, retransmitted = time.monotonic(), self._link.retransmitted()
+            now_s, retransmitted = time.monotonic(), self._link.look().retransmitted
             self._recent_losses *= math.exp((self._looked_at_s - now_s) / _LOSS_MEMORY_S)
             self._recent_losses += retransmitted - self._retransmitted
             self._retransmitted, self._looked_at_s = retransmitted, now_s

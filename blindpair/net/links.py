@@ -14,8 +14,6 @@ import ipaddress
 import math
 import socket
 import ssl
-import struct
-import sys
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
@@ -29,6 +27,7 @@ from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
 from blindpair.net.slots import SlotScheduler, watcher, when_allowed
 from blindpair.net.sockets import Place, at_instant, connect
+from blindpair.net.tcp import Sending, Tcp
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -57,8 +56,6 @@ _RECORDS_A_TURN = 128  # then other links get theirs
 _FRAMES_A_TURN = 8
 _TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
 _BEHIND_BYTES = 2**16
-_SO_MAX_PACING_RATE = 47  # Python has no name for it
-_RETRANSMITTED = struct.Struct("100xI")  # in Linux's `tcp_info`
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 
 
@@ -267,18 +264,11 @@ class Link:
         self._tune(socket.IPPROTO_TCP, "TCP_USER_TIMEOUT", int(1000 * after_s))
 
     def pace(self, bytes_per_s: float) -> None:
-        """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
-        if sys.platform == "linux" and bytes_per_s < 2**31 and self._can_write:
-            self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
+        Tcp(self._connection).pace(bytes_per_s)
 
-    def retransmitted(self) -> int:
-        """How many packets so far. Only Linux says."""
-        if sys.platform == "linux" and self._can_write:
-            info = self._connection.getsockopt(
-                socket.IPPROTO_TCP, socket.TCP_INFO, _RETRANSMITTED.size
-            )
-            return int(_RETRANSMITTED.unpack(info)[0])
-        return 0
+    def look(self) -> Sending:
+        seen = Tcp(self._connection).look()
+        return seen._replace(unsent_bytes=seen.unsent_bytes + self._unsent_bytes)
 
     def _tune(self, level: int, option: str, value: int) -> None:
         """Not every system has every option, and a link works without them."""

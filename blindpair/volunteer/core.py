@@ -147,6 +147,9 @@ class Volunteer:
         """For requests under that model. It may not be more than the equipment's."""
         self._advertiser.by_model[model] = capacity
 
+    def note_line(self, bytes_per_s: float, forwarded_bytes_per_s: float) -> None:
+        self._advertiser.line = bytes_per_s, forwarded_bytes_per_s
+
     def preparing(self) -> contextlib.AbstractContextManager[Callable[[], bool]]:
         return self._advertiser.preparing(self._requests)
 

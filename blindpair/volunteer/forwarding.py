@@ -21,11 +21,13 @@ from blindpair.net.links import HANDSHAKE_TIMEOUT_S, Link, Links, traffic
 from blindpair.net.member import background
 from blindpair.net.slots import SlotScheduler
 from blindpair.net.sockets import at_instant, when_readable, when_writable
+from blindpair.net.tcp import Tcp
 from blindpair.protocol.committee_messages import Hello
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.routes import Route
 from blindpair.volunteer.channels import Peer
 from blindpair.volunteer.limits import FORWARDING_SHARE, Throttle
+from blindpair.volunteer.uplink import Kind, Uplink
 
 MAX_STREAMS_PER_HOST = 64
 
@@ -55,10 +57,15 @@ async def call_through(
 
 class Forwarding:
     def __init__(
-        self, key: bytes, directory: Directory, throttle: Throttle, slots: SlotScheduler
+        self,
+        key: bytes,
+        directory: Directory,
+        throttle: Throttle,
+        uplink: Uplink,
+        slots: SlotScheduler,
     ) -> None:
         self._key, self._directory, self._throttle, self._slots = key, directory, throttle, slots
-        self.forwarded_bytes = 0
+        self._uplink, self.forwarded_bytes = uplink, 0
         # By host and dealer. A dealer only waits here: it takes the host's call to use up room.
         self._dealers: dict[tuple[bytes, bytes], Link] = {}
         self._arrival = asyncio.Event()
@@ -117,16 +124,18 @@ class Forwarding:
         with dealer, contextlib.ExitStack() as stack:
             ends = []
             for link in (host, dealer):
-                link.pace(self._bytes_per_s())  # otherwise our own frames would queue behind it
                 ends.append(plain := await link.unwrap())
                 stack.callback(self._slots.defer, plain.close)
             has_ended = asyncio.Event()
-            async with background(self._copy(ends[0], ends[1], has_ended)):
-                await self._copy(ends[1], ends[0], asyncio.Event())
+            async with background(self._copy(ends[0], ends[1], dealer.peer, has_ended)):
+                await self._copy(ends[1], ends[0], host.peer, asyncio.Event())
                 await has_ended.wait()
 
-    async def _copy(self, source: socket.socket, sink: socket.socket, ended: asyncio.Event) -> None:
-        piece = _JOINED
+    async def _copy(
+        self, source: socket.socket, sink: socket.socket, peer: bytes, ended: asyncio.Event
+    ) -> None:
+        piece, flow = _JOINED, Tcp(sink)
+        flow.pace(self._bytes_per_s())  # until the uplink has seen that it is behind
         while piece:
             await asyncio.sleep(self._book(len(piece)))
             self._throttle.note_sent(len(piece))
@@ -134,6 +143,7 @@ class Forwarding:
             async with asyncio.timeout(_IDLE_S):
                 while piece:
                     sent = await when_writable(self._slots, sink, partial(sink.send, piece))
+                    self._uplink.note(flow, peer, Kind.FORWARDED, sent)
                     piece = piece[sent:]
                 piece = await when_readable(self._slots, source, partial(source.recv, size))
         await at_instant(self._slots, lambda: sink.shutdown(socket.SHUT_WR))

@@ -20,7 +20,7 @@ _FRAMES_SLACK_S = 1.0
 _METER_EVERY_S = 0.05
 # No rest for the processor may pass for silence, whatever was computed since the last reading.
 _LONGEST_PROCESSOR_REST_S = 1.0
-_DEALING_SHARE = 0.6  # of the upload, which frames cannot take from it
+DEALING_SHARE = 0.6  # of the upload, which frames cannot take from it
 _LINKS_SHARE = 0.5  # of the processor, while we are in debt, for any one link but a partner's
 
 
@@ -63,10 +63,12 @@ class Throttle:
         self._from_gateways = Budget(self.download_bytes_per_s, monotonic)
         self._resting_until_s: list[float] = []  # one for each link that rests for its bytes
         self.upload_bytes_per_s = upload_mbit_s * _BYTES_PER_MBIT
+        self.sent_bytes = 0
         self._upload = Budget(self.upload_bytes_per_s, monotonic, _UPLOAD_BURST_S)
-        self._dealing = Budget(_DEALING_SHARE * self.upload_bytes_per_s, monotonic, _UPLOAD_BURST_S)
+        self._dealing = Budget(DEALING_SHARE * self.upload_bytes_per_s, monotonic, _UPLOAD_BURST_S)
 
     def note_sent(self, size_bytes: int) -> None:
+        self.sent_bytes += size_bytes
         self._upload.spend(size_bytes)
 
     def note_dealt(self, size_bytes: int) -> None:

@@ -33,6 +33,7 @@ from blindpair.volunteer.evidence import EvidenceSender
 from blindpair.volunteer.forwarding import Forwarding
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.threads import Threads
+from blindpair.volunteer.uplink import Kind, Uplink
 from blindpair.volunteer.whereabouts import Whereabouts
 
 _FIRST_REDIAL_S = 0.1
@@ -40,6 +41,7 @@ _LAST_REDIAL_S = 1.0
 _HELLO_BYTES = 64
 _HELLO_TIMEOUT_S = 10.0
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
+_URGENT_CHUNKS = 2  # The first has the prompt and one token, so the second is needed soon after.
 _SMALL_FRAME_BYTES = 2**14
 _SEND_MUCH = (Peer.DEALER, *PARTNERS)
 _MAX_BYTES = {
@@ -67,7 +69,8 @@ class Switchboard:
         self.slots = SlotScheduler()
         self._caller = Caller(member, whereabouts, self.slots)
         directory = member.follower.directory
-        self.forwarding = Forwarding(member.signer.public, directory, throttle, self.slots)
+        self._uplink = uplink = Uplink(throttle, time.monotonic, self.slots.defer)
+        self.forwarding = Forwarding(member.signer.public, directory, throttle, uplink, self.slots)
         self._links: dict[Channel, Link] = {}
         self._detours: dict[Channel, Detour] = {}  # one for each partner's link
         self._port_at = cache(partial(Port, number=whereabouts.own_port))
@@ -157,6 +160,8 @@ class Switchboard:
             read_bytes = {link: link.read_bytes for link in feeds.values()}
             for detour in self._detours.values():
                 detour.look_for_loss()
+            self._uplink.tick(self.core.open_requests - len(self.core.hosting()))
+            self.core.note_line(self._uplink.bytes_per_s, self._uplink.forwarded_bytes_per_s)
             self.core.tick()
 
     async def _follow(self) -> None:
@@ -261,13 +266,16 @@ class Switchboard:
                 await self._fill(order, link)
 
     async def _fill(self, order: Order, link: Link) -> None:
-        await self._threads.deal(order.compute)
+        is_urgent = order.deal.sent < _URGENT_CHUNKS
+        await self._threads.deal(order.compute, is_urgent=is_urgent)
         if preprocessing := self.core.deliver(order):
-            await self._send_in_bulk(link, encode(preprocessing))
+            await self._send_in_bulk(
+                link, encode(preprocessing), Kind.URGENT if is_urgent else Kind.USUAL
+            )
 
-    async def _send_in_bulk(self, link: Link, data: bytes) -> None:
+    async def _send_in_bulk(self, link: Link, data: bytes, kind: Kind = Kind.USUAL) -> None:
         self._throttle.note_dealt(len(data))
-        link.pace(self._throttle.upload_bytes_per_s)  # otherwise our frames would queue behind it
+        self._uplink.note(link, link.peer, kind, len(data))
         await link.send(data)
 
     async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:

@@ -8,6 +8,7 @@ import pytest
 
 from blindpair.net.bypass import Bypass
 from blindpair.net.datagrams import Detour
+from blindpair.net.tcp import Sending
 from blindpair_lab.internet.conditions import Line, Router
 from blindpair_lab.internet.world import Internet
 from tests.support.homes import PORT, HomeCommittee, inside, needs_root, own_internet
@@ -65,7 +66,7 @@ async def test_loss_starts_datagrams_through_routers_of_every_kind(
 async def test_a_clean_line_has_no_socket_for_datagrams(
     world: Internet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("blindpair.net.links.Link.retransmitted", lambda _: 1)
+    monkeypatch.setattr("blindpair.net.links.Link.look", lambda _: Sending(retransmitted=1))
     async with (live := HomeCommittee(tmp_path, world, (OPEN,) * 4)).running():
         await answer(live)
         assert len(detours(live)) == 4

@@ -1,0 +1,36 @@
+"""What the kernel knows of a TCP connection, and how it is paced. Only Linux does either."""
+
+import socket
+import struct
+import sys
+from typing import NamedTuple
+
+_SO_MAX_PACING_RATE = 47  # Python has no name for it
+_INFO = struct.Struct("68xI28xI40xII8xQ")  # the fields that we want of `tcp_info`
+
+
+class Sending(NamedTuple):
+    retransmitted: int = 0  # packets, so far
+    unsent_bytes: int = 0
+    bytes_per_s: int = 0  # that arrived in the last round trip
+    round_trip_s: float = 0.0  # lately
+    least_round_trip_s: float = 0.0
+
+
+class Tcp:
+    """Its socket may be closed at any time, and then nothing is being sent."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+
+    def pace(self, bytes_per_s: float) -> None:
+        """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
+        if sys.platform == "linux" and bytes_per_s < 2**31 and self._connection.fileno() >= 0:
+            self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
+
+    def look(self) -> Sending:
+        if sys.platform == "linux" and self._connection.fileno() >= 0:
+            info = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
+            trip_us, again, unsent, least_us, rate = _INFO.unpack(info.ljust(_INFO.size, b"\0"))
+            return Sending(again, unsent, rate, trip_us / 1e6, least_us / 1e6)
+        return Sending()

@@ -1,0 +1,155 @@
+"""One pacer for all that a volunteer sends in bulk, and a measure of the line that it sends on.
+
+A frame waits behind whatever is in the router's queue, and its whole pair waits with it. So the
+flows in bulk together get only what the frames leave of the line, and the queue stays empty.
+
+The line is what its owner lends, unless it proves slower. A flow whose round trip has grown has
+met a queue, and what all flows then deliver is the line's rate. A peer can fake that for its own
+flow, so we go by the middle one of several peers (journal/one-pacer.md).
+"""
+
+import enum
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from statistics import median_high
+from typing import Protocol
+
+from blindpair.net.tcp import Sending
+from blindpair.protocol.needs import LEAST_BYTES_PER_S
+from blindpair.volunteer.limits import DEALING_SHARE, FORWARDING_SHARE, Throttle
+
+_URGENT_WEIGHT = 3  # of all urgent flows together, where any other has 1
+_URGENT_FOR_S = 2.0  # or a host that does not read would keep that share
+_MEMORY_S = 2.0
+_PEERS_KEPT, _FEWEST_PEERS = 9, 5
+_NEAR_S = 0.002  # A nearer peer is not reached by the line.
+_QUEUE_S = 0.015
+_SHARE_OF_MEASURED = 0.85
+_FULL_FROM, _GROWTH = 0.7, 1.03  # A line that is so full and has no queue may be faster.
+
+
+class Flow(Protocol):
+    def pace(self, bytes_per_s: float) -> None: ...
+
+    def look(self) -> Sending: ...
+
+
+class Kind(enum.Enum):
+    USUAL = enum.auto()  # It is needed in a few seconds.
+    URGENT = enum.auto()  # An answer cannot begin without it.
+    FORWARDED = enum.auto()
+
+
+@dataclass
+class _Transfer:
+    peer: bytes
+    kind: Kind
+    began_at_s: float
+    bytes_per_s: float = 0.0
+
+
+class Uplink:
+    """A change of pace shows at the far end, so `defer` must put it off until a slot's instant."""
+
+    def __init__(
+        self,
+        throttle: Throttle,
+        monotonic: Callable[[], float],
+        defer: Callable[[Callable[[], None]], None],
+    ) -> None:
+        self._throttle, self._monotonic, self._defer = throttle, monotonic, defer
+        self._transfers: dict[Flow, _Transfer] = {}
+        self._is_due = False
+        self._verdicts: dict[bytes, float] = {}  # on the line's rate, by peer, the latest last
+        self._measured_bytes_per_s, self._promised_bytes_per_s = math.inf, 0.0
+        self._ticked_at_s, self._counted_bytes = monotonic(), 0
+        self._bulk_bytes = self._forwarded_bytes = 0  # since then
+        self._frames_bytes_per_s = self.forwarded_bytes_per_s = 0.0
+
+    @property
+    def bytes_per_s(self) -> float:
+        return min(self._throttle.upload_bytes_per_s, self._measured_bytes_per_s)
+
+    def note(self, flow: Flow, peer: bytes, kind: Kind, size_bytes: int) -> None:
+        """For bytes that the flow is given now, and that the throttle has been told of."""
+        if self._throttle.upload_bytes_per_s == math.inf:
+            return
+        self._bulk_bytes += size_bytes
+        self._forwarded_bytes += size_bytes if kind is Kind.FORWARDED else 0
+        if flow not in self._transfers or kind is Kind.URGENT:
+            self._transfers[flow] = _Transfer(peer, kind, self._monotonic())
+            self._share_soon()
+
+    def tick(self, deals: int) -> None:
+        now_s, sent_bytes = self._monotonic(), self._throttle.sent_bytes
+        if (passed_s := now_s - self._ticked_at_s) <= 0:
+            return
+        frames_bytes = max(0, sent_bytes - self._counted_bytes - self._bulk_bytes)
+        new = 1 - math.exp(-passed_s / _MEMORY_S)
+        self._frames_bytes_per_s += new * (frames_bytes / passed_s - self._frames_bytes_per_s)
+        forwarded = self._forwarded_bytes / passed_s
+        self.forwarded_bytes_per_s += new * (forwarded - self.forwarded_bytes_per_s)
+        self._ticked_at_s, self._counted_bytes = now_s, sent_bytes
+        self._bulk_bytes = self._forwarded_bytes = 0
+        self._promised_bytes_per_s = deals * LEAST_BYTES_PER_S
+        self._measure(self._look())
+
+    def _look(self) -> dict[Flow, Sending]:
+        """At the flows that are still sending. The others are forgotten."""
+        seen = {flow: flow.look() for flow in self._transfers}
+        self._transfers = {f: it for f, it in self._transfers.items() if seen[f].unsent_bytes}
+        return {flow: seen[flow] for flow in self._transfers}
+
+    def _share_soon(self) -> None:
+        if not self._is_due:
+            self._is_due = True
+            self._defer(self._share)
+
+    def _share(self) -> None:
+        """However slow the line seems, the deals that we have taken get what they need of it."""
+        self._is_due = False
+        self._look()
+        for it in self._transfers.values():
+            if it.kind is Kind.URGENT and self._monotonic() - it.began_at_s > _URGENT_FOR_S:
+                it.kind = Kind.USUAL
+        lent, counts = self._throttle.upload_bytes_per_s, Counter(self._kinds())
+        left = max(self.bytes_per_s - self._frames_bytes_per_s, DEALING_SHARE * self.bytes_per_s)
+        left = max(left, min(self._promised_bytes_per_s, DEALING_SHARE * lent))
+        urgent = _URGENT_WEIGHT if counts[Kind.URGENT] else 0
+        ours = urgent + counts[Kind.USUAL]
+        forwarded = min(
+            left * counts[Kind.FORWARDED] / max(1, ours + counts[Kind.FORWARDED]),
+            FORWARDING_SHARE * (left if ours else lent),
+        )
+        each = (left - forwarded) / max(1, ours)
+        totals = {
+            Kind.USUAL: each * counts[Kind.USUAL],
+            Kind.URGENT: each * urgent,
+            Kind.FORWARDED: forwarded,
+        }
+        for flow, it in self._transfers.items():
+            if (rate := totals[it.kind] / counts[it.kind]) != it.bytes_per_s:
+                flow.pace(rate)
+                it.bytes_per_s = rate
+        if len(self._transfers) > 1:  # Whichever ends first leaves its share to the others.
+            self._share_soon()
+
+    def _kinds(self) -> list[Kind]:
+        return [it.kind for it in self._transfers.values()]
+
+    def _measure(self, seen: dict[Flow, Sending]) -> None:
+        far = {flow: it for flow, it in seen.items() if it.least_round_trip_s > _NEAR_S}
+        delivered = self._frames_bytes_per_s + sum(it.bytes_per_s for it in far.values())
+        for flow, it in far.items():
+            if it.round_trip_s - it.least_round_trip_s > _QUEUE_S:
+                self._hear(self._transfers[flow].peer, _SHARE_OF_MEASURED * delivered)
+            elif delivered > _FULL_FROM * self.bytes_per_s:
+                self._hear(self._transfers[flow].peer, _GROWTH * self.bytes_per_s)
+
+    def _hear(self, peer: bytes, bytes_per_s: float) -> None:
+        self._verdicts.pop(peer, None)
+        self._verdicts = dict([*self._verdicts.items(), (peer, bytes_per_s)][-_PEERS_KEPT:])
+        if len(self._verdicts) >= _FEWEST_PEERS:
+            self._measured_bytes_per_s = median_high(self._verdicts.values())
