@@ -163,6 +163,14 @@ class Switchboard:
             self._uplink.tick(self.core.open_requests - len(self.core.hosting()))
             self.core.note_line(self._uplink.bytes_per_s, self._uplink.forwarded_bytes_per_s)
             self.core.tick()
+            self._sort_feeds()
+            if self.slots:
+                self.slots.read_patient()
+
+    def _sort_feeds(self) -> None:
+        hurried = self.core.hurried_feeds()
+        for channel, link in self._links.items():
+            link.set_patient(channel not in hurried)
 
     async def _follow(self) -> None:
         while True:
@@ -254,6 +262,7 @@ class Switchboard:
         self.core.receive(channel, data)
         if channel.peer is Peer.GATEWAY:
             self._announce()
+            self._sort_feeds()
         elif channel.peer is Peer.FED_HOST:
             self._demand[channel].set()
 
