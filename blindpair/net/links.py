@@ -258,6 +258,11 @@ class Link:
         if self._slots and not self._is_closing:
             self._slots.set_patient(self._descriptor, is_patient and not self._held)
 
+    def catch_up(self) -> None:
+        """Read as much of a large frame as has come, so that `read_bytes` shows it."""
+        if self._slots and self._low_water_bytes > 1:
+            self._slots.defer(lambda: self._is_closing or self._read())
+
     def break_if_unacknowledged(self, after_s: float) -> None:
         """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
         self._tune(socket.IPPROTO_TCP, "TCP_USER_TIMEOUT", int(1000 * after_s))
@@ -310,7 +315,8 @@ class Link:
             return
         self._on_frame, self._answer, self._arrival = on_frame, answer, self._loop.create_future()
         self._take = take
-        self._expect_the_rest()
+        if not self._slots:
+            self._expect_the_rest()
         self._when_readable(self._read)
         alarm = self._loop.call_later(timeout_s, self._wake)
         try:
@@ -416,7 +422,8 @@ class Link:
         return True
 
     def _expect_the_rest(self) -> None:
-        """Have the kernel wake us once it is all there, and not for every packet.
+        """Have the kernel wake us once it is all there, and not for every packet. It then
+        also acknowledges each packet at once, where it would have waited for us to read.
 
         To ask for one byte too many would be to wait for ever, so this counts the least that can
         still be on its way: OpenSSL may already hold nearly a whole record that we have not seen.
@@ -425,7 +432,7 @@ class Link:
         size = self._missing_bytes() - unseen
         on_the_wire = size + math.ceil(size / _RECORD_BYTES) * _WRAPPING_BYTES
         low_water_bytes = min(on_the_wire, _TURN_BYTES) if size > _PACKET_BYTES else 1
-        if low_water_bytes != self._low_water_bytes and not self._slots:
+        if low_water_bytes != self._low_water_bytes:
             self._low_water_bytes = low_water_bytes
             self._tune(socket.SOL_SOCKET, "SO_RCVLOWAT", low_water_bytes)
 

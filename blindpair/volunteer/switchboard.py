@@ -157,6 +157,7 @@ class Switchboard:
             for channel, link in feeds.items():
                 if link.read_bytes > read_bytes.get(link, 0):
                     self.core.note_life(channel)
+                link.catch_up()
             read_bytes = {link: link.read_bytes for link in feeds.values()}
             for detour in self._detours.values():
                 detour.look_for_loss()

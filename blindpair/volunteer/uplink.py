@@ -25,9 +25,10 @@ _URGENT_FOR_S = 2.0  # or a host that does not read would keep that share
 _MEMORY_S = 2.0
 _PEERS_KEPT, _FEWEST_PEERS = 9, 5
 _NEAR_S = 0.002  # A nearer peer is not reached by the line.
-_QUEUE_S = 0.015
+_QUEUE_S = 0.03  # Less may only be acknowledgements that were held back.
+_PEAK_MEMORY_S = 30.0
 _SHARE_OF_MEASURED = 0.85
-_FULL_FROM, _GROWTH = 0.7, 1.03  # A line that is so full and has no queue may be faster.
+_FULL_FROM, _GROWTH = 0.7, 1.01  # A line that is so full and has no queue may be faster.
 
 
 class Flow(Protocol):
@@ -66,7 +67,7 @@ class Uplink:
         self._measured_bytes_per_s, self._promised_bytes_per_s = math.inf, 0.0
         self._ticked_at_s, self._counted_bytes = monotonic(), 0
         self._bulk_bytes = self._forwarded_bytes = 0  # since then
-        self._frames_bytes_per_s = self.forwarded_bytes_per_s = 0.0
+        self._frames_bytes_per_s = self.forwarded_bytes_per_s = self._peak_bytes_per_s = 0.0
 
     @property
     def bytes_per_s(self) -> float:
@@ -94,6 +95,7 @@ class Uplink:
         self._ticked_at_s, self._counted_bytes = now_s, sent_bytes
         self._bulk_bytes = self._forwarded_bytes = 0
         self._promised_bytes_per_s = deals * LEAST_BYTES_PER_S
+        self._peak_bytes_per_s *= math.exp(-passed_s / _PEAK_MEMORY_S)
         self._measure(self._look())
 
     def _look(self) -> dict[Flow, Sending]:
@@ -142,9 +144,11 @@ class Uplink:
     def _measure(self, seen: dict[Flow, Sending]) -> None:
         far = {flow: it for flow, it in seen.items() if it.least_round_trip_s > _NEAR_S}
         delivered = self._frames_bytes_per_s + sum(it.bytes_per_s for it in far.values())
+        self._peak_bytes_per_s = peak = max(delivered, self._peak_bytes_per_s)
         for flow, it in far.items():
             if it.round_trip_s - it.least_round_trip_s > _QUEUE_S:
-                self._hear(self._transfers[flow].peer, _SHARE_OF_MEASURED * delivered)
+                if delivered > _FULL_FROM * peak:
+                    self._hear(self._transfers[flow].peer, _SHARE_OF_MEASURED * delivered)
             elif delivered > _FULL_FROM * self.bytes_per_s:
                 self._hear(self._transfers[flow].peer, _GROWTH * self.bytes_per_s)
 
