@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.host import BARE
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import dispatch
@@ -74,7 +74,7 @@ class Equipment:
 
     signer: Signer
     sealing_secrets: Mapping[bytes, bytes]  # by public key: they come and go
-    models: Mapping[bytes, Model]  # by digest: an amendment can bring another
+    models: Mapping[bytes, AnyModel]  # by digest: an amendment can bring another
     capacity: Capacity
     engine: Engine
     monotonic: Callable[[], float]
@@ -112,6 +112,7 @@ class Volunteer:
         self._linger_until_s: dict[Channel, float] = {}
         self.take_summons = self._dealing.take_summons
         self.take_dealers_conflict = self._disputes.take_dealers_conflict
+        self.earned = self._tabs.earned
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
