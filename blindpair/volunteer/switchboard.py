@@ -21,7 +21,7 @@ from blindpair.net.bypass import MARK
 from blindpair.net.datagrams import Detour, Port
 from blindpair.net.links import MAX_FRAME_BYTES, Link, Taker
 from blindpair.net.member import Member, background
-from blindpair.net.slots import SlotScheduler
+from blindpair.net.slots import SlotScheduler, when_allowed
 from blindpair.protocol.committee_messages import (
     SILENCE_S,
     decode_hello,
@@ -73,7 +73,7 @@ class Switchboard:
         self.slots = SlotScheduler()
         self._caller = Caller(member, whereabouts, self.slots)
         directory = member.follower.directory
-        self._uplink = uplink = Uplink(throttle, time.monotonic, self.slots.defer)
+        self._uplink = uplink = Uplink(throttle, time.monotonic, partial(when_allowed, self.slots))
         self.forwarding = Forwarding(member.signer.public, directory, throttle, uplink, self.slots)
         self._links: dict[Channel, Link] = {}
         self._detours: dict[Channel, Detour] = {}  # one for each partner's link

@@ -5,7 +5,7 @@ flows in bulk together get only what the frames leave of the line, and the queue
 
 The line is what its owner lends, unless it proves slower. A flow whose round trip has grown has
 met a queue, and what all flows then deliver is the line's rate. A peer can fake that for its own
-flow, so we go by the middle one of several peers (journal/one-pacer.md).
+flow, so five of the last nine must agree (journal/one-pacer.md).
 """
 
 import enum
@@ -13,7 +13,6 @@ import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from statistics import median_high
 from typing import Protocol
 
 from blindpair.net.tcp import Sending
@@ -23,7 +22,7 @@ from blindpair.volunteer.limits import DEALING_SHARE, FORWARDING_SHARE, Throttle
 _URGENT_WEIGHT = 3  # of all urgent flows together, where any other has 1
 _URGENT_FOR_S = 2.0  # or a host that does not read would keep that share
 _MEMORY_S = 2.0
-_PEERS_KEPT, _FEWEST_PEERS = 9, 5
+_PEERS_KEPT, _MAJORITY, _VERDICT_LASTS_S = 9, 5, 300.0
 _NEAR_S = 0.002  # A nearer peer is not reached by the line.
 _QUEUE_S = 0.03  # Less may only be acknowledgements that were held back.
 _PEAK_MEMORY_S = 30.0
@@ -63,7 +62,8 @@ class Uplink:
         self._throttle, self._monotonic, self._defer = throttle, monotonic, defer
         self._transfers: dict[Flow, _Transfer] = {}
         self._is_due = False
-        self._verdicts: dict[bytes, float] = {}  # on the line's rate, by peer, the latest last
+        # By peer, the latest last: the line's rate, and until when that counts.
+        self._verdicts: dict[bytes, tuple[float, float]] = {}
         self._measured_bytes_per_s, self._promised_bytes_per_s = math.inf, 0.0
         self._ticked_at_s, self._counted_bytes = monotonic(), 0
         self._bulk_bytes = self._forwarded_bytes = 0  # since then
@@ -116,7 +116,8 @@ class Uplink:
         for it in self._transfers.values():
             if it.kind is Kind.URGENT and self._monotonic() - it.began_at_s > _URGENT_FOR_S:
                 it.kind = Kind.USUAL
-        lent, counts = self._throttle.upload_bytes_per_s, Counter(self._kinds())
+        lent = self._throttle.upload_bytes_per_s
+        counts = Counter(it.kind for it in self._transfers.values())
         left = max(self.bytes_per_s - self._frames_bytes_per_s, DEALING_SHARE * self.bytes_per_s)
         left = max(left, min(self._promised_bytes_per_s, DEALING_SHARE * lent))
         urgent = _URGENT_WEIGHT if counts[Kind.URGENT] else 0
@@ -138,9 +139,6 @@ class Uplink:
         if len(self._transfers) > 1:  # Whichever ends first leaves its share to the others.
             self._share_soon()
 
-    def _kinds(self) -> list[Kind]:
-        return [it.kind for it in self._transfers.values()]
-
     def _measure(self, seen: dict[Flow, Sending]) -> None:
         far = {flow: it for flow, it in seen.items() if it.least_round_trip_s > _NEAR_S}
         delivered = self._frames_bytes_per_s + sum(it.bytes_per_s for it in far.values())
@@ -152,8 +150,11 @@ class Uplink:
             elif delivered > _FULL_FROM * self.bytes_per_s:
                 self._hear(self._transfers[flow].peer, _GROWTH * self.bytes_per_s)
 
+        recent = [(peer, it) for peer, it in self._verdicts.items() if self._ticked_at_s < it[1]]
+        self._verdicts = dict(recent[-_PEERS_KEPT:])
+        rates = sorted(rate for rate, _ in self._verdicts.values())
+        self._measured_bytes_per_s = rates[_MAJORITY - 1] if len(rates) >= _MAJORITY else math.inf
+
     def _hear(self, peer: bytes, bytes_per_s: float) -> None:
         self._verdicts.pop(peer, None)
-        self._verdicts = dict([*self._verdicts.items(), (peer, bytes_per_s)][-_PEERS_KEPT:])
-        if len(self._verdicts) >= _FEWEST_PEERS:
-            self._measured_bytes_per_s = median_high(self._verdicts.values())
+        self._verdicts[peer] = bytes_per_s, self._ticked_at_s + _VERDICT_LASTS_S

@@ -19,6 +19,7 @@ from blindpair.base.hashing import Buffer
 from blindpair.net import http, links
 from blindpair.net.calls import Rejected
 from blindpair.net.logs import log_bug
+from blindpair.net.tcp import Sending
 from blindpair.protocol.routes import Reach
 from blindpair_lab.simulation.loops import Process, Scheduler
 
@@ -233,6 +234,10 @@ class Link(links.Link):
 
     def pace(self, bytes_per_s: float) -> None:
         """These wires have no routers to queue in."""
+
+    def look(self) -> Sending:
+        """They lose no packet, and take all at once."""
+        return Sending()
 
     def break_if_unacknowledged(self, limit_s: float) -> None:
         self._patience_s = limit_s

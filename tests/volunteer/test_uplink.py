@@ -1,14 +1,20 @@
 """The pacer: how a line is shared, how it is measured, and what a peer that lies can change."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import pytest
 
 from blindpair.net.tcp import Sending
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.needs import LEAST_BYTES_PER_S
+from blindpair.volunteer.capacity import capacity_for, seats_for
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.uplink import Kind, Uplink
+from tests.support.asking import MODEL
+from tests.support.rig import Rig
 
 MBIT = 116_250  # bytes a second that the throttle allows for each one that is lent
 
@@ -27,7 +33,8 @@ class Flow:
 
 class Home:
     def __init__(self, lent_mbit_s: float) -> None:
-        self.now_s, self.deferred, self.deals = 0.0, [], 0
+        self.now_s, self.deals = 0.0, 0
+        self.deferred: list[Callable[[], None]] = []
         self.throttle = Throttle(lambda: self.now_s, lambda: 0.0, 1, 500, lent_mbit_s)
         self.uplink = Uplink(self.throttle, lambda: self.now_s, self.deferred.append)
 
@@ -111,3 +118,22 @@ def test_however_many_lie_the_deals_that_were_taken_get_what_they_need() -> None
     home.deals, flow = 5, home.start()
     home.wait()
     assert flow.rate >= 5 * LEAST_BYTES_PER_S
+    home.wait(300)
+    assert home.uplink.bytes_per_s == 18 * MBIT
+
+
+@pytest.mark.parametrize(
+    ("lent", "line", "forwarded", "seats"),
+    [(18, 18, 0, (15, 17)), (18, 18, 6, (15, 13)), (100, 9, 0, (7, 9)), (100, 0.1, 0, (1, 1))],
+)
+def test_the_offer_follows_the_line_and_the_rest_is_left_for_retries(
+    lent: float, line: float, forwarded: float, seats: tuple[int, int]
+) -> None:
+    rig, capacity = Rig(), capacity_for(1, 1500, 500, lent)
+    member = rig.member(Seat.HOST_A)
+    member.core.limit_to(MODEL.digest, capacity)
+    member.core.note_line(line * MBIT, forwarded * MBIT)
+    rig.wait(ADVERTISE_EVERY_S)
+    advert = rig.adverts[rig.gateways[0], member.key]
+    assert (advert.hosting, advert.dealing) == seats
+    assert advert.dealing + advert.spare[1] == seats_for(capacity.dealing)
