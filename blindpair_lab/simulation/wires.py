@@ -235,6 +235,9 @@ class Link(links.Link):
     def pace(self, bytes_per_s: float) -> None:
         """These wires have no routers to queue in."""
 
+    def catch_up(self) -> None:
+        """Frames arrive whole."""
+
     def look(self) -> Sending:
         """They lose no packet, and take all at once."""
         return Sending()
