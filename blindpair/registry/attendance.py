@@ -192,6 +192,7 @@ class Attendance:
             finding.presence()
             for key, finding in self.recalled.items()
             if directory.rosters
+            and key not in self.presences  # as a judge is, once `recall_judges` has read of it
             and directory.newest.is_serving(key)
             and finding.enrolment.machine.operator not in directory.revocations
         ]

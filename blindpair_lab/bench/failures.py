@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -39,12 +40,18 @@ def _every(period_s: int, *faults: Fault) -> Schedule:
     )
 
 
+def _all_restart(*, reboots: bool) -> Schedule:
+    fault = partial(Fault, "restart", fraction=1, for_s=_OUTAGE_S, reboots=reboots)
+    return _once(*map(fault, _EVERY_ROLE))
+
+
 FAILURES: dict[str, Schedule] = {
     "gateway": _once(Fault("kill", "gateway")),
     # Several, since one host has few answers. Those that one death hit have ended by the next.
     "host": _every(30, Fault("kill", "host"), Fault("join", "volunteer")),
     "tenth": _every(20, *(Fault(do, "volunteer", fraction=0.1) for do in ("kill", "join"))),
-    "everything": _once(*(Fault("restart", it, fraction=1, for_s=_OUTAGE_S) for it in _EVERY_ROLE)),
+    "everything": _all_restart(reboots=False),
+    "power-cut": _all_restart(reboots=True),  # Releases before 0.7.0 cannot play this one.
 }
 
 

@@ -9,6 +9,8 @@ from itertools import starmap
 from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput
+from blindpair.net import sealing_keys
+from blindpair.net.folder import Folder
 from blindpair.net.member import State, read_status
 from blindpair_lab.audit.seizure import Seizures
 from blindpair_lab.cheating.colluders import Ring
@@ -195,6 +197,8 @@ class Faults:
 
     async def _restart(self, node: Node, fault: Fault, on_disk: disks.Change | None = None) -> None:
         await self._power_off(node)
+        if fault.reboots and node.role in (role.value for role in sealing_keys.ROLES):
+            sealing_keys.SealingKeys(Folder(node.site.folder)).erase_file()
         if on_disk:
             await asyncio.to_thread(on_disk, self._network.layout, node.name)
         await asyncio.sleep(fault.for_s or 0)

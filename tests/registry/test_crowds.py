@@ -16,6 +16,7 @@ from blindpair.registry.attendance import QUIET_S, Attendance, Presence
 from blindpair.registry.news import News
 from blindpair.registry.outlook import Outlook
 from blindpair.registry.rounds import Rounds
+from blindpair.registry.votes import open_vote, vote_digest
 from tests.support.federation import Federation, operator_of
 from tests.support.paper import on_paper
 
@@ -196,6 +197,20 @@ def test_while_a_crowd_comes_back_a_restarted_registry_votes_for_those_that_it_k
         hall.pass_second()
     assert [each for each in hall.machines if attendance.absence(each)] == [dead]
     assert len(Outlook(attendance).vote(0).enrolments) == len(before.enrolments) - 1
+
+
+def test_a_judge_that_is_still_at_the_door_after_a_restart_is_in_the_vote_once() -> None:
+    hall = Hall(8)
+    for machine in hall.federation.machines:
+        hall.join(machine).reachable = True
+    before, saved = Outlook(hall.attendance).vote(0), hall.attendance.findings()
+    restarted = Attendance(hall.attendance.directory, 0)
+    restarted.recalled = saved
+    restarted.recall_judges(before)
+    assert restarted.presences
+    vote = encode(Outlook(restarted).vote(0))
+    opened = open_vote(restarted.config, vote, vote_digest(vote))
+    assert set(opened.enrolments) == set(before.enrolments)
 
 
 def test_thousands_hear_of_an_epoch_within_a_second_and_none_falls_quiet() -> None:
