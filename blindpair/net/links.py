@@ -261,7 +261,7 @@ class Link:
     def catch_up(self) -> None:
         """Read as much of a large frame as has come, so that `read_bytes` shows it."""
         if self._slots and self._low_water_bytes > 1:
-            self._slots.defer(lambda: self._is_closing or self._read())
+            self._slots.defer(lambda: None if self._is_closing else self._read())
 
     def break_if_unacknowledged(self, after_s: float) -> None:
         """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
