@@ -14,8 +14,6 @@ import ipaddress
 import math
 import socket
 import ssl
-import struct
-import sys
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
@@ -29,6 +27,7 @@ from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
 from blindpair.net.slots import SlotScheduler, watcher, when_allowed
 from blindpair.net.sockets import Place, at_instant, connect
+from blindpair.net.tcp import Sending, Tcp
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -57,8 +56,6 @@ _RECORDS_A_TURN = 128  # then other links get theirs
 _FRAMES_A_TURN = 8
 _TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
 _BEHIND_BYTES = 2**16
-_SO_MAX_PACING_RATE = 47  # Python has no name for it
-_RETRANSMITTED = struct.Struct("100xI")  # in Linux's `tcp_info`
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 
 
@@ -261,23 +258,21 @@ class Link:
         if self._slots and not self._is_closing:
             self._slots.set_patient(self._descriptor, is_patient and not self._held)
 
+    def catch_up(self) -> None:
+        """Read as much of a large frame as has come, so that `read_bytes` shows it."""
+        if self._slots and self._low_water_bytes > 1:
+            self._slots.defer(lambda: None if self._is_closing else self._read())
+
     def break_if_unacknowledged(self, after_s: float) -> None:
         """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
         self._tune(socket.IPPROTO_TCP, "TCP_USER_TIMEOUT", int(1000 * after_s))
 
     def pace(self, bytes_per_s: float) -> None:
-        """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
-        if sys.platform == "linux" and bytes_per_s < 2**31 and self._can_write:
-            self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
+        Tcp(self._connection).pace(bytes_per_s)
 
-    def retransmitted(self) -> int:
-        """How many packets so far. Only Linux says."""
-        if sys.platform == "linux" and self._can_write:
-            info = self._connection.getsockopt(
-                socket.IPPROTO_TCP, socket.TCP_INFO, _RETRANSMITTED.size
-            )
-            return int(_RETRANSMITTED.unpack(info)[0])
-        return 0
+    def look(self) -> Sending:
+        seen = Tcp(self._connection).look()
+        return seen._replace(unsent_bytes=seen.unsent_bytes + self._unsent_bytes)
 
     def _tune(self, level: int, option: str, value: int) -> None:
         """Not every system has every option, and a link works without them."""
@@ -320,7 +315,8 @@ class Link:
             return
         self._on_frame, self._answer, self._arrival = on_frame, answer, self._loop.create_future()
         self._take = take
-        self._expect_the_rest()
+        if not self._slots:
+            self._expect_the_rest()
         self._when_readable(self._read)
         alarm = self._loop.call_later(timeout_s, self._wake)
         try:
@@ -426,7 +422,8 @@ class Link:
         return True
 
     def _expect_the_rest(self) -> None:
-        """Have the kernel wake us once it is all there, and not for every packet.
+        """Have the kernel wake us once it is all there, and not for every packet. It then
+        also acknowledges each packet at once, where it would have waited for us to read.
 
         To ask for one byte too many would be to wait for ever, so this counts the least that can
         still be on its way: OpenSSL may already hold nearly a whole record that we have not seen.
@@ -435,7 +432,7 @@ class Link:
         size = self._missing_bytes() - unseen
         on_the_wire = size + math.ceil(size / _RECORD_BYTES) * _WRAPPING_BYTES
         low_water_bytes = min(on_the_wire, _TURN_BYTES) if size > _PACKET_BYTES else 1
-        if low_water_bytes != self._low_water_bytes and not self._slots:
+        if low_water_bytes != self._low_water_bytes:
             self._low_water_bytes = low_water_bytes
             self._tune(socket.SOL_SOCKET, "SO_RCVLOWAT", low_water_bytes)
 
