@@ -121,6 +121,21 @@ def bench_gateway(
             typer.echo(json.dumps(figures))
 
 
+def bench_seats(
+    rates: Annotated[list[int], typer.Argument(min=1, help="Questions a second.")],
+    strangers: Annotated[int, typer.Option(min=0, help="Who keep dialling the first seat.")] = 0,
+    stolen: _Stolen = 0,
+) -> None:
+    """Offer the ledger a draw and a charge for each question. Prints JSON for each rate."""
+    import uvloop
+
+    from blindpair_lab.bench.seats import measure
+
+    with tempfile.TemporaryDirectory() as folder:
+        for figures in uvloop.run(measure(Path(folder), rates, strangers, stolen)):
+            typer.echo(json.dumps(figures))
+
+
 def bench_upgrade(
     out: Annotated[Path, typer.Option(help="A new folder, for the nodes' logs.")],
     model: Annotated[str, typer.Option(help="The one to change to: a name, or a file.")],
@@ -160,6 +175,9 @@ def bench_federation(
     # 12 (docs/guides/runbook.md). They are off because each needs a core. Set them above that rate.
     # See journal/a-gateway-of-many-cores.md.
     workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
+    # They count what idle askers cost. They are off because the peak's take 15 cores. Set them to
+    # 120 for each question a second. See journal/cheaper-polls.md.
+    idlers: Annotated[int, typer.Option(min=0, help="Askers with nothing under way.")] = 0,
     seed: WorkloadSeed = None,
     cheaters: Annotated[float, typer.Option(help="With --real: their share.")] = 0.03,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="With --real.")] = 20,
@@ -177,6 +195,8 @@ def bench_federation(
     count = volunteers or (usual_volunteers(round_trip_ms) if real else 2500)
     if not real and (program or count < _FEWEST_STAND_INS):
         raise BadInput(f"--program, or fewer than {_FEWEST_STAND_INS} volunteers, needs --real")
+    if real and idlers:
+        raise BadInput("--idlers needs stand-ins, or a fleet")
     rate = (4 if real else 100) if rate is None else rate
     shares = churn, cheaters if real else 0
     traffic = Traffic(rate, seconds, *shares, count, burst_share=0.05, lengths=(600, 300))
@@ -191,7 +211,7 @@ def bench_federation(
             out, asyncio.run(real_federation.measure(out, traffic, seed, command, options))
         )
     else:
-        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
+        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed, idlers))
         _print_results(out, out / "report.html" if report.broken else None)
 
 
@@ -216,7 +236,7 @@ def _print_results(out: Path, page_of_violations: Path | None) -> None:
 def bench_failures(
     out: Annotated[Path, typer.Option(help="A new folder, for each trial's reports and nodes.")],
     failures: Annotated[
-        list[str] | None, typer.Argument(help="gateway, host, tenth or everything.")
+        list[str] | None, typer.Argument(help="gateway, host, tenth, everything or power-cut.")
     ] = None,
     volunteers: Annotated[int, typer.Option(min=8)] = 20,
     rate: Annotated[float, typer.Option(min=0.1, help="Questions a second.")] = 1.0,
