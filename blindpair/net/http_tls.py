@@ -11,7 +11,7 @@ import ssl
 from typing import Any
 
 from blindpair.base.errors import BadInput
-from blindpair.net.tls import shake_hands
+from blindpair.net.tls import prefer_a_cheap_curve, shake_hands
 
 RECORD_BYTES = 16 * 1024  # One read takes a whole record, so OpenSSL keeps nothing back from us.
 
@@ -24,10 +24,7 @@ def server_tls(pem_file: str) -> ssl.SSLContext | None:
     # A resumed session would tell us that two connections are the same person.
     context.options |= ssl.OP_NO_TICKET | ssl.OP_NO_RENEGOTIATION
     context.num_tickets = 0
-    # A system may prefer P-384, which triples a handshake's cost. From 3.5 on, OpenSSL's own choice
-    # resists quantum computers, and that is worth more.
-    if ssl.OPENSSL_VERSION_INFO < (3, 5):
-        context.set_ecdh_curve("X25519")
+    prefer_a_cheap_curve(context)
     try:
         context.load_cert_chain(pem_file)
     except OSError:

@@ -10,6 +10,7 @@ of a handshake's cost. So a certificate is marked with its side, and we trust on
 """
 
 import asyncio
+import contextlib
 import datetime
 import ssl
 import tempfile
@@ -31,10 +32,7 @@ def make_context(signer: Signer, *, server: bool) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
-    # A system may prefer P-384, which triples a handshake's cost. From 3.5 on, OpenSSL's own
-    # choice resists quantum computers, and that is worth more.
-    if ssl.OPENSSL_VERSION_INFO < (3, 5):
-        context.set_ecdh_curve("X25519")
+    prefer_a_cheap_curve(context)
     context.verify_mode = ssl.CERT_REQUIRED
     authority = _certificate(_AUTHORITY, _authority_key(), for_server=not server)
     context.load_verify_locations(cadata=authority.decode())
@@ -42,6 +40,14 @@ def make_context(signer: Signer, *, server: bool) -> ssl.SSLContext:
         context.num_tickets = 0  # a resumed session would skip the proof of the key
     _load_identity(context, Ed25519PrivateKey.from_private_bytes(signer.secret()), server)
     return context
+
+
+def prefer_a_cheap_curve(context: ssl.SSLContext) -> None:
+    """A system may prefer P-384, which triples a handshake's cost. From 3.5 on, OpenSSL's own
+    choice resists quantum computers, and that is worth more."""
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        with contextlib.suppress(ssl.SSLError):  # Debian 12's Python offers it, but cannot name it.
+            context.set_ecdh_curve("X25519")
 
 
 async def shake_hands(connection: ssl.SSLSocket, slots: SlotScheduler | None) -> None:
