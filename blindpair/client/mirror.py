@@ -15,7 +15,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, PeerFault, Unavailable
 from blindpair.model import catalogue
 from blindpair.net import clock
-from blindpair.net.calls import Caller, Rejected
+from blindpair.net.calls import Caller, CertificateExpired, Rejected
 from blindpair.net.files import Files
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import background
@@ -76,6 +76,7 @@ class Mirror:
         self._config_file, self._spare_urls = config_file, spare_urls
         self._saved, self._saving = config, asyncio.Lock()
         self._outdated: Outdated | None = None
+        self._expired: dict[str, CertificateExpired] = {}  # by URL, if that was its last failure
         self._epochs = deque[tuple[float, Rules]](maxlen=MAX_EPOCHS)  # each one's start and rules
         self._roster: Roster | None = None
         self._relays: defaultdict[str, _Relay] = defaultdict(_Relay)  # by group
@@ -86,9 +87,13 @@ class Mirror:
     @property
     def roster(self) -> Roster:
         if self._roster is None:
-            raise self._outdated or Unavailable(
-                "no relay has a signed, current roster; "
-                "check that this machine is online, and that its clock is right"
+            raise (
+                self._outdated
+                or next(iter(self._expired.values()), None)
+                or Unavailable(
+                    "no relay has a signed, current roster; "
+                    "check that this machine is online, and that its clock is right"
+                )
             )
         return self._roster
 
@@ -136,6 +141,8 @@ class Mirror:
         # That the federation has yet to upgrade is disproved by any roster that we have.
         if self._outdated and not isinstance(self._outdated, NotUpgraded):
             raise self._outdated
+        if self.config.relays and self._expired.keys() >= set(self.config.relays):
+            raise self._expired[self.config.relays[0]].with_traceback(None)
         if time.time() >= min(self.roster.listing.expires_at_s, self.config.expires_at_s):
             (await self.refresh(with_model=False)).check_fresh(time.time())
 
@@ -216,11 +223,15 @@ class Mirror:
             if later or not self._roster:
                 await self._download_from(url, later)
         except BlindpairError as error:
-            if isinstance(error, NotUpgraded):
+            self._expired.pop(url, None)
+            if isinstance(error, CertificateExpired):
+                self._expired[url] = error
+            elif isinstance(error, NotUpgraded):
                 self._outdated = self._outdated or error
             elif isinstance(error, Outdated):
                 self._outdated = error
             return None
+        self._expired.pop(url, None)
         await self._save_config()
         return self.roster.epoch
 

@@ -34,7 +34,7 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.purse import Contents, Purse
 from blindpair.client.turns import in_turns
 from blindpair.net import clock
-from blindpair.net.calls import Caller, Rejected
+from blindpair.net.calls import Caller, CertificateExpired, Rejected
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.config import Role
 from blindpair.protocol.drawing import authorization
@@ -429,10 +429,15 @@ def _most_telling(failures: list[BlindpairError]) -> BlindpairError:
     statuses = [failure.status for failure in failures if isinstance(failure, Rejected)]
     if HTTPStatus.PAYMENT_REQUIRED in statuses:
         if statuses.count(HTTPStatus.PAYMENT_REQUIRED) == len(failures):
+            if any(privacy_pass.AT_ITS_CAP in str(failure) for failure in failures):
+                return OutOfCredit(
+                    "your code has no credit left this month: your group has capped it"
+                )
             return OutOfCredit("your group has no credit left")
         return _Disputed("the issuers do not agree that your group has credit", _ISSUER_TIMEOUT_S)
     if refusal := next((failure for failure in failures if isinstance(failure, Refused)), None):
         return refusal
     if HTTPStatus.UNAUTHORIZED in statuses:
         return BadInput("the member's code is not known")
-    return Refused("no issuer gave us tokens", _ISSUER_TIMEOUT_S)
+    cause = next((f": {it}" for it in failures if isinstance(it, CertificateExpired)), "")
+    return Refused(f"no issuer gave us tokens{cause}", _ISSUER_TIMEOUT_S)

@@ -18,7 +18,7 @@ _CATCH_UP_S = 5.0  # A wallet waits for 8.
 
 class CodeCopier:
     def __init__(self, codes: Codes, folder: Path) -> None:
-        self._codes, self._folder, self._copy = codes, folder, IssuerFolder(folder)
+        self._codes, self._folder, self.copy = codes, folder, IssuerFolder(folder)
         self._copied = ABSENT  # the codes' version
         self._known: dict[str, str] = {}  # as of that version
         self._is_behind = asyncio.Event()
@@ -49,13 +49,18 @@ class CodeCopier:
         """Every draw waits for this, so it reads only what has changed."""
         if ABSENT < self._copied < version:
             self._known |= await self._codes.changed_since(self._copied)
+            lists = await self._codes.lists_since(self._copied)
         else:
-            self._known = await self._codes.list()
+            self._known, lists = await self._codes.list(), await self._codes.lists_since(ABSENT)
+            for group, signed in self.copy.lists.ahead_of(lists).items():  # A restore lost it.
+                await self._codes.offer_list(group, signed)
+        for group, signed in lists.items():
+            await asyncio.to_thread(self.copy.lists.take, group, signed)
         await asyncio.to_thread(copy_members, self._folder, self._known)
 
     def _is_readable(self) -> bool:
         with contextlib.suppress(Unavailable):
-            self._copy.group_of("")
+            self.copy.group_of("")
             return True
         return False
 

@@ -5,11 +5,14 @@ Every issuer holds the same. Any may be changed while the issuer runs.
 
 import contextlib
 from collections.abc import Iterable, Mapping
+from functools import cached_property
 from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, Unavailable
+from blindpair.issuer.lists import HeldLists
 from blindpair.issuer.members import code_hash, shown_hash
+from blindpair.issuer.tallies import Tallies
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.codes import REVOKED, awaiting_cover, is_barred, merged, revoked_by
 from blindpair.net.folder import write_atomically, write_if_room
@@ -93,6 +96,14 @@ class IssuerFolder:
         self._members: dict[str, str] = {}
         self._members_version = (0, 0, 0)
 
+    @cached_property
+    def lists(self) -> HeldLists:
+        return HeldLists(self._folder / "lists")
+
+    @cached_property
+    def tallies(self) -> Tallies:
+        return Tallies(self._folder / "tallies")
+
     def key(self, public: TokenKey) -> IssuerKey:
         if not self.holds(public):
             raise Unavailable("this issuer has not yet received that token key")
@@ -111,10 +122,17 @@ class IssuerFolder:
     def group_of(self, shown: str, covering: Iterable[bytes] = ()) -> str | None:
         """By what is `shown` of a code. `covering` are the keys of the groups that run cover."""
         self._refresh_members()
-        group = self._members.get(shown_hash(shown))
+        group = self._members.get(hashed := shown_hash(shown))
         if group and is_barred(group) and group in map(awaiting_cover, covering):
             return COVER_ACCOUNT
-        return None if group is None or is_barred(group) else group
+        is_good = group and not is_barred(group) and hashed not in self.lists.of(group).revoked
+        return group if is_good else None
+
+    def codes_of(self, group: str) -> set[str]:
+        """The hashes of those that are good."""
+        self._refresh_members()
+        named = {hashed for hashed, payer in self._members.items() if payer == group}
+        return named - self.lists.of(group).revoked
 
     def _refresh_members(self) -> None:
         path = self._folder / _MEMBERS

@@ -3,12 +3,17 @@
 import secrets
 import textwrap
 
+from nacl.public import SealedBox
+from nacl.signing import SigningKey, VerifyKey
+
 from blindpair.base.hashing import digest
+from blindpair.base.signing import KEY_BYTES, SIGNATURE_BYTES, Signer, is_signed
 from blindpair.protocol.drawing import HALF_LETTERS, HASHED, letters_of, shown_of
 
 # Crockford's base 32: read aloud or copied by hand, no two letters are confused.
 _ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
 _WORD_LENGTH = 4
+_HALF = "group's half"
 
 
 def new_code() -> str:
@@ -18,6 +23,21 @@ def new_code() -> str:
 
 def groups_half(office_secret: bytes, group: str) -> str:
     return _spelt(digest("group's half", office_secret, group.encode())[:HALF_LETTERS])
+
+
+def seal_half(office: Signer, group_key: bytes, half: str) -> bytes:
+    """For the ledger. A group's own codes must end as the office's do: if they signed with another
+    key, the seats could tell their draws from the rest."""
+    sealed = SealedBox(VerifyKey(group_key).to_curve25519_public_key()).encrypt(half.encode())
+    return group_key + office.sign(_HALF, group_key, sealed) + sealed
+
+
+def open_half(office_key: bytes, group: Signer, stored: bytes) -> str | None:
+    signature, sealed = stored[KEY_BYTES:][:SIGNATURE_BYTES], stored[KEY_BYTES + SIGNATURE_BYTES :]
+    if not sealed or not is_signed(office_key, signature, _HALF, group.public, sealed):
+        return None
+    box = SealedBox(SigningKey(group.secret()).to_curve25519_private_key())
+    return box.decrypt(sealed).decode()
 
 
 def code_hash(code: str) -> str:

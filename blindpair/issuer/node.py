@@ -7,6 +7,7 @@ import time
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.issuer.copier import CodeCopier
+from blindpair.issuer.desk import Desk
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.keys import Voter
 from blindpair.issuer.service import Issuer
@@ -24,6 +25,7 @@ from blindpair.protocol.raw_rsa import libcrypto
 from blindpair.protocol.rotation import BALLOTS, open_ballots, sign_ballot
 
 _LOOK_EVERY_S = 2.0
+_SAVE_EVERY_S = 60.0  # A draw under a cap is saved at once.
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -41,13 +43,17 @@ async def run(settings: Settings) -> None:
     libcrypto()  # Without it, stop now, and not after a draw has been paid for.
     member = make_member(settings, Role.ISSUER, url=settings.url)
     async with Store(settings.store) as store:
-        folder = IssuerFolder(member.folder.path)
         copier = CodeCopier(Codes(store, with_signatures=True), member.folder.path)
-        issuer = Issuer(folder, Accounts(store), lambda: member.follower.roster, copier)
+        folder, key = copier.copy, member.signer.public
+        issuer = Issuer(folder, Accounts(store), lambda: member.follower.roster, copier, key)
+        desk = Desk(key, folder, store, lambda: member.follower.roster, copier)
+        routes = issuer.routes() + desk.routes()
         async with (
-            serve(*split_address(settings.listen), issuer.routes(), server_tls(settings.tls)),
+            serve(*split_address(settings.listen), routes, server_tls(settings.tls)),
             belong(member, settings.metrics_listen),
-            background(_keep_voting(member, store), _report_cover(issuer, store)),
+            background(
+                _keep_voting(member, store), _report_cover(issuer, store), _keep_saving(folder)
+            ),
         ):
             collect_seldom()
             await copier.run()
@@ -71,6 +77,15 @@ async def _keep_voting(member: Member, store: Store) -> None:
                 lookout.close()
                 await store.compare_and_set(key, version, sign_ballot(member.signer, ours))
         await asyncio.sleep(_LOOK_EVERY_S)
+
+
+async def _keep_saving(folder: IssuerFolder) -> None:
+    try:
+        while True:
+            await asyncio.sleep(_SAVE_EVERY_S)
+            await folder.tallies.save()
+    finally:
+        await folder.tallies.save()
 
 
 async def _report_cover(issuer: Issuer, store: Store) -> None:

@@ -1,15 +1,18 @@
-"""What an issuer answers. It keeps nothing between requests, so any issuer can finish any draw."""
+"""What an issuer answers. The ledger knows which draws are paid for, so any can finish one."""
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from http import HTTPStatus
 
-from blindpair.base.errors import ClientFault, Refused, Unavailable
+from blindpair.base.errors import BadInput, ClientFault, Refused, Unavailable
 from blindpair.issuer.copier import CodeCopier
 from blindpair.issuer.folder import IssuerFolder
+from blindpair.issuer.members import shown_hash
+from blindpair.issuer.tallies import Tally, part_of_cap
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.calls import Full
 from blindpair.ledger.records import NoConsent, NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import privacy_pass
@@ -26,15 +29,21 @@ _LATEST, _FEWEST_IN_FLIGHT = 1000, 512
 # Repeats are free, so without this one member could keep every other group waiting.
 GROUP_IN_FLIGHT_MAX = 1024
 _BUSY_RETRY_S = 2.0
+_DOUBTS_KEPT = 1024
 
 _UNKNOWN_CODE = Reply.error(
     HTTPStatus.UNAUTHORIZED, "the member's code is not known", {"WWW-Authenticate": "Bearer"}
 )
 _UNKNOWN_KEY = Reply.error(HTTPStatus.UNPROCESSABLE_ENTITY, "the token key is unknown or expired")
 _NO_CREDIT = Reply.error(HTTPStatus.PAYMENT_REQUIRED, "the group has too little credit")
+_CAPPED = Reply.error(HTTPStatus.PAYMENT_REQUIRED, privacy_pass.AT_ITS_CAP)
 
 
 class _Revoked(Exception):
+    pass
+
+
+class _Capped(Exception):
     pass
 
 
@@ -45,12 +54,16 @@ class Issuer:
         accounts: Accounts,
         roster: Callable[[], Roster],
         copier: CodeCopier,
+        key: bytes = b"",
     ) -> None:
+        """`key` is ours in the roster, by which we know our part of each cap."""
+        self._key = key
         self._folder = folder
         self._accounts = accounts
         self._roster = roster
         self._copier = copier
         self._in_flight: Counter[str] = Counter()
+        self._in_doubt = deque[tuple[str, bytes]](maxlen=_DOUBTS_KEPT)
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
         self.cover_has_drawn = asyncio.Event()
 
@@ -98,6 +111,8 @@ class Issuer:
             return _UNKNOWN_KEY
         except NoCredit:
             return _NO_CREDIT
+        except _Capped:
+            return _CAPPED
         if group == COVER_ACCOUNT:
             self.cover_has_drawn.set()
         return Reply(signed, privacy_pass.BATCH_RESPONSE_TYPE)
@@ -120,13 +135,47 @@ class Issuer:
             if self._group_of(code) != group:
                 raise _Revoked
             draw_id = privacy_pass.draw_id(key.public, messages)
-            # Or one wallet could hold all that a small group has. A client then asks for fewer.
-            await self._accounts.draw(
-                group, len(messages), draw_id, key_epoch, signature, is_sparing=True
-            )
+            await self._pay(shown_hash(code), group, len(messages), draw_id, key_epoch, signature)
             return b"".join([await self._sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)
+
+    async def _pay(
+        self, code: str, group: str, count: int, draw_id: bytes, key_epoch: int, signature: bytes
+    ) -> None:
+        """A draw counts against its code's cap from before it is paid for, until it proves to be
+        refused or a repeat. One whose outcome is unknown stays counted, but only once."""
+        roster, tallies = self._roster(), self._folder.tallies
+        cap = self._folder.lists.of(group).caps.get(code)
+
+        def tally() -> Tally:
+            return tallies.of(group, roster.config.rules, time.time())
+
+        added = 0 if (code, draw_id) in self._in_doubt or group == COVER_ACCOUNT else count
+        drawn = tally().drawn.get(code, 0) if added else 0
+        if added and cap is not None and drawn + added > part_of_cap(cap, roster, self._key):
+            if not await self._accounts.has_drawn(group, draw_id, key_epoch):
+                raise _Capped
+            added = 0
+        if added:
+            tally().add(code, added)
+        try:
+            if cap is not None:
+                await tallies.save()
+            # Or one wallet could hold all that a small group has. A client then asks for fewer.
+            is_new = await self._accounts.draw(
+                group, count, draw_id, key_epoch, signature, is_sparing=True
+            )
+        except (BadInput, Full):
+            is_new = False
+            raise
+        except BaseException:
+            is_new = True
+            self._in_doubt.append((code, draw_id))
+            raise
+        finally:
+            if added and not is_new:
+                tally().add(code, -added)
 
     def _group_of(self, code: str) -> str | None:
         groups = self._roster().config.groups

@@ -29,6 +29,7 @@ class _Draw:
     epoch: int
     is_sparing: bool
     is_decided: bool = False
+    may_be_new: bool = False
     refusal: BadInput | Full | None = None
 
 
@@ -62,6 +63,28 @@ class Accounts:
         await self._store.transact(partial(_move, records.GRANTS + name, transfer, is_grant=True))
         return name, encode(transfer)
 
+    async def take_back(self, group: str, most: int, grant_id: bytes) -> tuple[str, bytes]:
+        """As much of `most` as the group has left. Returns as `grant` does."""
+        name = records.transfer_name(group, b"taken back\0" + grant_id)
+        most = _transfer(group, most).count
+
+        async def body(transaction: Transaction) -> bytes:
+            key, account_key = records.GRANTS + name, records.GROUPS + group
+            earlier, stored = await transaction.read(key, account_key)
+            if earlier is not None:
+                return earlier
+            account = records.decode_group(stored) if stored else Group()
+            if (count := min(most, account.balance)) <= 0:
+                raise NoCredit(f"{group} has no credit left to take back")
+            taken = encode(records.TakenBack(group, -count))
+            transaction.write |= {account_key: encode(account.more(-count)), key: taken}
+            return taken
+
+        return name, await self._store.transact(body)
+
+    async def has_drawn(self, group: str, draw_id: bytes, epoch: int) -> bool:
+        return await self._store.get(records.draw_key(group, draw_id, epoch)) is not None
+
     async def draw(
         self,
         group: str,
@@ -71,10 +94,11 @@ class Accounts:
         signature: bytes = b"",
         *,
         is_sparing: bool = False,
-    ) -> None:
+    ) -> bool:
         """Pay for `count` tokens under key number `epoch`, with the member's `signature` if any.
 
         If it `is_sparing`, a draw of several must leave the group as many as it takes.
+        False if it was paid for before this call.
         Raises `NoCredit`, `NoConsent` or `TokenExpired`.
         """
         consent = (draw_id, signature) if signature else None
@@ -91,6 +115,7 @@ class Accounts:
             self._waiting[group].remove(draw)
         if draw.refusal:
             raise draw.refusal
+        return draw.may_be_new
 
     async def _draw_waiting(self, group: str) -> None:
         """A group's balance is one key, so its draws share a write: singly, a distant ledger
@@ -137,6 +162,7 @@ async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
                 replace(draw.transfer, consent=None) if mandate.has_short_codes else draw.transfer
             )
             spared = kept.count if draw.is_sparing and kept.count > 1 else 0
+            draw.may_be_new |= await transaction.read(draw.key) == [None]
             await _move(draw.key, kept, transaction, is_grant=False, spared=spared)
             draw.refusal = None
         except BadInput as refusal:

@@ -170,7 +170,7 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         revision=revision,
         floor=under(records.FLOOR, str, records.number).get("", 0),
         groups=under(records.GROUPS, str, records.decode_group),
-        grants=list(under(records.GRANTS, str, records.decode_transfer).values()),
+        grants=list(under(records.GRANTS, str, records.decode_grant).values()),
         draws=list(under(records.DRAWS, str, records.decode_transfer).values()),
         tokens={token: each for token, each in tokens.items() if isinstance(each, Record)},
         folded=totals.get("", Totals()),

@@ -43,7 +43,8 @@ _ROWS_AT_ONCE = 1000
 # A fold moves the first into the others, and into the totals.
 _FOLDED = (records.TOKENS, records.STUBS, records.PAYOUTS, records.UNLISTED, records.SHARES)
 _BALANCES = (records.GROUPS, records.GRANTS, records.FLOOR, records.TOTALS, records.EXCESS)
-_OTHERS = (layout.CODES, BALLOTS, layout.NOTICES, layout.UPHELD, layout.RESTORED_FROM)
+_FIGURES = (layout.USAGE, layout.PAY)
+_OTHERS = (layout.CODES, BALLOTS, layout.NOTICES, layout.UPHELD, layout.RESTORED_FROM, *_FIGURES)
 RESTORED = (*_FOLDED, records.DRAWS, *_BALANCES, *_OTHERS)
 PROOFS = (layout.CHAINS, layout.HANDOVERS)  # They reach the registries by the office's bundle.
 NEEDLESS = {

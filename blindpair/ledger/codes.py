@@ -3,9 +3,11 @@
 import contextlib
 from collections.abc import Iterable, Mapping
 
+from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Entry, Store
+from blindpair.ledger.store import ABSENT, Change, Entry, Store
+from blindpair.protocol.code_lists import CodeList, open_list
 
 ROOT = layout.CODES
 # These stand in place of a group. Only the first is for good.
@@ -60,6 +62,23 @@ def restored(backup: Mapping[str, bytes], known: Mapping[str, str]) -> dict[str,
     return values
 
 
+def list_in(value: bytes | None) -> CodeList | None:
+    with contextlib.suppress(PeerFault):
+        return open_list(value or b"")
+    return None
+
+
+def later_lists(ours: Mapping[str, bytes], other: Mapping[str, bytes]) -> dict[str, bytes]:
+    """The groups' lists that another copy of the ledger is ahead in, and the halves we lack."""
+
+    def is_wanted(key: str) -> bool:
+        old, new = list_in(ours.get(key)), list_in(other[key])
+        return key not in ours or bool(new and (not old or new.succeeds(old)))
+
+    keys = (key for key in other if key.startswith((layout.CODE_LISTS, layout.HALVES)))
+    return {key: other[key] for key in keys if is_wanted(key)}
+
+
 def among(values: Mapping[str, bytes]) -> dict[str, str]:
     """The codes among those keys and values of a ledger."""
     found = (each for each in values.items() if each[0].startswith(_HASHES))
@@ -75,6 +94,14 @@ class Codes:
     async def put(self, group_by_hash: Mapping[str, str]) -> None:
         writes = {_HASHES + key: group.encode() for key, group in group_by_hash.items()}
         await self.store.overwrite(writes, also=_CHANGED)
+
+    async def offer_list(self, group: str, signed: bytes) -> None:
+        """The books take it only if it is that group's, and follows the last."""
+        await self.store.commit(Change({}, {layout.CODE_LISTS + group: signed}))
+
+    async def lists_since(self, version: int) -> dict[str, bytes]:
+        entries = await self.store.list(layout.CODE_LISTS, least_version=version + 1)
+        return {key.removeprefix(layout.CODE_LISTS): it.value for key, it in entries.items()}
 
     async def version(self) -> int:
         """It changes whenever `list` would."""

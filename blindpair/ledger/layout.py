@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from blindpair.ledger import records, stubs
 from blindpair.ledger.calls import MAX_REPLY_BYTES
+from blindpair.protocol import code_lists
 from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.protocol.rotation import BALLOTS
 
@@ -18,6 +19,10 @@ UNCHECKED = RESTORED_FROM + "/unchecked"  # only in a salvage, if its rows had n
 CODES = "codes/"
 CODE_HASHES = CODES + "hash/"
 CODES_CHANGED = CODES + "changed"
+CODE_LISTS = CODES + "list/"  # each signed by its group, and checked by `books/groups.py`
+HALVES = CODES + "half/"  # what a group's codes share, sealed to that group
+USAGE = "status/usage/"  # See `usage.py`.
+PAY = "status/pay"
 AGENDAS = "registry/agenda/"
 STATEMENTS = "registry/statement/"
 VOTES = "registry/vote/"
@@ -94,6 +99,10 @@ KINDS = (
     Kind(records.MANDATES, _NAME, 4 * _KB, _OFFICE, is_unbounded=True),
     Kind(CODE_HASHES, "(?s:.*)", _KB, _OFFICE, is_unbounded=True),
     Kind(CODES_CHANGED, "", _KB, _OFFICE),
+    Kind(CODE_LISTS, _NAME, code_lists.MOST_BYTES + _KB, _ISSUER),
+    Kind(HALVES, _NAME, _KB, _OFFICE),
+    Kind(USAGE, _NAME, _KB, ()),
+    Kind(PAY, "", _MB, _OFFICE),
 )
 _PATTERNS = [(re.compile(re.escape(kind.prefix) + kind.rest), kind) for kind in KINDS]
 

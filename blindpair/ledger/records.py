@@ -85,6 +85,12 @@ class Transfer(Message):
     consent: tuple[Bytes32, Signature] | None = None  # a draw's id, and its group's signature
 
 
+class TakenBack(Transfer):
+    """It is filed as a grant of less than nothing, so whatever keeps grants keeps it too."""
+
+    count: Annotated[int, msgspec.Meta(ge=-MAX_TRANSFER, lt=0)]
+
+
 class Mandate(Message):
     """The office's word on which draws a group pays for. Without one, it pays for any."""
 
@@ -147,12 +153,23 @@ decode_unlisted: Decoder[Unlisted] = Decoder(Unlisted)
 decode_group: Decoder[Group] = Decoder(Group)
 decode_transfer: Decoder[Transfer] = Decoder(Transfer)
 decode_totals: Decoder[Totals] = Decoder(Totals)
+_decode_taken_back: Decoder[Transfer] = Decoder(TakenBack)
 _decode_mandate: Decoder[Mandate] = Decoder(Mandate)
 _decode_number: Decoder[int] = Decoder(Amount)
 
 
 def number(stored: bytes | None) -> int:
     return 0 if stored is None else _decode_number(stored)
+
+
+def decode_grant(stored: bytes) -> Transfer:
+    with contextlib.suppress(PeerFault):
+        return decode_transfer(stored)
+    return _decode_taken_back(stored)
+
+
+def transfer_at(key: str, stored: bytes) -> Transfer:
+    return decode_grant(stored) if key.startswith(GRANTS) else decode_transfer(stored)
 
 
 def totals(stored: bytes | None) -> Totals:

@@ -206,6 +206,7 @@ class Restore:
                 values.setdefault(key, encode(0))
             _add_mandates(values, other.values)
             _add_signed_sets(values, other.values)
+            values |= codes.later_lists(values, other.values)
             values = codes.restored(values, codes.among(other.values))
         # A grant that the furthest lacks may have been drawn, with no copy to show it.
         if (granted := _granted(values) - _granted(furthest.values)) > 0:
@@ -398,11 +399,14 @@ def _add_transfers(values: dict[str, bytes], other: Mapping[str, bytes], prefix:
     """The grants or the draws that only `other` has, each with its change to the account."""
     # A name is a hash, so two that share a half are one name, of which a disk has damaged one copy.
     ours = {half for key in values.keys() - other.keys() for half in _halves(key, prefix)}
+    lacking = {}
     for key in sorted(key for key in other.keys() - values.keys() if key.startswith(prefix)):
-        if not ours.isdisjoint(_halves(key, prefix)):
-            continue
         with contextlib.suppress(PeerFault):
-            transfer = records.decode_transfer(other[key])
+            if ours.isdisjoint(_halves(key, prefix)):
+                lacking[key] = records.transfer_at(key, other[key])
+    # Credit is taken back only after it has been granted.
+    for key, transfer in sorted(lacking.items(), key=lambda each: each[1].count < 0):
+        with contextlib.suppress(PeerFault):
             account = records.GROUPS + transfer.group
             group = records.decode_group(values.get(account, encode(Group())))
             if prefix == records.GRANTS:

@@ -22,10 +22,10 @@ KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
 
 # Beside these, a role may read any one key that it may write. A gateway cannot scan the tokens, so
 # it reads the records only of those that it was shown.
-_GETS = {"gateway": (records.FLOOR,), "issuer": (records.FLOOR,), "registry": ()}
+_GETS = {"gateway": (records.FLOOR,), "issuer": (records.FLOOR, layout.PAY), "registry": ()}
 _SCANS = {
     "gateway": (),
-    "issuer": (codes.ROOT, BALLOTS),
+    "issuer": (codes.ROOT, BALLOTS, layout.USAGE),
     "registry": (
         *(layout.NOTICES, layout.UPHELD, layout.VOTES, layout.CHAINS, layout.HANDOVERS),
         layout.ORDER,
@@ -49,7 +49,8 @@ def check_listing(caller: Caller, listing: Listing) -> None:
     role = caller.holder.role
     _require(role in KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
     # To filter, a seat loads all of the range.
-    _require(is_within(layout.CODE_HASHES) or not listing.least_version, "only codes are filtered")
+    is_of_codes = is_within(layout.CODE_HASHES) or is_within(layout.CODE_LISTS)
+    _require(is_of_codes or not listing.least_version, "only codes are filtered")
 
 
 def check_watch(caller: Caller, watch: Watch) -> None:
@@ -155,13 +156,14 @@ def _check_consent(part: Part, key: str, draw: records.Transfer) -> None:
 
 
 def _check_grants(part: Part) -> None:
-    """Likewise, and an account may be opened with nothing in it."""
+    """Likewise. An account may be opened empty, and only what is left of it be taken back."""
     counts, accounts = _transfers(part, records.GRANTS)
     _require(counts.keys() <= accounts.keys(), "grants and accounts change together")
     for key, after in accounts.items():
         stored = _before(part, key)
         before = records.Group() if stored is None else records.decode_group(stored)
         _require(after == before.more(counts[key]), "an account does not match its grants")
+        _require(counts[key] >= 0 or after.balance >= 0, "more is taken back than is left")
 
 
 def _transfers(part: Part, prefix: str) -> tuple[Counter[str], dict[str, records.Group]]:
@@ -169,9 +171,9 @@ def _transfers(part: Part, prefix: str) -> tuple[Counter[str], dict[str, records
     counts, accounts = Counter[str](), {}
     for key, value in part.writes.items():
         if key.startswith(prefix):
-            transfer = records.decode_transfer(payload(value or b""))
+            transfer = records.transfer_at(key, payload(value or b""))
             is_new = _before(part, key) is None
-            _require(is_new and transfer.count > 0, "a draw or a grant is new, and positive")
+            _require(is_new and transfer.count != 0, "a draw or a grant is new, and not empty")
             _require(transfer.count <= records.MAX_TRANSFER, "a draw or a grant is too large")
             counts[records.GROUPS + transfer.group] += transfer.count
         elif key.startswith(records.GROUPS):

@@ -24,6 +24,7 @@ _KEEP_ALIVE_S = 20.0
 _QUEUED_REPLIES_MAX = 4  # informational replies may come before the real one
 _GZIP_FORMAT = 16 + zlib.MAX_WBITS
 _REASON_MAX_BYTES = 200
+_X509_EXPIRED = 10  # OpenSSL's number for it
 _RETRY_AFTER_MAX_S = 3600
 # A URL comes from another machine. It may hold no password, and nothing that needs escaping.
 _PLAIN_URL = re.compile(r"https?://[-.:\[\]\w]+(/[!-~]*)?", re.ASCII)
@@ -35,6 +36,10 @@ class Rejected(BadInput):
     def __init__(self, status: int, reason: str) -> None:
         super().__init__(f"{reason} (HTTP {status})")
         self.status = status
+
+
+class CertificateExpired(Unavailable):
+    """By our clock, which may be the one at fault."""
 
 
 class Caller:
@@ -98,6 +103,8 @@ class Caller:
                 content = await _read(response, max(max_bytes, _REASON_MAX_BYTES))
         except TimeoutError:
             raise Unavailable("the server did not answer in time") from None
+        except aiohttp.ClientConnectorCertificateError as error:
+            raise _bad_certificate(error) from None
         except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, OSError, ValueError):
             raise Unavailable("the server could not be reached") from None
         finally:
@@ -155,6 +162,15 @@ def _inflate(compressed: bytes, max_bytes: int) -> bytes:
         if inflater.eof or len(content) > max_bytes:
             return content
     raise Unavailable("the server's reply is malformed")
+
+
+def _bad_certificate(error: aiohttp.ClientConnectorCertificateError) -> Unavailable:
+    if getattr(error.certificate_error, "verify_code", None) == _X509_EXPIRED:
+        return CertificateExpired(
+            f"the certificate of {error.host} has expired, if this device has today's date. "
+            "Please tell your group: whoever runs that server must renew it"
+        )
+    return Unavailable("the server could not be reached, since its certificate is not trusted")
 
 
 def _hint_s(response: aiohttp.ClientResponse) -> int | None:

@@ -1,15 +1,17 @@
 """What the office does with the ledger: credit, members' codes, verdicts, backups and restores."""
 
+import asyncio
 import contextlib
 import fcntl
 import tempfile
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
-from blindpair.base.errors import BadInput, PeerFault
+from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.issuer.folder import amend_members, read_members
-from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, new_code
+from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, new_code, seal_half
 from blindpair.ledger import backup, codes, layout, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import Audit, read_audit
@@ -23,6 +25,7 @@ from blindpair.ops import new_ledger
 from blindpair.ops.backups import Backup, Draft, writing
 from blindpair.ops.founding import Application, Enclosure, check_name, cover_nodes, running
 from blindpair.ops.office import Office
+from blindpair.protocol.affairs import PAY_KEY_BYTES, PAY_STEP, PaySheet
 from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.drawing import signer_of
@@ -35,6 +38,7 @@ _MEMBERS_LOCK = "members.lock"
 _ENCLOSURE = "enclosure"
 _CHANGES = "between restores"
 _GRANTS = "grants"
+_MOST_PAID = 45_000  # machines, which fit one row
 _UNUSED = (encode(records.Group()), encode((0, 0)))  # Releases up to 0.6.0 kept no returns.
 _decode_changes: Decoder[list[dict[str, bytes]]] = Decoder(list[dict[str, bytes]], BadInput)
 _decode_enclosure: Decoder[Enclosure] = Decoder(Enclosure)
@@ -60,6 +64,20 @@ class Treasurer:
         name, stored = await self._accounts.grant(group, count, reference.encode())
         write_if_room(self.office.path / _GRANTS / name, stored)  # A backup lacks the latest.
         return await self._accounts.balance(group)
+
+    async def grant_each(self, count: int, reference: str) -> int:
+        """To every group but cover. Returns how many they are."""
+        names = sorted((await self.balances()).keys() - {COVER_ACCOUNT})
+        for name in names:
+            await self.grant(name, count, reference)
+        return len(names)
+
+    async def take_back(self, group: str, most: int, reference: str) -> tuple[int, int]:
+        """Returns how many it took, and the new balance."""
+        await self._require_group(group)
+        name, stored = await self._accounts.take_back(group, most, reference.encode())
+        write_if_room(self.office.path / _GRANTS / name, stored)
+        return -records.decode_grant(stored).count, await self._accounts.balance(group)
 
     async def follow_cover(self) -> None:
         """Have the cover nodes' codes follow the configuration, from the first grant for cover on.
@@ -123,12 +141,23 @@ class Treasurer:
 
     async def sums(self) -> backup.Sums:
         with tempfile.TemporaryDirectory() as folder:
-            return backup.add_up(await backup.fetch_rows(self.store, Path(folder, "rows")))
+            sums = backup.add_up(await backup.fetch_rows(self.store, Path(folder, "rows")))
+        await self._publish_pay(sums)
+        return sums
+
+    async def _publish_pay(self, sums: backup.Sums) -> None:
+        """For groups and volunteers. A running figure would show its readers the committees."""
+        paid = (it for it in sums.payouts.most_common(_MOST_PAID) if it[1] >= PAY_STEP)
+        shares = {machine[:PAY_KEY_BYTES]: count - count % PAY_STEP for machine, count in paid}
+        with contextlib.suppress(Unavailable):  # It must not fail a backup.
+            sheet = PaySheet(int(time.time()), dict(sorted(shares.items())))
+            await self.store.put(layout.PAY, encode(sheet))
 
     async def back_up(self, draft: Draft) -> None:
         with scratch_folder(draft.scratch) as folder:
             backup.copy_rows(rows := await backup.fetch_rows(self.store, folder / "rows"), draft)
             chains = {key: payload(it) for key, _, it in rows() if key.startswith(layout.CHAINS)}
+            await self._publish_pay(await asyncio.to_thread(backup.add_up, rows))
         with contextlib.suppress(OSError):  # A full disk here must not stop a backup to another.
             _take(self.office, chains)
             await self.office.gather()
@@ -142,7 +171,15 @@ class Treasurer:
         """A bad disk here, or a full ledger, must not fail a grant."""
         if group != COVER_ACCOUNT:
             with contextlib.suppress(BadInput, OSError, Full):
-                await self._renew_mandate(group)
+                await self._hand_over_half(group, await self._renew_mandate(group))
+
+    async def _hand_over_half(self, name: str, half: str) -> None:
+        """With it, a group that the configuration names can make its own codes."""
+        if not (group := self.office.config.group(name)):
+            return
+        held = await self.store.get(key := layout.HALVES + name)
+        if not (held and held.value.startswith(group.key)):
+            await self.store.put(key, seal_half(Folder(self.office.path).signer(), group.key, half))
 
     async def _renew_mandate(self, group: str, *, ends_short_codes: bool = False) -> str:
         """Returns the half that the group's long codes share."""

@@ -87,6 +87,9 @@ class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     def url(self, role: str) -> str:
         return f"{'https' if self.uses_tls else 'http'}://{self.addresses(role)['http']}"
 
+    def http_roles(self) -> list[str]:
+        return [role for role in self.roles if "http" in sites.PORTS[role]]
+
     def fingerprint(self) -> str:
         return _spoken(digest("application", encode(self)))
 
@@ -223,8 +226,7 @@ def check_machines(applications: Sequence[Application], rules: Rules) -> None:
         if (owner := owners.setdefault(group.host.lower(), group.name)) != group.name:
             raise BadInput(f"{owner} and {group.name} share the machine {group.host}")
     for group in applications:
-        urls = (group.url(role) for role in group.roles if "http" in sites.PORTS[role])
-        if not all(is_confidential(rules, url) for url in urls):
+        if not all(is_confidential(rules, group.url(role)) for role in group.http_roles()):
             raise BadInput(f"{group.name} would serve plain HTTP; it must apply with --tls")
 
 

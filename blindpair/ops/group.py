@@ -6,6 +6,7 @@ Every private key in it was made here, except the token keys, which issuers shar
 import asyncio
 import contextlib
 import shlex
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -24,23 +25,33 @@ from blindpair.ledger.etcd import exports, replica
 from blindpair.ledger.seat.founding import seat_key
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
-from blindpair.net.http import server_tls
 from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, handouts, new_ledger, old_launchers, review, sites
+from blindpair.ops import (
+    amendments,
+    certificates,
+    founding,
+    handouts,
+    lenders,
+    new_ledger,
+    old_launchers,
+    review,
+    sites,
+)
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle, Enclosure
 from blindpair.ops.ledger_change import LedgerChange, export_file
 from blindpair.ops.office import Anchored
 from blindpair.ops.roles import is_running
+from blindpair.ops.rules import chosen_rules
 from blindpair.ops.sign_in import CARD_FILE
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
-from blindpair.protocol import heartbeat, rotation
+from blindpair.protocol import affairs, heartbeat, rotation
 from blindpair.protocol.amendments import Chain, lineage, open_chain
 from blindpair.protocol.assignment import JUDGES_TO_LEND
-from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
+from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role
 from blindpair.protocol.drawing import warranted
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import Revocation, revoke
@@ -49,6 +60,8 @@ from blindpair.registry.seat import LOST_EPOCH_FILE
 
 RECORD_FILE = "group.json"
 WITHDRAWN_FOLDER = "withdrawn"
+INVITATIONS_FOLDER = "invitations"
+_PASS_FILE = "credit-pass"
 _ACCEPTED_FILE = "accepted-bundle"
 _OF_ANOTHER = "that bundle is from another federation than this group joined"
 _METERED = ("supervisor", *ROLES[1:], "ledger")
@@ -164,6 +177,7 @@ class GroupFolder(Anchored):
             if self.record.has_moved:
                 self._move(role)
         self.record.has_moved = False
+        write_atomically(self.path / _PASS_FILE, self._new_credit_pass())
         write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
         for role in self.duties():
             self.prepare(role)
@@ -184,7 +198,23 @@ class GroupFolder(Anchored):
     async def roster(self) -> Roster:
         roster = await super().roster()
         self.renew_handouts()
+        lenders.note_machines(self.path, self.application.name, roster)
         return roster
+
+    def credit_pass(self) -> bytes:
+        """`accept` leaves one for the supervisor, which may be denied the group's key."""
+        path = self.path / _PASS_FILE
+        return read_file(path) if path.exists() else self._new_credit_pass()
+
+    def _new_credit_pass(self) -> bytes:
+        return affairs.credit_pass(self.application.name, Folder(self.path).signer())
+
+    def invited(self) -> dict[str, bool]:
+        """Each person, and whether they were withdrawn."""
+        notices = SavedNotices(self.path / WITHDRAWN_FOLDER).read()
+        gone = {it.operator.partition("/")[2] for it in notices if isinstance(it, Revocation)}
+        files = (self.path / INVITATIONS_FOLDER).glob("*.invitation")
+        return {person: person in gone for person in {*(file.stem for file in files), *gone}}
 
     def renew_handouts(self) -> None:
         """Have what members are given name the relays and mirrors of the latest amendment."""
@@ -451,7 +481,8 @@ def apply(
 ) -> Application:
     """Make the keys of the group and of its roles. Applying again, with other roles, keeps them."""
     founding.check_roles(founding.check_name(name), roles, host)
-    server_tls(tls)
+    if tls:
+        certificates.check_file(tls, host, time.time())
     earlier = GroupFolder(path).record if (path / RECORD_FILE).exists() else None
     if earlier and earlier.application.name != name:
         raise BadInput(f"{path} already belongs to the group {earlier.application.name}")
@@ -499,14 +530,9 @@ def describe(bundle: Bundle) -> Iterator[str]:
     if rules.is_pilot:
         yield "  it is a PILOT: two groups may read most questions, and askers are told so"
     yield f"  the model is {rules.model_name!r}, whose SHA-256 is {rules.model_digest.hex()}"
-    usual = Rules(rules.model_name, rules.model_digest, alphabet=rules.alphabet)
-    for name, value in msgspec.structs.asdict(rules).items():
-        if value != getattr(usual, name) and name not in (
-            "min_operators",
-            "min_groups",
-            "is_pilot",
-        ):
-            yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
+    for name, value, usual in chosen_rules(rules):
+        if name not in ("min_operators", "min_groups", "is_pilot"):
+            yield f"  the rule {name} is {value}, in place of {usual}"
     if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, and honours no token key numbered below {floor}"
 

@@ -72,6 +72,13 @@ def upgrade_rules(rules: Rules, model: Model) -> Rules:
     return with_model(rules, model)
 
 
+def chosen_rules(rules: Rules) -> Iterator[tuple[str, object, object]]:
+    """Those that somebody set, each with its value and the usual one. The model sets its own."""
+    for name, value in asdict(rules).items():
+        if name not in OF_THE_MODEL and value != (usual := getattr(_USUAL, name)):
+            yield name, value, usual
+
+
 def check_rules(rules: Rules, present: Rules | None) -> None:
     """For rules that somebody else drew up: the first, or those that would replace `present`."""
     before = asdict(present) if present else {}

@@ -4,6 +4,7 @@ Every service is probed, since the roster keeps one that has stopped for a minut
 be checked counts as a problem, so an empty list of problems means that all was seen to work.
 """
 
+import asyncio
 import contextlib
 import shutil
 import string
@@ -17,19 +18,24 @@ import msgspec
 
 from blindpair.base.codec import Count, Decoder
 from blindpair.base.errors import BadInput, BlindpairError, NotUpgraded, PeerFault, Unavailable
-from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.layout import COVER_DREW_AT
+from blindpair.ledger.records import GROUPS
 from blindpair.ledger.reports import HourlyReport, read_reports
 from blindpair.ledger.seat.status import read_status
 from blindpair.ledger.survey import serves, survey
+from blindpair.ledger.usage import read_credit
 from blindpair.ledger.wire import Standing, State
 from blindpair.net.metrics import STEP
 from blindpair.ops import (
     accounts,
+    affairs,
+    certificates,
     daily_backups,
     founding,
     group,
+    lenders,
     odds,
     office,
     page,
@@ -38,6 +44,10 @@ from blindpair.ops import (
     roles,
     volunteering,
 )
+from blindpair.ops.certificates import Validity
+from blindpair.ops.lenders import Lender
+from blindpair.ops.tables import table
+from blindpair.protocol.affairs import Credit
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
 from blindpair.protocol.config import HOW_TO_UPGRADE, Config, Role
 from blindpair.protocol.receipts import quorum
@@ -49,6 +59,7 @@ _LARGE_LEDGER_BYTES = 10**9  # about a million tokens. Its backups and recoverie
 _COVER_SILENCE_QUESTIONS = 48  # three draws of one cover node
 _LEAST_COVER_SILENCE_S = 60
 _EXPIRY_WARNING_DAYS = 60
+CREDIT_WARNING_DAYS = 14
 
 _decode_time: Decoder[int] = Decoder(Count)
 
@@ -59,13 +70,22 @@ class Status(msgspec.Struct):
     name: str
     at_s: int = msgspec.field(default_factory=lambda: int(time.time()))
     problems: dict[str, str] = {}  # by the check that failed, such as "relay" or "cover"
+    warnings: dict[str, str] = {}  # likewise, of what works now and will run out
     notes: list[str] = []
     figures: dict[str, float | None] = {}  # None where too little is known
+    volunteers: list[Lender] = []  # a group's own. The web page leaves them out.
 
     def as_text(self) -> str:
         figures = (f"  {name:32}{value}" for name, value in self._shown().items())
         heading = f"{self.name}, at {self._time()}"
-        return "\n".join([heading, *self._headlines(), *self.notes, "", *figures])
+        lines = [heading, *self._headlines(), *self.notes, "", *figures]
+        rows = [
+            (it.person, it.machine or "-", it.state, "-" if it.earned is None else f"{it.earned:,}")
+            for it in self.volunteers
+        ]
+        if rows:
+            lines += ["", table(("volunteer", "machine", "state", "earned"), rows)]
+        return "\n".join(lines)
 
     def as_html(self) -> str:
         """One file, with no script and nothing fetched, that may be published."""
@@ -80,14 +100,15 @@ class Status(msgspec.Struct):
         )
 
     def _headlines(self) -> list[str]:
-        return list(self.problems.values()) or ["Everything is working."]
+        warnings = (f"Warning: {each}" for each in self.warnings.values())
+        return [*self.problems.values(), *warnings] or ["Everything is working."]
 
     def _shown(self) -> dict[str, str]:
         figures = self.figures.items()
         return {n.replace("_", " "): "unknown" if v is None else f"{v:,}" for n, v in figures}
 
     def _time(self) -> str:
-        return time.strftime("%H:%M UTC on %Y-%m-%d", time.gmtime(self.at_s))
+        return _when(self.at_s)
 
 
 async def examine(folder: Path) -> Status:
@@ -144,13 +165,104 @@ async def _of_group(ours: group.GroupFolder) -> Status:
             "The configuration in force does not give this group the key, the roles or the "
             "addresses that it applied with. An amendment can."
         )
+    await _assess_certificates(status, ours, config, roster)
+    if roster and "group" not in status.problems:
+        await _assess_affairs(status, ours, roster)
     status.figures["free_disk_mb"] = shutil.disk_usage(ours.path).free // 10**6
     return status
+
+
+async def _assess_affairs(status: Status, ours: group.GroupFolder, roster: Roster) -> None:
+    name = ours.application.name
+    credit, pay = await asyncio.gather(
+        affairs.credit(roster, ours.credit_pass()), affairs.pay_sheet(roster)
+    )
+    status.figures["credit"] = credit.left if credit else None
+    status.figures["credit_days_left"] = credit.days_left if credit else None
+    if not credit:
+        status.warnings["credit"] = "No issuer answers, so this group's credit is not known."
+    elif not credit.granted:
+        status.notes.append("The office has granted this group no credit, so no member can ask.")
+    else:
+        assess_credit(status, {name: credit})
+        status.figures["credit_drawn_a_day"] = credit.drawn_a_day
+        status.notes.append(f"The credit is as it was at {_when(credit.at_s)}.")
+    machines = lenders.note_machines(ours.path, name, roster)
+    status.volunteers = lenders.lenders(machines, ours.invited(), roster, pay)
+    if status.volunteers:
+        status.notes.append(
+            f"Volunteers earn a share for each output token. Pay is as of {_when(pay.at_s)}."
+            if pay
+            else "Volunteers' pay shows once the office has run `backup` or `payouts`."
+        )
+
+
+def assess_credit(status: Status, credits_by_group: Mapping[str, Credit]) -> None:
+    """One that was never granted any, or had all of it taken back, has nothing to run out of."""
+    funded = [(name, it) for name, it in sorted(credits_by_group.items()) if it.granted]
+    advice = "The office can `grant` more."
+    if spent := [name for name, credit in funded if not credit.left]:
+        status.problems["credit"] = f"There is no credit left for: {', '.join(spent)}. {advice}"
+    low = [
+        f"{name} ({_days(credit.days_left)})"
+        for name, credit in funded
+        if credit.left and credit.days_left is not None and credit.days_left < CREDIT_WARNING_DAYS
+    ]
+    if low:
+        status.warnings["credit"] = f"Credit will soon run out for: {', '.join(low)}. {advice}"
+
+
+async def _assess_certificates(
+    status: Status, ours: office.Anchored, config: Config, roster: Roster | None
+) -> None:
+    """The office looks at everyone's. A group looks at its own, and at the relays' if none works.
+
+    They are read as they are served, since a proxy or a role that is stuck may have another."""
+    urls = {(it.name, it.url(role)) for it in ours.applications() for role in it.http_roles()}
+    urls = {each for each in urls if config.group(each[0])}
+    relays = {(it.name, it.relay_url) for it in config.groups if it.relay_url}
+    urls |= relays | {(it.name, it.mirror_url) for it in config.groups if it.mirror_url}
+    found: list[tuple[str, Validity | None]] = []
+    if isinstance(ours, group.GroupFolder):
+        name, pem_file = ours.application.name, ours.record.tls
+        urls = {each for each in urls if each[0] == name or (not roster and each in relays)}
+        if pem_file and ours.application.http_roles():
+            try:
+                found.append((name, certificates.of_file(pem_file)))
+                certificates.check_file(pem_file, ours.application.host, status.at_s)
+            except BadInput as fault:
+                status.problems["tls"] = f"Nobody can call this machine: {fault}."
+    served = await asyncio.gather(*(certificates.served_at(url) for _, url in urls))
+    found += zip((name for name, _ in urls), served, strict=True)
+    assess_certificates(status, [(name, each) for name, each in found if each])
+
+
+def assess_certificates(status: Status, found: Sequence[tuple[str, Validity]]) -> None:
+    """Each with its group."""
+    first = dict(sorted(found, key=lambda each: -each[1].until_s))  # A group's earliest stays.
+    ends = {name: f"{name}, on {first[name].end}" for name in sorted(first)}
+    advice = "That group must renew the file that it gave to --tls."
+    if over := [ends[name] for name in ends if status.at_s > first[name].until_s]:
+        status.problems["tls"] = f"A certificate has expired at {'; '.join(over)}. {advice}"
+    if due := [ends[it] for it in ends if first[it].renew_by_s < status.at_s <= first[it].until_s]:
+        status.warnings["tls"] = f"A certificate will expire at {'; '.join(due)}. {advice}"
+    if first:
+        until_s = min(each.until_s for each in first.values())
+        status.figures["certificate_days_left"] = max(0, int(until_s - status.at_s) // 86400)
+
+
+def _days(count: int) -> str:
+    return {0: "within a day", 1: "in a day"}.get(count, f"in {count} days")
+
+
+def _when(at_s: int) -> str:
+    return time.strftime("%H:%M UTC on %Y-%m-%d", time.gmtime(at_s))
 
 
 async def _of_federation(ours: office.Office) -> Status:
     status = Status(ours.config.name)
     roster, config = await _roster(status, ours)
+    await _assess_certificates(status, ours, config, roster)
     standings: Sequence[Standing | None] = [None] * len(config.replicas)
     if not config.awaits_upgrade:
         with contextlib.suppress(BadInput):  # The office has no list of the seats.
@@ -184,10 +296,13 @@ async def _read_ledger(status: Status, ours: office.Office, config: Config) -> N
         async with ours.store() as store:
             assess_answers(status, await read_reports(store, status.at_s))
             status.figures["evictions"] = len(await accounts.verdicts(store, config))
-            drawn, credit = (
-                await store.get(COVER_DREW_AT),
-                await Accounts(store).balance(COVER_ACCOUNT),
-            )
+            drawn, accounts_read = await store.get(COVER_DREW_AT), await store.list(GROUPS)
+            names = [key.removeprefix(GROUPS) for key in accounts_read]
+            read = await asyncio.gather(*(read_credit(store, it, status.at_s) for it in names))
+        by_group = dict(zip(names, read, strict=True))
+        if not (credit := by_group[COVER_ACCOUNT].left if COVER_ACCOUNT in by_group else 0):
+            by_group.pop(COVER_ACCOUNT, None)  # `assess_cover` says whether it needs any.
+        assess_credit(status, by_group)
         nodes = founding.cover_nodes(config)
         drew_at_s = 0
         with contextlib.suppress(PeerFault):  # Any issuer may have written it.
@@ -368,6 +483,7 @@ async def _roster(status: Status, ours: office.Anchored) -> tuple[Roster | None,
     if not roster and ours.config.awaits_upgrade:
         status.problems["upgrade"] = f"As far as this folder knows, {HOW_TO_UPGRADE}."
     config = roster.config if roster else ours.config
-    if (days := (config.expires_at_s - status.at_s) // 86400) < _EXPIRY_WARNING_DAYS:
+    days = status.figures["configuration_days_left"] = (config.expires_at_s - status.at_s) // 86400
+    if days < _EXPIRY_WARNING_DAYS:
         status.problems["expiry"] = f"The configuration has {days} days left. Amend it to renew it."
     return roster, config

@@ -25,6 +25,7 @@ from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
 from blindpair.ops import founding, status, tether
+from blindpair.ops.expiries import watch_expiries
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.sites import LEDGER_USERS, PORTS, SETTINGS_FILE
 from blindpair.protocol.config import HOW_TO_UPGRADE
@@ -74,7 +75,8 @@ class Supervisor:
         async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
             mirror = self._group.mirror(caller)
             keepers = map(self._keep, founding.ROLES)
-            async with background(*keepers, self._outlast_relays(mirror)):
+            expiries = watch_expiries(lambda: self._group, mirror)
+            async with background(*keepers, self._outlast_relays(mirror), expiries):
                 await self._follow(mirror)
 
     async def _follow(self, mirror: Mirror) -> None:

@@ -108,6 +108,12 @@ def sign(group: Signer, config: Config) -> dict[str, str]:
     return {group.public.hex(): signature.hex()}
 
 
+def signers(config: Config, signatures: Mapping[str, str]) -> set[bytes]:
+    """The keys that have really signed it, whether or not they are any group's."""
+    root = SignedRoot(root_of(config), dict(signatures))
+    return set(map(bytes.fromhex, _genuine_signatures(root, set(signatures))))
+
+
 @lru_cache(maxsize=16)  # Every roster carries its chain, and every registry announces it.
 def open_chain(known: Config, chain: Chain) -> Config:
     """The chain's configuration, which is `known`, one of its ancestors, or a descendant.

@@ -26,6 +26,7 @@ from blindpair.protocol.roster import Publication
 
 # An issuer has neither the RFC's directory nor its endpoint: a standard client's nonce is random,
 # so it would pay for a token that buys nothing.
+AT_ITS_CAP = "the code is at its cap"  # the text of a 402 that is not for want of credit
 READY_PATH = "/ready"
 BATCH_PREFIX = "/tokens/"  # followed by the whole key id, in hex
 BATCH_REQUEST_TYPE = "application/x-blindpair-token-requests"

@@ -149,3 +149,59 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Only 5 of the ledger's replicas serve, and it needs 5."}
+  - interval: 1m
+    input_series:
+      - {series: 'blindpair_tls_renew_by_seconds', values: '300x20'}
+      - {series: 'blindpair_tls_expiry_seconds', values: '900x20'}
+    alert_rule_test:
+      - {alertname: CertificateExpiring, eval_time: 4m}
+      - {alertname: CertificateExpiring, eval_time: 16m}
+      - alertname: CertificateExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "This server's certificate will soon expire. Renew the --tls file."}
+  - interval: 1m
+    input_series:
+      - {series: 'blindpair_tls_renew_by_seconds', values: '300x20'}
+      - {series: 'blindpair_tls_expiry_seconds', values: '900x20'}
+    alert_rule_test:
+      - {alertname: CertificateExpired, eval_time: 14m}
+      - alertname: CertificateExpired
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "This server's certificate has expired, so nobody can call it."}
+  - interval: 1m
+    input_series:
+      - {series: 'blindpair_credit_days_left', values: '14x4 13x4 0x5'}
+      - {series: 'blindpair_credit_left', values: '140x4 130x4 0x5'}
+    alert_rule_test:
+      - {alertname: CreditLow, eval_time: 3m}
+      - {alertname: CreditLow, eval_time: 12m}
+      - alertname: CreditLow
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "This group's credit will run out in under 14 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'blindpair_credit_days_left', values: '14x4 13x4 0x5'}
+      - {series: 'blindpair_credit_left', values: '140x4 130x4 0x5'}
+    alert_rule_test:
+      - {alertname: CreditGone, eval_time: 7m}
+      - alertname: CreditGone
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "This group has no credit left, so its members cannot ask."}
+  - interval: 1m
+    input_series:
+      - {series: 'blindpair_config_expiry_seconds', values: '5184300x10'}
+    alert_rule_test:
+      - {alertname: ConfigurationExpiring, eval_time: 4m}
+      - alertname: ConfigurationExpiring
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The configuration has under 60 days left. Amend it to renew it."}

@@ -35,6 +35,22 @@ groups:
         expr: blindpair_ledger_bytes > 1e9
         labels: {severity: ticket}
         annotations: {summary: "The ledger holds over 1 GB. At 4.3 it refuses new questions."}
+      - alert: CertificateExpiring
+        expr: blindpair_tls_renew_by_seconds < time() unless blindpair_tls_expiry_seconds < time()
+        labels: {severity: ticket}
+        annotations: {summary: "This server's certificate will soon expire. Renew the --tls file."}
+      - alert: CertificateExpired
+        expr: blindpair_tls_expiry_seconds < time()
+        labels: {severity: page}
+        annotations: {summary: "This server's certificate has expired, so nobody can call it."}
+      - alert: CreditLow
+        expr: blindpair_credit_days_left < 14 unless blindpair_credit_left == 0
+        labels: {severity: ticket}
+        annotations: {summary: "This group's credit will run out in under 14 days."}
+      - alert: CreditGone
+        expr: blindpair_credit_left == 0
+        labels: {severity: page}
+        annotations: {summary: "This group has no credit left, so its members cannot ask."}
 
   - name: the-federation
     rules:
@@ -53,6 +69,10 @@ groups:
         for: 3m
         labels: {severity: page}
         annotations: {summary: "The roster has no {{ $labels.role }} in service."}
+      - alert: ConfigurationExpiring
+        expr: blindpair_config_expiry_seconds - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The configuration has under 60 days left. Amend it to renew it."}
       - alert: TokenKeyOverdue
         expr: blindpair_token_key_due == 1
         for: 30m

@@ -23,9 +23,10 @@ from blindpair.ledger.credentials import Authority
 from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.succession import Succession
 from blindpair.net.folder import Folder
-from blindpair.ops import founding, sign_in, volunteering
+from blindpair.ops import amendments, founding, sign_in, volunteering
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
+from blindpair.protocol.amendments import extend
 from blindpair.protocol.config import Group, Role
 from tests.support.apart import GROUPS, LENDERS, Apart, command
 
@@ -74,7 +75,43 @@ def test_a_group_keeps_its_helpline_in_its_own_launcher(tmp_path: Path) -> None:
 def test_every_group_reads_the_same_terms(founded: Apart) -> None:
     (said,) = {founded.accept(group).partition("To run")[0] for group in GROUPS}
     assert "cover_floor is 2.0, in place of 0.25" in said
+    assert said.count("the rule ") == 1
     assert Office(founded.root / "office").bundle().fingerprint() in said
+
+
+def test_a_group_with_no_role_is_not_told_to_run(founded: Apart) -> None:
+    assert "blindpair run" in founded.accept("alder")
+    assert "blindpair run" not in founded.accept("olive")
+
+
+def test_groups_sign_side_by_side_and_see_who_has(founded: Apart, tmp_path: Path) -> None:
+    def amendment(group: str, *arguments: object) -> str:
+        return command("amendment", *arguments, "--dir", tmp_path / group)
+
+    names = sorted({*GROUPS, *LENDERS, "elms"})
+    for name in names:
+        shutil.copytree(founded.root / name, tmp_path / name)
+    ours = GroupFolder(tmp_path / "alder")
+    amendments.hand_to(ours.path / "registry", extend(None, ours.config, {}), ())
+    (desk := tmp_path / "desk").mkdir()
+    said = amendment("alder", "propose", "--sign", "--yes", "--out", file := desk / "v2.amendment")
+    assert "Signed (1): alder\n" in said
+    proposed, lines = file.read_bytes(), []
+    for name in names[1 : ours.config.threshold]:
+        (copy := tmp_path / name / file.name).write_bytes(proposed)
+        assert f"Signed (2): alder, {name}\n" in amendment(name, "sign", copy, "--yes")
+        lines.append((tmp_path / name / f"v2.{name}.signature").read_text())
+    forged = lines[0][:-9] + "00000000\n"
+    (desk / "v2.from-mail.signature").write_text("> ".join([*lines[:-1], forged]))
+    said = amendment("alder", "show", file)
+    assert f"Not signed (6): {', '.join(names[-6:])}\nIt needs 1 more." in said
+    with pytest.raises(BadInput, match="must sign"):
+        amendment("alder", "publish", file)
+    (last := tmp_path / "last.signature").write_text(forged)
+    with pytest.raises(BadInput, match="holds no signature"):
+        amendment("alder", "publish", file, last)
+    last.write_text(lines[-1])
+    assert "enough to publish it.\nVersion 2 takes" in amendment("alder", "publish", file, last)
 
 
 @pytest.mark.parametrize(

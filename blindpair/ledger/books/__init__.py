@@ -3,8 +3,9 @@
 Every seat must compute the same bytes. So nothing here may read a clock or a local file, or depend
 on the order of a set, and any change to these rules needs a new protocol number.
 
-`books.py` carries calls out, `members.py` learns from signed rosters and amendments, and
-`chores.py` folds old records away. `table.py` keeps the rows, and `checkpoint.py` copies them.
+`books.py` carries calls out, `members.py` learns from signed rosters and amendments, `groups.py`
+from groups' signed lists of codes, and `chores.py` folds old records away. `table.py` keeps the
+rows, and `checkpoint.py` copies them.
 """
 
 from blindpair.ledger.books.books import Applied, Books, first_checkpoint

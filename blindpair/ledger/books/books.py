@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, ClientFault, PeerFault, Unavailable
 from blindpair.ledger import calls, layout, records, returning, rights, shares, vetting
-from blindpair.ledger.books import checkpoint, chores, members
+from blindpair.ledger.books import checkpoint, chores, groups, members
 from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.books.members import Terms
 from blindpair.ledger.books.table import OWN, Draft, Snapshot, Table
@@ -307,6 +307,7 @@ def _batch(draft: Draft, caller: Caller, batch: Batch, complaints: list[str]) ->
     for part in batch.parts:
         try:
             holds = _holds(draft, part) and (not is_checked or vetting.vet(part, keys, draft.now_s))
+            groups.vet(draft, part)
         except ClientFault as fault:
             holds = False
             complaints.append(str(fault))
@@ -336,6 +337,8 @@ def _read(draft: Draft, key: str) -> Row | None:
 
 
 def _write(draft: Draft, key: str, stored: bytes | None) -> None:
+    if stored:
+        groups.note(draft, key, payload(stored))
     draft.store(key, stored)
     if stored and key.startswith(layout.HANDOVERS):
         members.take_roster(draft, payload(stored))

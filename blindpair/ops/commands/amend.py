@@ -2,9 +2,13 @@
 
 import asyncio
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+
+if TYPE_CHECKING:
+    from blindpair.ops.amendments import Amendment
+    from blindpair.ops.group import GroupFolder
 
 app = typer.Typer(no_args_is_help=True, help="Change the rules, the model, the page or the groups.")
 
@@ -17,10 +21,29 @@ Changes = Annotated[
         "or relays=GROUP=URL and mirrors=GROUP=URL (where clients call those groups)."
     ),
 ]
+Files = Annotated[
+    list[Path],
+    typer.Argument(
+        help="The amendment. Signatures that are saved beside it count by themselves; name any "
+        "others, and any signed copies."
+    ),
+]
+# It lets a script run this; there is no gain to measure. It is off so that a person reads the
+# changes before the group signs. Turn it on only for a file that you have already read. No
+# journal entry treats it.
+Yes = Annotated[bool, typer.Option("--yes", help="Do not ask.")]
 
 
 @app.command()
-def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Changes = None) -> None:
+def propose(
+    folder: Folder,
+    out: Annotated[Path, typer.Option()],
+    changes: Changes = None,
+    # It saves one command. It is off because a group may sign only one amendment of each version,
+    # and a first draft is often changed. See journal/a-groups-own-codes.md.
+    signs: Annotated[bool, typer.Option("--sign", help="Sign it too.")] = False,
+    yes: Yes = False,
+) -> None:
     """Write an amendment, for the groups to sign. With no change, it only renews the expiry."""
     from blindpair.ops import amendments, group
 
@@ -28,33 +51,60 @@ def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Chang
     chain = asyncio.run(ours.chain())
     amendment = amendments.propose(ours.config, chain, changes or [], folder / "registry")
     amendments.refuse_to_replace(out, amendment)
-    typer.echo("\n".join(amendments.examine(ours.config, amendment)))
+    signer = ours.application if signs else None
+    typer.echo("\n".join(amendments.examine(ours.config, amendment, signer)))
     amendments.write(out, amendment)
+    if signs:
+        _sign(ours, out, amendment, yes)
+    typer.echo(f"Send {out} to all the groups at once, for `blindpair amendment sign`.", err=True)
 
 
 @app.command()
-def sign(
-    file: Path,
-    folder: Folder,
-    # It lets a script run this; there is no gain to measure. It is off so that a person reads the
-    # changes before the group signs. Turn it on only for a file that you have already read. No
-    # journal entry treats it.
-    yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
-) -> None:
-    """Show what an amendment changes, and add this group's signature to the file."""
+def sign(file: Path, folder: Folder, yes: Yes = False) -> None:
+    """Show what an amendment changes, and sign it: in its file, and in a small one beside that."""
     from blindpair.ops import amendments, group
 
     amendment, ours = amendments.read(file), group.GroupFolder(folder)
     typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application)))
-    ours.require_phrases(amendment.config)
-    if yes or typer.confirm("Sign it?", abort=True):
-        amendments.write(file, amendments.sign_once(amendment, folder))
+    path = _sign(ours, file, amendment, yes)
+    typer.echo(f"Send {path}, or the line in it, to the proposer. It holds no secret.")
 
 
 @app.command()
-def publish(files: list[Path], folder: Folder) -> None:
-    """Give a signed amendment to this group's registry. Name every copy that groups signed."""
-    from blindpair.ops import amendments, group
+def show(files: Files, folder: Folder) -> None:
+    """Show what an amendment changes, and which groups have signed it and which have not."""
+    from blindpair.ops import amendments, group, signatures
 
-    config = group.GroupFolder(folder).publish([amendments.read(file) for file in files])
+    ours, amendment = group.GroupFolder(folder), signatures.gather(files)
+    typer.echo("\n".join(amendments.describe(ours.config, amendment)))
+    _tell_signers(ours, amendment)
+
+
+@app.command()
+def publish(files: Files, folder: Folder) -> None:
+    """Give a signed amendment to this group's registry."""
+    from blindpair.ops import group, signatures
+
+    ours, amendment = group.GroupFolder(folder), signatures.gather(files)
+    _tell_signers(ours, amendment)
+    config = ours.publish([amendment])
     typer.echo(f"Version {config.version} takes effect once the machines are ready for it.")
+
+
+def _sign(ours: "GroupFolder", file: Path, amendment: "Amendment", yes: bool) -> Path:
+    from blindpair.ops import amendments, signatures
+
+    ours.require_phrases(amendment.config)
+    if not yes:
+        typer.confirm("Sign it?", abort=True)
+    amendments.write(file, signed := amendments.sign_once(amendment, ours.path))
+    path = signatures.write(file, ours.application.name, ours.application.key, signed)
+    _tell_signers(ours, signatures.gather([file]))
+    return path
+
+
+def _tell_signers(ours: "GroupFolder", amendment: "Amendment") -> None:
+    from blindpair.ops import amendments, signatures
+
+    present = amendments.amended(ours.config, amendment)
+    typer.echo("\n".join(signatures.describe(present, amendment)))

@@ -8,10 +8,13 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from blindpair.ops.commands import codes
+
 if TYPE_CHECKING:
     from blindpair.ops.founding import Application
 
 app = typer.Typer(no_args_is_help=True, help="For a member group, on its own machine.")
+app.add_typer(codes.app, name="codes")
 
 Folder = Annotated[Path, typer.Option("--dir", help="The group's folder.")]
 
@@ -132,7 +135,10 @@ def accept(
             "The configuration does NOT hold this group as it applied. That takes an amendment."
         )
     typer.echo(handouts.describe())
-    typer.echo(f"To run this group's roles: blindpair run --dir {folder}")
+    if ours.application.roles:
+        typer.echo(f"To run this group's roles: blindpair run --dir {folder}")
+    else:
+        typer.echo("This group has no role, so it has nothing to run.")
 
 
 @app.command()
@@ -143,10 +149,10 @@ def invite(
 ) -> None:
     """Invite someone you know to volunteer their machines."""
     from blindpair.net.folder import Folder, write_atomically
-    from blindpair.ops.group import GroupFolder
+    from blindpair.ops.group import INVITATIONS_FOLDER, GroupFolder
 
     invitation = asyncio.run(GroupFolder(folder).invite(person, machines))
-    path = Folder(folder / "invitations").path / f"{person}.invitation"
+    path = Folder(folder / INVITATIONS_FOLDER).path / f"{person}.invitation"
     write_atomically(path, invitation)
     typer.echo(f"Give {path} to {person} privately: whoever has it can join in that name.")
 
@@ -156,9 +162,9 @@ def withdraw(
     person: Annotated[str, typer.Argument(help="As they were invited.")], folder: Folder
 ) -> None:
     """Withdraw a volunteer's invitation. Their machines leave, and the name is dead for good."""
-    from blindpair.ops.group import GroupFolder
+    from blindpair.ops.group import INVITATIONS_FOLDER, GroupFolder
 
-    if not (folder / "invitations" / f"{person}.invitation").exists():
+    if not (folder / INVITATIONS_FOLDER / f"{person}.invitation").exists():
         typer.confirm(
             f"This folder has no invitation for {person}. Withdraw it anyway?", abort=True
         )

@@ -1,9 +1,10 @@
 """Commands for whoever keeps a federation's office."""
 
 import asyncio
+import contextlib
 import secrets
 import shlex
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -12,6 +13,7 @@ import typer
 
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ops.commands.arguments import ModelName, read_prompt
+from blindpair.ops.tables import table
 
 if TYPE_CHECKING:
     from blindpair.ledger.records import Group
@@ -24,6 +26,7 @@ T = TypeVar("T")
 app = typer.Typer(no_args_is_help=True, help="For whoever keeps the federation's office.")
 
 Folder = Annotated[Path, typer.Option("--dir", help="The office's folder.")]
+_EACH = "federation/each"
 GroupName = Annotated[str, typer.Argument(help="A group's name.")]
 
 
@@ -101,7 +104,7 @@ def add_group(group: GroupName, folder: Folder) -> None:
 
 @app.command()
 def grant(
-    group: GroupName,
+    group: Annotated[str, typer.Argument(help=f"A group's name, or {_EACH} for them all.")],
     count: Annotated[int, typer.Argument(metavar="CREDITS", help="One credit buys one answer.")],
     folder: Folder,
     # Your own reference makes a repeated grant count once, even after a kill; there is no gain to
@@ -112,16 +115,39 @@ def grant(
     ] = "",
 ) -> None:
     """Give a group credit."""
+    with _counting_once(reference, "The grant") as ours:
+        if group == _EACH:
+            groups = _in_ledger(folder, lambda treasurer: treasurer.grant_each(count, ours))
+            typer.echo(f"Granted {count} credits to each of {groups} groups.")
+            return
+        balance = _in_ledger(folder, lambda treasurer: treasurer.grant(group, count, ours))
+    typer.echo(f"{group} has {balance} credits.")
+
+
+@app.command()
+def take_back(
+    group: GroupName,
+    most: Annotated[int, typer.Argument(metavar="CREDITS", help="Or all that is left, if less.")],
+    folder: Folder,
+    reference: Annotated[str, typer.Option(help="As for `grant`.")] = "",
+) -> None:
+    """Take back what is left of a mistaken grant. Tokens that were drawn stay good."""
+    with _counting_once(reference, "It") as ours:
+        taken, left = _in_ledger(folder, lambda treasurer: treasurer.take_back(group, most, ours))
+    typer.echo(f"Took back {taken}. {group} has {left} credits.")
+
+
+@contextlib.contextmanager
+def _counting_once(reference: str, what: str) -> Iterator[str]:
     reference = reference or secrets.token_hex(8)
     again = f"repeat it with --reference {shlex.quote(reference)} and it will count once"
     try:
-        balance = _in_ledger(folder, lambda treasurer: treasurer.grant(group, count, reference))
+        yield reference
     except Unavailable as error:
-        raise Unavailable(f"{error}. The grant may have been saved: {again}") from None
+        raise Unavailable(f"{error}. {what} may have been saved: {again}") from None
     except KeyboardInterrupt:
-        typer.echo(f"The grant may have been saved: {again}.", err=True)
+        typer.echo(f"{what} may have been saved: {again}.", err=True)
         raise
-    typer.echo(f"{group} has {balance} credits.")
 
 
 @app.command()
@@ -284,13 +310,13 @@ def upgrade(
 ) -> None:
     """Make the ledger of seven seats from the exports of an earlier release's replicas."""
     from blindpair.ledger.etcd.exports import SUFFIX
-    from blindpair.ops import amendments
+    from blindpair.ops import signatures
     from blindpair.ops.founding import read_application
 
     office = _office(folder)
-    copies = [amendments.read(it) for it in files if it.suffix not in (SUFFIX, ".application")]
-    if not copies:
+    if not (signed := [it for it in files if it.suffix not in (SUFFIX, ".application")]):
         raise BadInput("name the file of the signed upgrade too")
+    copies = [signatures.gather(signed)]
     for group in (read_application(it) for it in files if it.suffix == ".application"):
         if group not in office.applications():
             office.admit(group)
@@ -364,7 +390,4 @@ def _ask_to_accept(office: "Office", whom: str) -> None:
 
 
 def _table(heads: tuple[str, ...], rows: Iterable[tuple[object, ...]]) -> None:
-    lines = [[str(cell) for cell in row] for row in (heads, *rows)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    for line in lines:
-        typer.echo("  ".join(map(str.ljust, line, widths)).rstrip())
+    typer.echo(table(heads, rows))

@@ -105,14 +105,14 @@ export const en = {
   longQuestion: "Your question is too long. Shorten it by about {n} letters.",
   brokenSign: "A sign in your question is broken, perhaps half of an emoji. Please delete it.",
   badSeed: "The repeat number may have only digits.",
-  noCredit: "Your group has run out of credit. Please let them know, so they can add more.",
+  noCredit: "Your group has run out of credit, or your code has reached its monthly limit. Please let them know, so they can add more.",
   creditInDoubt: "Your group may have run out of credit. Try again, and tell them if this goes on.",
   stillBusy: "The network is too busy just now. Try again later from this page, at no extra cost.",
   longAnswer:
     "The network is too slow just now for an answer of this length. Trying again from this page costs nothing extra.",
   noCrowd: "Too few people are asking just now, so your question was not sent.",
   unreachable:
-    "We can’t reach the network. Check your connection and your device’s clock, then try again.",
+    "We can’t reach the network. Check your connection and your device’s date. If both are fine, tell your group: a server may be down, or its certificate may have expired.",
   noModel:
     "This device couldn’t download what it needs to check the answer, so your question was not sent. Try again, and tell your group if this goes on.",
   failed: "Sorry, the answer could not be finished. Try again to carry on from where it stopped.",

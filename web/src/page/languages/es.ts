@@ -104,7 +104,7 @@ export const es: Phrases = {
   longQuestion: "Tu pregunta es demasiado larga. Quítale unas {n} letras.",
   brokenSign: "Tu pregunta tiene un signo dañado, quizá medio emoji. Bórralo, por favor.",
   badSeed: "El número de repetición solo puede tener cifras.",
-  noCredit: "Tu grupo se quedó sin crédito. Avísale para que pueda añadir más.",
+  noCredit: "Tu grupo se quedó sin crédito, o tu código llegó a su límite mensual. Avísale para que pueda añadir más.",
   creditInDoubt:
     "Puede que tu grupo se haya quedado sin crédito. Reintenta, y avísale si esto sigue.",
   stillBusy:
@@ -113,7 +113,7 @@ export const es: Phrases = {
     "La red va demasiado lenta para una respuesta de este largo. Reintentar desde esta página no cuesta más.",
   noCrowd: "Ahora pregunta muy poca gente, así que tu pregunta no se envió.",
   unreachable:
-    "No podemos conectar con la red. Revisa tu conexión y la hora de tu dispositivo, e inténtalo de nuevo.",
+    "No podemos conectar con la red. Revisa tu conexión y la fecha de tu dispositivo. Si están bien, avisa a tu grupo: puede que un servidor esté caído o que su certificado haya caducado.",
   noModel:
     "Este dispositivo no pudo descargar lo que necesita para comprobar la respuesta, así que tu pregunta no se envió. Inténtalo de nuevo y avisa a tu grupo si sigue pasando.",
   failed:
