@@ -159,22 +159,23 @@ class Issuer:
             added = 0
         if added:
             tally().add(code, added)
+        is_new = asyncio.Event()
         try:
             if cap is not None:
                 await tallies.save()
             # Or one wallet could hold all that a small group has. A client then asks for fewer.
-            is_new = await self._accounts.draw(
-                group, count, draw_id, key_epoch, signature, is_sparing=True
+            await self._accounts.draw(
+                group, count, draw_id, key_epoch, signature, is_sparing=True, on_new=is_new.set
             )
         except (BadInput, Full):
-            is_new = False
+            is_new.clear()
             raise
-        except BaseException:
-            is_new = True
+        except BaseException:  # Another draw's write may yet carry it.
+            is_new.set()
             self._in_doubt.append((code, draw_id))
             raise
         finally:
-            if added and not is_new:
+            if added and not is_new.is_set():
                 tally().add(code, -added)
 
     def _group_of(self, code: str) -> str | None:

@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -28,8 +29,8 @@ class _Draw:
     transfer: Transfer
     epoch: int
     is_sparing: bool
+    on_new: Callable[[], object]
     is_decided: bool = False
-    may_be_new: bool = False
     refusal: BadInput | Full | None = None
 
 
@@ -94,16 +95,17 @@ class Accounts:
         signature: bytes = b"",
         *,
         is_sparing: bool = False,
-    ) -> bool:
+        on_new: Callable[[], object] = lambda: None,
+    ) -> None:
         """Pay for `count` tokens under key number `epoch`, with the member's `signature` if any.
 
         If it `is_sparing`, a draw of several must leave the group as many as it takes.
-        False if it was paid for before this call.
+        `on_new` is called before any try to write it, and so never for a mere repeat.
         Raises `NoCredit`, `NoConsent` or `TokenExpired`.
         """
         consent = (draw_id, signature) if signature else None
         transfer = replace(_transfer(group, count), consent=consent)
-        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing)
+        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing, on_new)
         self._waiting[group].append(draw)
         try:
             async with asyncio.timeout(2 * PATIENCE_S), self._turns[group]:
@@ -115,7 +117,6 @@ class Accounts:
             self._waiting[group].remove(draw)
         if draw.refusal:
             raise draw.refusal
-        return draw.may_be_new
 
     async def _draw_waiting(self, group: str) -> None:
         """A group's balance is one key, so its draws share a write: singly, a distant ledger
@@ -162,7 +163,8 @@ async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
                 replace(draw.transfer, consent=None) if mandate.has_short_codes else draw.transfer
             )
             spared = kept.count if draw.is_sparing and kept.count > 1 else 0
-            draw.may_be_new |= await transaction.read(draw.key) == [None]
+            if await transaction.read(draw.key) == [None]:
+                draw.on_new()
             await _move(draw.key, kept, transaction, is_grant=False, spared=spared)
             draw.refusal = None
         except BadInput as refusal:

@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+from nacl.exceptions import CryptoError
+
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.issuer.folder import amend_members, read_members
@@ -168,9 +170,9 @@ class Treasurer:
         return [key for key in known if known[key] == group and is_of_short_code(key)]
 
     async def _try_to_renew_mandate(self, group: str) -> None:
-        """A bad disk here, or a full ledger, must not fail a grant."""
+        """A bad disk here, a full ledger or a malformed key must not fail a grant."""
         if group != COVER_ACCOUNT:
-            with contextlib.suppress(BadInput, OSError, Full):
+            with contextlib.suppress(BadInput, OSError, Full, CryptoError):
                 await self._hand_over_half(group, await self._renew_mandate(group))
 
     async def _hand_over_half(self, name: str, half: str) -> None:
