@@ -530,6 +530,11 @@ def describe(bundle: Bundle) -> Iterator[str]:
     if rules.is_pilot:
         yield "  it is a PILOT: two groups may read most questions, and askers are told so"
     yield f"  the model is {rules.model_name!r}, whose SHA-256 is {rules.model_digest.hex()}"
+    if rules.imported:
+        yield (
+            "  it is imported: askers, volunteers, judges and cover must install its file; "
+            f"volunteers and judges need over {rules.imported.memory_mb} MB; the page cannot ask it"
+        )
     for name, value, usual in chosen_rules(rules):
         if name not in ("min_operators", "min_groups", "is_pilot"):
             yield f"  the rule {name} is {value}, in place of {usual}"

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
-from blindpair.model.model import Model
+from blindpair.model.forms import AnyModel
 from blindpair.mpc.host import BARE
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import dispatch
@@ -23,6 +23,7 @@ from blindpair.protocol.committee_messages import (
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
+from blindpair.protocol.heartbeat import MOST_HOSTED
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
 from blindpair.volunteer.channels import (
     DECODERS,
@@ -73,7 +74,7 @@ class Equipment:
 
     signer: Signer
     sealing_secrets: Mapping[bytes, bytes]  # by public key: they come and go
-    models: Mapping[bytes, Model]  # by digest: an amendment can bring another
+    models: Mapping[bytes, AnyModel]  # by digest: an amendment can bring another
     capacity: Capacity
     engine: Engine
     monotonic: Callable[[], float]
@@ -114,8 +115,10 @@ class Volunteer:
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
-    def fullness(self) -> int:
-        return self._advertiser.fullness()
+    def count_hosted(self) -> int:
+        """Gateways open by this, so work that one has yet to pay for is left out."""
+        hosted = (it for it in self._requests.values() if it.seat.is_host)
+        return min(MOST_HOSTED, sum(not self._trust.awaits(it.id) for it in hosted))
 
     def hosting(self) -> frozenset[bytes]:
         return frozenset(request.id for request in self._requests.values() if request.seat.is_host)
@@ -134,6 +137,9 @@ class Volunteer:
         # A partner that has fallen silent on purpose would otherwise keep our engine's seats.
         standing = {it for it in self._standing if not self._complaints.has_caught((it.key,))}
         return standing.union(self._dealing.summoners, self._complaints.awaited, *in_use)
+
+    def hurried_feeds(self) -> set[Channel]:
+        return self._hosting.hurried_feeds() | self._dealing.hurried_feeds()
 
     def read_directory(self) -> None:
         self._standing = set(standing_channels(self._directory, self._own.signer.public))

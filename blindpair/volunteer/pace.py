@@ -13,15 +13,16 @@ import time
 from functools import cache
 from typing import NamedTuple
 
-from blindpair.model.model import Model
-from blindpair.mpc.job import Job, masked_input_bytes
+from blindpair.model.forms import AnyModel
+from blindpair.mpc.engines import engine_for
+from blindpair.mpc.job import masked_input_bytes
 from blindpair.mpc.replay import rerun
 
 OVERHEAD_S = 0.015
 """So much of a token's time, besides its round trips, is the same for any number of requests."""
 
 # Round trips hold steady, but computing differs from minute to minute.
-_MARGIN = 1.5
+MARGIN = 1.5
 ENGINES_SHARE = 0.5  # of our work. For each request that we host we also deal one, and serve links.
 _MEMORY_S = 1.5  # after which an exchange counts for a third
 _MEMORY_TOKENS = 18  # at most, or a fast past would outweigh a slow present for seconds
@@ -78,8 +79,8 @@ class Pace:
         usual = self._remember(self._usual or Promise(0.0, undisturbed.each_s), seen, now_s)
         waiting_s, each_s = map(max, seen, usual)
         # No line that is merely uneven doubles a token's time. Beyond that, somebody is overloaded.
-        waiting_s += (_MARGIN - 1) * max(0.0, waiting_s - undisturbed.fixed_s)
-        return Promise(undisturbed.fixed_s + waiting_s, _MARGIN * each_s)
+        waiting_s += (MARGIN - 1) * max(0.0, waiting_s - undisturbed.fixed_s)
+        return Promise(undisturbed.fixed_s + waiting_s, MARGIN * each_s)
 
     def _remember(self, usual: Promise, seen: Promise, now_s: float) -> Promise:
         kept = math.exp((self._promised_at_s - now_s) / _LONG_MEMORY_S)
@@ -108,9 +109,9 @@ class Pace:
 
 
 @cache
-def time_a_token(model: Model) -> float:
+def time_a_token(model: AnyModel) -> float:
     """Processor seconds to host one request's token, and to deal another's: half a committee's."""
-    job, blank = Job(1, 9), bytes(32)
+    job, blank = engine_for(model).timed_job, bytes(32)
 
     def once() -> float:
         started_at_s = time.thread_time()
