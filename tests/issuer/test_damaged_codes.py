@@ -16,6 +16,7 @@ async def test_a_running_issuer_mends_its_copy_of_the_codes(tmp_path, monkeypatc
         yield from (1, 1, asyncio.CancelledError)
 
     codes = AsyncMock()
+    codes.lists_since.return_value = {}
     codes.version.side_effect = versions()
     codes.list.return_value = {code_hash("member"): "alder"}
     with contextlib.suppress(asyncio.CancelledError):

@@ -96,7 +96,7 @@ async def test_after_a_change_a_draw_waits_neither_for_the_clock_nor_for_every_c
         with pytest.raises(Rejected, match="not known"):
             await send(issuers, new_draw(1), -1, stolen)
         assert await send(issuers, new_draw(1), -1, others[0])
-    assert sizes == [1]
+    assert sizes == [1, 0]  # of the codes, and of the groups' lists
 
 
 async def test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes(tmp_path, monkeypatch):
