@@ -1,6 +1,7 @@
 """What an issuer answers. The ledger knows which draws are paid for, so any can finish one."""
 
 import asyncio
+import math
 import time
 from collections import Counter, deque
 from collections.abc import Callable
@@ -30,6 +31,9 @@ _LATEST, _FEWEST_IN_FLIGHT = 1000, 512
 GROUP_IN_FLIGHT_MAX = 1024
 _BUSY_RETRY_S = 2.0
 _DOUBTS_KEPT = 1024
+# A block costs every seat as much as fifty draws do. So once a few have come within a second, they
+# go to the ledger together with the other issuers', at multiples of this in Unix time.
+_ROUND_S, _FEW_DRAWS = 0.5, 4
 
 _UNKNOWN_CODE = Reply.error(
     HTTPStatus.UNAUTHORIZED, "the member's code is not known", {"WWW-Authenticate": "Bearer"}
@@ -65,6 +69,8 @@ class Issuer:
         self._in_flight: Counter[str] = Counter()
         self._in_doubt = deque[tuple[str, bytes]](maxlen=_DOUBTS_KEPT)
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
+        self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
+        self._round: asyncio.Task[None] | None = None
         self.cover_has_drawn = asyncio.Event()
 
     def routes(self) -> list[Route]:
@@ -131,6 +137,7 @@ class Issuer:
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
         self._in_flight[group] += len(messages)
         try:
+            await self._await_round()
             await self._copier.catch_up()
             if self._group_of(code) != group:
                 raise _Revoked
@@ -177,6 +184,13 @@ class Issuer:
         finally:
             if added and not is_new.is_set():
                 tally().add(code, -added)
+
+    async def _await_round(self) -> None:
+        self._came_at_s.append(now_s := time.monotonic())
+        if now_s - self._came_at_s[0] < 2 * _ROUND_S:
+            if not self._round or self._round.done():
+                self._round = asyncio.create_task(asyncio.sleep(-time.time() % _ROUND_S))
+            await asyncio.shield(self._round)
 
     def _group_of(self, code: str) -> str | None:
         groups = self._roster().config.groups

@@ -65,17 +65,26 @@ def bench_ledger(
 def bench_registry(
     machines: Annotated[int, typer.Option(min=10, max=10_000)] = 2500,
     operators: Annotated[int, typer.Option(min=4)] = 900,
-    overload: Annotated[
-        int, typer.Option(min=0, help="In place of the faults, so many more call one registry.")
-    ] = 0,
     brief: Annotated[bool, typer.Option(help="Leave out the phases that take an epoch.")] = False,
 ) -> None:
     """Load four registries with stand-in volunteers, for 3 to 6 minutes. Prints JSON."""
     from blindpair_lab.bench.registry_bench import measure
 
     with tempfile.TemporaryDirectory() as folder:
-        run = measure(Path(folder), machines, operators, overload, is_brief=brief)
+        run = measure(Path(folder), machines, operators, is_brief=brief)
         typer.echo(json.dumps(asyncio.run(run)))
+
+
+def bench_arrivals(
+    rates: Annotated[list[int], typer.Argument(min=1, help="Newcomers a second.")],
+    stolen: _Stolen = 0,
+) -> None:
+    """Offer one registry each rate in turn, for 15 s. Prints a line of JSON for each."""
+    from blindpair_lab.bench.arrivals import measure
+
+    with tempfile.TemporaryDirectory() as folder:
+        for figures in asyncio.run(measure(Path(folder), rates, stolen)):
+            typer.echo(json.dumps(figures))
 
 
 def bench_front(
@@ -109,6 +118,21 @@ def bench_gateway(
 
     with tempfile.TemporaryDirectory() as folder:
         for figures in uvloop.run(measure(Path(folder), rates, volunteers, stolen)):
+            typer.echo(json.dumps(figures))
+
+
+def bench_seats(
+    rates: Annotated[list[int], typer.Argument(min=1, help="Questions a second.")],
+    strangers: Annotated[int, typer.Option(min=0, help="Who keep dialling the first seat.")] = 0,
+    stolen: _Stolen = 0,
+) -> None:
+    """Offer the ledger a draw and a charge for each question. Prints JSON for each rate."""
+    import uvloop
+
+    from blindpair_lab.bench.seats import measure
+
+    with tempfile.TemporaryDirectory() as folder:
+        for figures in uvloop.run(measure(Path(folder), rates, strangers, stolen)):
             typer.echo(json.dumps(figures))
 
 
@@ -151,6 +175,9 @@ def bench_federation(
     # 12 (docs/guides/runbook.md). They are off because each needs a core. Set them above that rate.
     # See journal/a-gateway-of-many-cores.md.
     workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
+    # They count what idle askers cost. They are off because the peak's take 15 cores. Set them to
+    # 120 for each question a second. See journal/cheaper-polls.md.
+    idlers: Annotated[int, typer.Option(min=0, help="Askers with nothing under way.")] = 0,
     seed: WorkloadSeed = None,
     cheaters: Annotated[float, typer.Option(help="With --real: their share.")] = 0.03,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="With --real.")] = 20,
@@ -168,6 +195,8 @@ def bench_federation(
     count = volunteers or (usual_volunteers(round_trip_ms) if real else 2500)
     if not real and (program or count < _FEWEST_STAND_INS):
         raise BadInput(f"--program, or fewer than {_FEWEST_STAND_INS} volunteers, needs --real")
+    if real and idlers:
+        raise BadInput("--idlers needs stand-ins, or a fleet")
     rate = (4 if real else 100) if rate is None else rate
     shares = churn, cheaters if real else 0
     traffic = Traffic(rate, seconds, *shares, count, burst_share=0.05, lengths=(600, 300))
@@ -182,7 +211,7 @@ def bench_federation(
             out, asyncio.run(real_federation.measure(out, traffic, seed, command, options))
         )
     else:
-        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed))
+        report, _ = asyncio.run(federation.measure(out, traffic, workers, seed, idlers))
         _print_results(out, out / "report.html" if report.broken else None)
 
 

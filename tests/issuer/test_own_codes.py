@@ -127,7 +127,7 @@ class World:
 async def world(tmp_path, monkeypatch):
     monkeypatch.setattr("blindpair.issuer.copier._CATCH_UP_S", PATIENCE_S)
     monkeypatch.setattr("blindpair.issuer.copier._LOOK_EVERY_S", 0.05)
-    monkeypatch.setattr("blindpair.ledger.accounts._REST_TRIES", (0, 0))
+    monkeypatch.setattr("blindpair.issuer.service._ROUND_S", 0.01)
     async with Caller() as caller:
         made = World(tmp_path, caller)
         for group in (OURS, THEIRS):
