@@ -16,7 +16,15 @@ from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.protocol import counts, tickets
-from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
+from blindpair.protocol.dispatch import (
+    Adopt,
+    Adopted,
+    AdvertisedCapacity,
+    Ended,
+    FromVolunteer,
+    Outcome,
+    Tokens,
+)
 from blindpair.protocol.envelopes import (
     HostSecrets,
     Part,
@@ -79,15 +87,18 @@ class Volunteer:
         fixed_s, each_s = self.promise or Promise(self.pace_s)
         return round(1e6 * fixed_s), round(1e6 * each_s)
 
-    def advertise(self) -> AdvertisedCapacity:
+    def advertise(self, hosted: int = 0, dealt: int = 0) -> AdvertisedCapacity:
+        """It has so many attempts of gateways that are lost."""
+        (fixed_us, each_us), most = self.token_us, self.seats + self.spare
+        hosting, dealing = max(0, self.seats - hosted), max(0, self.seats - dealt)
         return AdvertisedCapacity(
             self.nonce,
-            self.seats,
-            self.seats,
+            hosting,
+            dealing,
             self.round_trip_ms,
             self.is_leaving,
-            spare=(self.spare, self.spare),
-            token_us=self.token_us,
+            spare=(max(0, most - hosted - hosting), max(0, most - dealt - dealing)),
+            token_us=(fixed_us + hosted * each_us, each_us),
             memory_kb=self.memory_kb,
             means=self.means,
             forwarding=self.forwarding,
@@ -103,6 +114,7 @@ class Work:
     parts: dict[Seat, Part] = field(default_factory=dict)
     sealed: list[bytes] = field(default_factory=list)
     sent: int = 0
+    began_at_s: float = 0.0
     earned_s: float = 0.0
     unread: int = 0  # the work that its prompt still needs, in output tokens
 
@@ -126,6 +138,13 @@ class Work:
         for host, sealed in zip(self.committee, self.sealed, strict=False):
             if part := sealed[6 * index : 6 * self.sent]:
                 yield host, host.alter(Tokens.signed(host.signer, self.manifest, index, part))
+
+    def hand_over(self, seat: Seat, adopt: Adopt) -> Iterator[FromVolunteer]:
+        member = self.committee[seat]
+        yield Adopted(self.manifest, adopt.name, self.parts[seat].sealed_input)
+        if seat.is_host and self.sent:
+            whole = self.sealed[seat][: 6 * self.sent]
+            yield member.alter(Tokens.signed(member.signer, self.manifest, 0, whole))
 
     @property
     def is_done(self) -> bool:
