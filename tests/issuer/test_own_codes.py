@@ -104,17 +104,17 @@ class World:
         await held.offer_list(under or wanted.group, signed)
         return await held.list()
 
-    def list_of(self, group: str, serial: int, **fields) -> CodeList:
+    def list_of(self, group, serial, **fields):
         sets = {k: frozenset(v) if isinstance(v, list) else v for k, v in fields.items()}
         return CodeList(group, self.ledger.signers[group].public, serial, **sets)
 
     def copy(self) -> dict[str, bytes]:
         name = self.ledger.books.snapshot().write(path := self.root / "checkpoint")
-        backup.copy_rows(lambda: backup.read_checkpoint(path, name), values := {})
+        backup.copy_rows(lambda: backup.read_checkpoint(path, name), values := dict[str, bytes]())
         return values
 
     def restore(self, *copies) -> None:
-        Restore(copies).write(values := {})
+        Restore(copies).write(values := dict[str, bytes]())
         rows = [(key, 1, bytes(8) + value) for key, value in sorted(values.items())]
         signers = iter(self.ledger.signers.values())
         with mock.patch("tests.support.books.Signer", mock.Mock(generate=lambda: next(signers))):
@@ -362,7 +362,7 @@ async def test_the_office_takes_back_only_what_is_left_and_a_restore_keeps_that(
         await world.treasurer.take_back(OURS, -5, "less")
     assert not (await take_audit(world.ledger.office.store)).violations()
     kept = {records.GRANTS + it.name: it.read_bytes() for it in world.office.path.glob("grants/*")}
-    Restore([before, kept]).write(values := {})
+    Restore([before, kept]).write(values := dict[str, bytes]())
     assert not (restored := read_audit(0, values)).violations()
     assert [restored.groups[name].balance for name in (OURS, THEIRS)] == [1000, 0]
 

@@ -4,7 +4,6 @@ import datetime
 import ipaddress
 import ssl
 import time
-from pathlib import Path
 
 import pytest
 from cryptography import x509
@@ -26,7 +25,7 @@ from tests.support.federation import Federation
 from tests.support.issuers import issuer_key
 
 
-def certificate(path: Path, name: str, from_day: float, until_day: float) -> str:
+def certificate(path, name, from_day, until_day):
     """Signed by itself. The days count from now."""
     key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
     subject = x509.Name.from_rfc4514_string("CN=test")
