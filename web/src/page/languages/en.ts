@@ -105,7 +105,8 @@ export const en = {
   longQuestion: "Your question is too long. Shorten it by about {n} letters.",
   brokenSign: "A sign in your question is broken, perhaps half of an emoji. Please delete it.",
   badSeed: "The repeat number may have only digits.",
-  noCredit: "Your group has run out of credit, or your code has reached its monthly limit. Please let them know, so they can add more.",
+  noCredit:
+    "Your group has run out of credit, or your code has reached its monthly limit. Please let them know, so they can add more.",
   creditInDoubt: "Your group may have run out of credit. Try again, and tell them if this goes on.",
   stillBusy: "The network is too busy just now. Try again later from this page, at no extra cost.",
   longAnswer:

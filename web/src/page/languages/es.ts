@@ -104,7 +104,8 @@ export const es: Phrases = {
   longQuestion: "Tu pregunta es demasiado larga. Quítale unas {n} letras.",
   brokenSign: "Tu pregunta tiene un signo dañado, quizá medio emoji. Bórralo, por favor.",
   badSeed: "El número de repetición solo puede tener cifras.",
-  noCredit: "Tu grupo se quedó sin crédito, o tu código llegó a su límite mensual. Avísale para que pueda añadir más.",
+  noCredit:
+    "Tu grupo se quedó sin crédito, o tu código llegó a su límite mensual. Avísale para que pueda añadir más.",
   creditInDoubt:
     "Puede que tu grupo se haya quedado sin crédito. Reintenta, y avísale si esto sigue.",
   stillBusy:
