@@ -1,4 +1,4 @@
-"""Keeps the process's memory small when it has little to do, and quick to reach when it has much."""
+"""Keeps a process small in memory when it has little to do, and quick when it has much."""
 
 import asyncio
 import contextlib

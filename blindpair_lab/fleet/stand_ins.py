@@ -74,7 +74,7 @@ class Troupe:
             patch.object(
                 slots, "time", SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: None)
             ),
-            patch.object(volunteer.Node, "_trim_heap", lambda _: asyncio.sleep(0)),
+            patch.object(volunteer.Node, "_tend_heap", lambda _: asyncio.sleep(0)),
         ):
             run_until_signalled("volunteer", self._run())
 

@@ -202,7 +202,7 @@ class World:
         routers.replace_routers(self.wires)
         seams.substitute("blindpair.gateway.node", Core=note_gateway)
         seams.substitute("prometheus_client.REGISTRY", register=lambda _: None)
-        seams.substitute(volunteer.Node, _trim_heap=lambda _: asyncio.sleep(0))
+        seams.substitute(volunteer.Node, _tend_heap=lambda _: asyncio.sleep(0))
         seams.substitute(issuer_folder, IssuerKey=lambda _: token_key())
         seams.substitute(sites, url_of=lambda site: f"https://{site.ports['http'].address}")
         seams.substitute("os", fsync=lambda _: None)
