@@ -5,24 +5,20 @@ The figures are from journal/what-a-volunteer-gives.md.
 """
 
 import asyncio
-import contextlib
 import math
-import random
 from collections.abc import Iterator
 from pathlib import Path
 
-from blindpair.base.errors import BlindpairError, NotUpgraded, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.cover.costs import MONTH_S, USUAL_CAP_GB, Costs, dearness_of
 from blindpair.cover.pacing import share_with_cover
 from blindpair.model.forms import AnyModel
 from blindpair.net.files import Files
 from blindpair.net.links import Links
-from blindpair.net.newest import newest_at
+from blindpair.net.newest import newest_roster
 from blindpair.ops.hours import Hours
 from blindpair.ops.quota import Quota
 from blindpair.protocol.config import Config, Role
-from blindpair.protocol.roster import Roster, decode_signed_roster
 
 _IDLE_GB = 28  # a month
 _BUSIEST = 1.25  # a margin: hosts move more than dealers, and draws are not even
@@ -37,20 +33,10 @@ HIDING = (
 
 
 async def costs_in(config: Config, folder: Path) -> Costs:
-    """Asks the registries one at a time, since a roster is large. `folder` is for the model."""
-    trouble: BlindpairError = Unavailable("cannot reach the federation's registries")
-    for registry in random.sample(config.registries, len(config.registries)):
-        with contextlib.suppress(PeerFault):
-            try:
-                roster = Roster(config, decode_signed_roster(await newest_at(registry)))
-                model = await Files(folder).model(roster.config, Links(Signer.generate()))
-            except NotUpgraded as error:
-                trouble = error
-            except Unavailable:
-                continue
-            else:
-                return Costs.of(roster, await asyncio.to_thread(dearness_of, model))
-    raise trouble
+    """`folder` is for the model's file."""
+    roster = await newest_roster(config)
+    model = await Files(folder).model(roster.config, Links(Signer.generate()))
+    return Costs.of(roster, await asyncio.to_thread(dearness_of, model))
 
 
 def monthly_gb(costs: Costs) -> int:

@@ -35,7 +35,10 @@ from blindpair.ledger.seat.status import read_status
 from blindpair.ledger.survey import serves, survey
 from blindpair.ledger.usage import read_credit
 from blindpair.ledger.wire import Standing, State
+from blindpair.net.member import read_config
+from blindpair.net.member import read_status as read_member_status
 from blindpair.net.metrics import STEP
+from blindpair.net.newest import newest_roster
 from blindpair.ops import (
     accounts,
     affairs,
@@ -56,6 +59,7 @@ from blindpair.ops import (
 from blindpair.ops.certificates import Validity
 from blindpair.ops.lenders import Lender
 from blindpair.ops.quota import read_usage
+from blindpair.ops.sites import CONFIG_FILE
 from blindpair.ops.tables import table
 from blindpair.protocol.affairs import Credit
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
@@ -64,6 +68,7 @@ from blindpair.protocol.receipts import quorum
 from blindpair.protocol.roster import Removal, Roster
 from blindpair.protocol.rotation import due_key_epoch
 
+_PAY_PATIENCE_S = 5.0
 _TOLERABLE = {"refused": 0.01, "failed": 0.001}  # shares of the questions asked
 _LARGE_LEDGER_BYTES = 10**9  # about a million tokens. Its backups and recoveries grow slow.
 _COVER_SILENCE_QUESTIONS = 48  # three draws of one cover node
@@ -127,7 +132,7 @@ async def examine(folder: Path) -> Status:
     elif (folder / group.RECORD_FILE).exists():
         status = await _of_group(group.GroupFolder(folder))
     elif (folder / volunteering.QUOTA_FILE).exists():
-        status = _of_volunteer(folder)
+        status = await _of_volunteer(folder)
     else:
         raise BadInput(f"{folder} is not the folder of an office, a group or a volunteer")
     # The service that publishes the office's status may only read its folder.
@@ -136,7 +141,7 @@ async def examine(folder: Path) -> Status:
     return status
 
 
-def _of_volunteer(folder: Path) -> Status:
+async def _of_volunteer(folder: Path) -> Status:
     status, usage = Status("This volunteer"), read_usage(folder)
     if not roles.is_running(folder):
         status.problems["volunteer"] = f"It is not running. Run `blindpair join --dir {folder}`."
@@ -152,10 +157,18 @@ def _of_volunteer(folder: Path) -> Status:
         status.notes += volunteering.describe(*volunteering.read_limits(folder)).splitlines()
     except BadInput as damage:
         status.problems["limits"] = f"{damage}."
-    status.notes.append(
-        "It earns 1 for each token of an answer that it works on. That is its own count. "
-        "Your group can see the ledger's, which is the one that is paid."
-    )
+    status.notes.append("`earned` is its own count of shares: one for each token that it works on.")
+    status.figures["earned_in_ledger"] = None
+    with contextlib.suppress(BlindpairError, TimeoutError):
+        async with asyncio.timeout(_PAY_PATIENCE_S):
+            if member := read_member_status(folder):
+                sheet = await affairs.pay_sheet(
+                    await newest_roster(read_config(folder / CONFIG_FILE))
+                )
+                if sheet:
+                    status.figures["earned_in_ledger"] = sheet.of(bytes.fromhex(member.key))
+                    day = time.strftime("%H:%M UTC on %Y-%m-%d", time.gmtime(sheet.at_s))
+                    status.notes.append(f"The ledger's is as of {day}, in whole thousands.")
     return status
 
 
