@@ -1,4 +1,4 @@
-"""A volunteer's folder: from an invitation and its owner's limits to files. `lender.py` runs it."""
+"""A volunteer's folder: from an invitation and its owner's limits to files. `shifts.py` runs it."""
 
 import contextlib
 import ipaddress

@@ -185,6 +185,8 @@ def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
     assert paid >= len(ANSWER)
     for person in PEOPLE:
         assert re.search(rf"{apart.inviter(person)}/{person} +\w{{8}} +{paid}\n", payouts)
+    wait_until(lambda: apart.status("ana").figures["earned"] == paid)
+    wait_until(lambda: apart.status("ana").figures["earned_in_ledger"] == paid // 1000 * 1000)
 
 
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:

@@ -12,7 +12,7 @@ from typer.testing import CliRunner
 
 from blindpair.base.errors import BadInput
 from blindpair.net.folder import Folder
-from blindpair.ops import lender, quota, roles, volunteering
+from blindpair.ops import quota, roles, shifts, volunteering
 from blindpair.ops.commands.main import app
 from blindpair.ops.sites import CREDENTIAL_FILE
 from tests.support.apart import GROUPS, Apart
@@ -35,7 +35,7 @@ def ana(apart):
 
 
 def test_a_router_is_opened_only_while_the_last_word_on_it_was_yes(ana, monkeypatch):
-    monkeypatch.setattr(lender, "lend", lambda _: None)
+    monkeypatch.setattr(shifts, "lend", lambda _: None)
 
     def opens_after(*options):
         assert CliRunner().invoke(app, ["join", "--dir", str(ana), *options]).exit_code == 0

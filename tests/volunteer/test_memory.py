@@ -28,7 +28,7 @@ from tests.support.waiting import eventually
 
 PROGRAM = """
 import sys, msgspec, uvloop
-import blindpair.ops.lender
+import blindpair.ops.shifts
 from blindpair.protocol.roster import decode_signed_roster
 from blindpair.volunteer.node import Node, Settings
 node = Node(msgspec.json.decode(sys.argv[1], type=Settings))

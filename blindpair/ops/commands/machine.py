@@ -63,7 +63,7 @@ def join(
     Your limits are remembered. To change one while it lends, run this again with only that limit.
     """
     from blindpair.mpc.kernel.native import supported_paths
-    from blindpair.ops import forecasts, lender, roles, volunteering
+    from blindpair.ops import forecasts, roles, shifts, volunteering
     from blindpair.ops.quota import read_usage
 
     limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
@@ -88,7 +88,7 @@ def join(
         supported_paths()  # A copy that has no kernel must not use up an invitation.
         roles.require_free(folder)
         volunteering.set_up(folder, invitation, address, port, given)
-        lender.lend(folder)
+        shifts.lend(folder)
 
 
 def run(folder: Annotated[Path, typer.Option("--dir", help="The group's folder.")]) -> None:
