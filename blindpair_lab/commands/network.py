@@ -246,6 +246,7 @@ def status(
 
     import msgspec
 
+    from blindpair.base.errors import BadInput
     from blindpair.ops import group, office
     from blindpair.ops.commands import machine
     from blindpair.ops.status import Status
@@ -257,6 +258,8 @@ def status(
     ):
         machine.status(folder, as_json, page)
     network, only = control.network_of(folder.resolve())
+    if not (network.is_founded or network.census_file.exists()):
+        raise BadInput(f"{folder} is not the folder of an office, a group, a volunteer or `up`")
     found = control.status(network)
     found.nodes = [node for node in found.nodes if only in ("", node.name)]
     found.accounts = asyncio.run(control.accounts(network))
