@@ -59,8 +59,7 @@ def set_up(
 ) -> None:
     """`limits` are fields of `Settings` and `Quota`. What is not given stays as it was."""
     given = read_invitation(invitation) if invitation else None
-    if not (given or (folder / CREDENTIAL_FILE).exists()):
-        raise BadInput("the first time, name the invitation that your group gave you")
+    _require_invited(folder, given)
     saved = _saved(folder, limits)
     quota = changed_quota(folder, limits)
     if quota.monthly_gb and is_usage_lost(folder) and "monthly_gb" not in limits:
@@ -155,6 +154,11 @@ def _take_invitation(folder: Path, given: InvitationFile) -> None:
     write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))
 
 
+def _require_invited(folder: Path, given: InvitationFile | None) -> None:
+    if not (given or (folder / CREDENTIAL_FILE).exists()):
+        raise BadInput("the first time, name the invitation that your group gave you")
+
+
 def _require_same_name(folder: Path, credential: Credential) -> None:
     """A new name may follow the theft of this folder, whose keys the thief then has."""
     former = credential
@@ -173,6 +177,7 @@ def _has_followed(folder: Path, config: Config) -> bool:
 
 def config_of(folder: Path, given: InvitationFile | None) -> Config:
     """The latest that we know of."""
+    _require_invited(folder, given)
     if given and not _has_followed(folder, given.config):
         return given.config
     return read_config(folder / CONFIG_FILE)
