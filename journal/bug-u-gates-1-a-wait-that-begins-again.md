@@ -6,6 +6,6 @@
 
 **Cause.** Its 10 s must pass in one piece, since `Core._weigh_load` sets them anew whenever it cannot serve.
 
-**Not fixed.** It was found too late, and N-pace-9 was worse, since that failed accepted asks. A fix to try is to count only the time in which it can serve.
+**Fix.** It counts the time in which it can serve, in however many pieces. The wait itself stays, though answers now outlive their gateway: if the volunteers lose power too, they come back looking idle, and newcomers would take the retries' time.
 
-**Test.** `test_a_restarted_gateway_stops_waiting_though_its_ledger_comes_and_goes`, in `tests/gateway/test_surge.py`, is expected to fail.
+**Test.** `test_a_restarted_gateway_stops_waiting_though_its_ledger_comes_and_goes`, in `tests/gateway/test_surge.py`, fails without the fix.

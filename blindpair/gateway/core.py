@@ -144,7 +144,7 @@ class Core:
         self._next_boundary_s = 0  # in Unix time
         self._hears_no_pair = True
         self._has_turned_away = False  # since the last boundary
-        self._returning_until_s = math.inf
+        self._served_s = 0.0  # in all, since we started
         self.is_draining = False  # Set it, and it accepts no more questions.
         self._retries_first_until_s = self._ledger_full_until_s = 0.0
         self.status = GatewayStatus()
@@ -471,16 +471,16 @@ class Core:
         if self.queue.is_jammed:  # A newcomer needs no place, so it would pass those that wait.
             return self._refusal(Reason.BUSY)
         must_wait = now_s < self._retries_first_until_s or self.writer.is_overdue
-        must_wait = must_wait or self._keeps_room_for_lost_attempts(now_s)
+        must_wait = must_wait or self._keeps_room_for_lost_attempts()
         return self._refusal(Reason.STALE) if must_wait or self.is_draining else None
 
-    def _keeps_room_for_lost_attempts(self, now_s: float) -> bool:
-        """After a restart the volunteers look idle, whatever was accepted before it.
+    def _keeps_room_for_lost_attempts(self) -> bool:
+        """If the volunteers lost power with us, they look idle, whatever was accepted before.
 
         No poll need tell us so: a dead gateway's clients only probe us, until we can serve.
         """
         return (
-            now_s < self._returning_until_s
+            self._served_s < _RETURNING_S
             and len(self.in_flight) + self.bookings.seated >= _FEW_ATTEMPTS
             and any(
                 it.listing.starts_at_s < self._started_at_unix_s and it.machine(self._signer.public)
@@ -604,8 +604,7 @@ class Core:
         is_busy = 2 * len(self.in_flight) >= seats
         epoch = max(self._directory.rosters, default=0)
         heard = health.count_heard(pairs, now_s)
-        if self._cannot_serve and now_s < self._returning_until_s:
-            self._returning_until_s = now_s + _RETURNING_S
+        self._served_s += 0 if self._cannot_serve else self._rules.batch_s
         self._hears_no_pair, lacks_pairs = not heard, not epoch or 2 * heard < len(listed)
         lacks_pairs |= self.is_draining  # so that all who can move do, whether they ask or not
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):

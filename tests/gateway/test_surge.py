@@ -532,7 +532,6 @@ def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
     assert all(person.is_answered for person in accepted), "newcomers took their time"
 
 
-@known_bug("U-gates-1", "it still waits")
 def test_a_restarted_gateway_stops_waiting_though_its_ledger_comes_and_goes() -> None:
     world = Rehearsal(volunteers=4, seats=32)
     restart(world)
