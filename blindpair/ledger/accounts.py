@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
@@ -25,6 +26,7 @@ class _Draw:
     transfer: Transfer
     epoch: int
     is_sparing: bool
+    on_new: Callable[[], object]
     is_decided: bool = False
     refusal: BadInput | Full | None = None
 
@@ -58,6 +60,28 @@ class Accounts:
         await self._store.transact(partial(_move, records.GRANTS + name, transfer, is_grant=True))
         return name, encode(transfer)
 
+    async def take_back(self, group: str, most: int, grant_id: bytes) -> tuple[str, bytes]:
+        """As much of `most` as the group has left. Returns as `grant` does."""
+        name = records.transfer_name(group, b"taken back\0" + grant_id)
+        most = _transfer(group, most).count
+
+        async def body(transaction: Transaction) -> bytes:
+            key, account_key = records.GRANTS + name, records.GROUPS + group
+            earlier, stored = await transaction.read(key, account_key)
+            if earlier is not None:
+                return earlier
+            account = records.decode_group(stored) if stored else Group()
+            if (count := min(most, account.balance)) <= 0:
+                raise NoCredit(f"{group} has no credit left to take back")
+            taken = encode(records.TakenBack(group, -count))
+            transaction.write |= {account_key: encode(account.more(-count)), key: taken}
+            return taken
+
+        return name, await self._store.transact(body)
+
+    async def has_drawn(self, group: str, draw_id: bytes, epoch: int) -> bool:
+        return await self._store.get(records.draw_key(group, draw_id, epoch)) is not None
+
     async def draw(
         self,
         group: str,
@@ -67,15 +91,17 @@ class Accounts:
         signature: bytes = b"",
         *,
         is_sparing: bool = False,
+        on_new: Callable[[], object] = lambda: None,
     ) -> None:
         """Pay for `count` tokens under key number `epoch`, with the member's `signature` if any.
 
         If it `is_sparing`, a draw of several must leave the group as many as it takes.
+        `on_new` is called before any try to write it, and so never for a mere repeat.
         Raises `NoCredit`, `NoConsent` or `TokenExpired`.
         """
         consent = (draw_id, signature) if signature else None
         transfer = replace(_transfer(group, count), consent=consent)
-        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing)
+        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing, on_new)
         self._waiting[group].append(draw)
         try:
             async with asyncio.timeout(2 * PATIENCE_S), self._turns[group]:
@@ -121,6 +147,8 @@ async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
                 replace(draw.transfer, consent=None) if mandate.has_short_codes else draw.transfer
             )
             spared = kept.count if draw.is_sparing and kept.count > 1 else 0
+            if await transaction.read(draw.key) == [None]:
+                draw.on_new()
             await _move(draw.key, kept, transaction, is_grant=False, spared=spared)
             draw.refusal = None
         except BadInput as refusal:
