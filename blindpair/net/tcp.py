@@ -1,5 +1,6 @@
 """What the kernel knows of a TCP connection, and how it is paced. Only Linux does either."""
 
+import contextlib
 import socket
 import struct
 import sys
@@ -26,7 +27,9 @@ class Tcp:
     def pace(self, bytes_per_s: float) -> None:
         """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
         if sys.platform == "linux" and bytes_per_s < 2**31 and self._connection.fileno() >= 0:
-            self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
+            with contextlib.suppress(OSError):  # An emulated Linux may not know the option.
+                rate = int(bytes_per_s)
+                self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
 
     def look(self) -> Sending:
         if sys.platform == "linux" and self._connection.fileno() >= 0:
