@@ -24,7 +24,7 @@ from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
 from blindpair.net.bursts import busy_s
 from blindpair.net.http_tls import TlsTransport
 from blindpair.net.http_tls import server_tls as server_tls
-from blindpair.net.links import listen_on, source_of
+from blindpair.net.links import BACKLOG, listen_on, source_of
 from blindpair.net.logs import log_bug
 from blindpair.net.queueing import LONGEST_PACE_S, FairQueue, Pace
 
@@ -50,8 +50,9 @@ _UNAVAILABLE_RETRY_S = 2.0
 _LEEWAY_S = 1.5  # A caller counts its wait from sending a request, which we may have read late.
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
-_ADDRESSES_PER_TURN = 64
+_ADDRESSES_PER_TURN, _ADDRESSES_PER_PLACE = 64, 6
 _ACCEPTS_PER_TURN = 1024  # More, so that one address cannot fill the kernel's queue by itself.
+_TURNS_IN_LINE = 8
 _ACCEPT_AGAIN_S = 0.1
 # A server that is behind opens its door this often, to the few callers whose addresses have the
 # fewest connections. Even with a handshake for each, the door takes about a tenth of its time.
@@ -461,15 +462,19 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        let_in = self._pace.newcomers(time.monotonic()) * _DOOR_EVERY_S
-        let_in = min(let_in, _LET_IN_WHEN_BEHIND) if self._queue.is_behind else let_in
-        is_behind = let_in < math.inf
+        newcomers = self._pace.newcomers(time.monotonic())
+        if self._queue.is_behind:
+            newcomers = min(newcomers, _LET_IN_WHEN_BEHIND / _DOOR_EVERY_S)
         # In a lull after a refusal the door keeps its rhythm, or all who wait would rush in.
-        shut_s = _DOOR_EVERY_S if is_behind or time.monotonic() < self._wary_until_s else 0
+        is_narrow = newcomers < math.inf
+        has_rhythm = is_narrow or time.monotonic() < self._wary_until_s
+        shut_s = max(_DOOR_EVERY_S, 1 / newcomers) if has_rhythm else 0
+        let_in = round(newcomers * shut_s) if is_narrow else _ACCEPTS_PER_TURN
+        addresses = min(_ADDRESSES_PER_TURN, _ADDRESSES_PER_PLACE * let_in)
         callers: list[tuple[socket.socket, int]] = []
         keys = set[int]()
         try:
-            while len(keys) < _ADDRESSES_PER_TURN and len(callers) < _ACCEPTS_PER_TURN:
+            while len(keys) < addresses and len(callers) < _ACCEPTS_PER_TURN:
                 caller, (host, *_port) = listener.accept()
                 keys.add(key := source_of(host))
                 callers.append((caller, key))
@@ -477,6 +482,10 @@ class _Server:
             pass
         except OSError:  # No descriptor is free. The caller still waits, so we would spin.
             shut_s = _ACCEPT_AGAIN_S
+        # The kernel turns the rest away for nothing. In a longer line all would give up waiting.
+        listener.listen(
+            min(BACKLOG, _TURNS_IN_LINE * max(len(callers), addresses)) if is_narrow else BACKLOG
+        )
         callers.sort(key=lambda each: self._connections_of(each[1]))
         for place, (caller, key) in enumerate(callers):
             if place < let_in and self._make_room(key):

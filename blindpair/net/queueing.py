@@ -26,7 +26,7 @@ _SLOT_S = 0.125  # Its callers may all come at its start, so it is half of the l
 _WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
 _LONGEST_SPAN_S = 0.3  # No span counts for more. A client leaves a relay that slows it for a pause.
 _LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
-_NEWCOMERS_A_POLL = 1 / 50  # while there is no time to spare; that takes about a sixth of it
+_NEWCOMERS_A_POLL = 1 / 300  # while there is no time to spare; their handshakes take 4% of it
 _RANKS = 4
 
 

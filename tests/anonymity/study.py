@@ -21,6 +21,7 @@ from tests.anonymity.town import Scenario, Town
 
 # At the peak more than half of all seats are taken, and so no cover is sent.
 PEAK = Scenario(300, 18, cover=False)
+TENTH = Scenario(30, 36, cover=False)
 QUIET = Scenario(0.3, 1200, gateways=1)
 # One ask in eight comes in two parts, and only those are scored. Every session outlasts them.
 IN_PARTS = replace(PEAK, long_share=0.125, stays_s=100)
@@ -49,6 +50,10 @@ STUDIES = {  # with the number of runs
     "peak-polled-writes": (replace(PEAK, steady_writes=False), 1),
     "peak-no-tick": (replace(PEAK, tick=False), 1),
     "peak-undefended": (undefended(PEAK), 1),
+    "tenth": (TENTH, 2),
+    "tenth-slower-polls": (replace(TENTH, poll_period_s=1.5), 2),
+    "tenth-half-the-polls": (replace(TENTH, poll_period_s=2.0), 2),
+    "tenth-smaller-polls": (replace(TENTH, poll_request_bytes=1408), 2),
     "quiet": (QUIET, 3),
     "quiet-typed": (replace(QUIET, is_typed=True), 3),
     "quiet-cover-unknown": (replace(QUIET, knows_cover=False, cover_floor=12.0), 3),
