@@ -454,7 +454,6 @@ class _Server:
         self._held_bytes = 0
         self._queue: FairQueue[tuple[_Connection, Route, Request]] = FairQueue()
         self._pace = Pace()
-        self._wary_until_s = 0.0
         self._tasks: set[asyncio.Future[Any]] = set()
 
     def listen(self, listener: socket.socket) -> None:
@@ -462,13 +461,12 @@ class _Server:
             self._loop.add_reader(listener, self._accept, listener)
 
     def _accept(self, listener: socket.socket) -> None:
-        newcomers = self._pace.newcomers(time.monotonic())
+        self._pace.weigh(now_s := time.monotonic(), busy_s())
+        newcomers = self._pace.newcomers(now_s)
         if self._queue.is_behind:
             newcomers = min(newcomers, _LET_IN_WHEN_BEHIND / _DOOR_EVERY_S)
-        # In a lull after a refusal the door keeps its rhythm, or all who wait would rush in.
         is_narrow = newcomers < math.inf
-        has_rhythm = is_narrow or time.monotonic() < self._wary_until_s
-        shut_s = max(_DOOR_EVERY_S, 1 / newcomers) if has_rhythm else 0
+        shut_s = max(_DOOR_EVERY_S, 1 / newcomers) if is_narrow else 0
         let_in = round(newcomers * shut_s) if is_narrow else _ACCEPTS_PER_TURN
         addresses = min(_ADDRESSES_PER_TURN, _ADDRESSES_PER_PLACE * let_in)
         callers: list[tuple[socket.socket, int]] = []
@@ -487,6 +485,8 @@ class _Server:
             min(BACKLOG, _TURNS_IN_LINE * max(len(callers), addresses)) if is_narrow else BACKLOG
         )
         callers.sort(key=lambda each: self._connections_of(each[1]))
+        if len(callers) > let_in:
+            self._pace.note_turned_away(self._connections_of(callers[let_in][1]), now_s)
         for place, (caller, key) in enumerate(callers):
             if place < let_in and self._make_room(key):
                 self._admit(caller, key)
@@ -594,7 +594,6 @@ class _Server:
                 )
                 self._handle(connection, route, request)
         for connection, _, request in refused:
-            self._wary_until_s = now_s + _UNAVAILABLE_RETRY_S
             self._refuse(connection, self._book(connection, request, is_served=False))
         if self._queue:
             self._loop.call_soon(self._take_turn)

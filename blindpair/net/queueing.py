@@ -27,6 +27,7 @@ _WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
 _LONGEST_SPAN_S = 0.3  # No span counts for more. A client leaves a relay that slows it for a pause.
 _LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
 _NEWCOMERS_A_POLL = 1 / 300  # while there is no time to spare; their handshakes take 4% of it
+_ROOMY_SHARE, _NEWCOMERS_A_CORE = 0.9, 1500  # Time to spare below that share lets so many more in.
 _RANKS = 4
 
 
@@ -90,7 +91,7 @@ class Pace:
     def __init__(self) -> None:
         self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
         self._room = math.inf  # of a slot
-        self._newcomers = 0.0  # a second
+        self._newcomers = float(_NEWCOMERS_A_CORE)  # a second
         self._crowded_until_s = 0.0  # while even an address with few connections must wait
         self._weighed_at_s = self._busy_s = self._paced_until_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
@@ -117,6 +118,11 @@ class Pace:
         """How many a second may connect. Unchecked, their handshakes would take all of the time."""
         return self._newcomers if now_s < self._crowded_until_s else math.inf
 
+    def note_turned_away(self, connections: int, now_s: float) -> None:
+        """While a crowd waits outside, a lull must not open the door wide."""
+        if not _rank(connections):
+            self._crowded_until_s = max(self._crowded_until_s, now_s + 2 * _MEMORY_S)
+
     def weigh(self, now_s: float, busy_s: float) -> None:
         """`busy_s` is a clock that runs while the server works."""
         if (passed_s := now_s - self._weighed_at_s) < _WEIGHED_EVERY_S:
@@ -128,7 +134,8 @@ class Pace:
         fullness = min(1.0, max(worked_s, _SLOT_S) / _MEMORY_S / _FULL_SHARE)
         is_pacing = fullness == 1 or now_s < self._paced_until_s
         self._room = _FULL_SHARE * _SLOT_S * rate / fullness**2 if is_pacing else math.inf
-        self._newcomers = rate / LEAST_BYTES * (_NEWCOMERS_A_POLL + (1 - fullness) ** 2 / 2)
+        self._newcomers = rate / LEAST_BYTES * _NEWCOMERS_A_POLL
+        self._newcomers += _NEWCOMERS_A_CORE * max(0, _ROOMY_SHARE - fullness)
         kept = math.exp(-passed_s / _MEMORY_S)
         self._served, self._recent_busy_s = kept * self._served, kept * worked_s
         self._weighed_at_s, self._busy_s = now_s, busy_s
