@@ -224,6 +224,8 @@ def is_behind(attempt: Attempt, rules: Rules, now_s: float) -> bool:
     """
     seen_s = attempt.earlier_paces_s
     hoped_s = attempt.promised_s if len(seen_s) + 1 < MAX_COMMITTEES else min(seen_s)
+    if hoped_s >= (1 - _LEAST_SAVING) * attempt.progress.token_s:  # as at nearly every poll
+        return False
     hoped = Forecast(attempt.reading_s, hoped_s)
     return _gains(attempt, hoped, rules, now_s) and _can_spare_a_ticket(attempt, now_s)
 

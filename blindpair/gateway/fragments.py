@@ -21,12 +21,14 @@ KEPT_S = 30.0  # after the holder's last poll
 _INPUTS_PER_HOLDER = 2  # so that a late fragment of the last input cannot displace the present one
 _HOLDER_BYTES = 1024  # what we keep of each, beside its inputs
 _RETRY_HINT_S = 10
+_NOTHING = Reply()
 
 
-@dataclass(repr=False)
+@dataclass(slots=True, repr=False)
 class _Holder:
     token: Token
     came_at_byte: int  # of all that we have ever kept
+    heard_at_s: float
     inputs: dict[bytes, bytes] = field(default_factory=dict)  # the start of each, by name
 
 
@@ -36,7 +38,7 @@ class Fragments:
     def __init__(self, objection_to: Callable[[Token, bytes], Reason | None]) -> None:
         self._objection_to = objection_to
         self._holders: OrderedDict[bytes, _Holder] = OrderedDict()  # in the order of coming
-        self._heard_at_s: OrderedDict[bytes, float] = OrderedDict()  # the longest silent first
+        self._heard: OrderedDict[bytes, _Holder] = OrderedDict()  # the longest silent first
         self.kept_bytes = self._ever_kept_bytes = 0
 
     def answer(
@@ -46,69 +48,69 @@ class Fragments:
 
         It hears a fragment only if that has made its input longer, which prolongs a booking.
         """
-        before = self._held(holder, poll.fragment)
+        before_bytes = self._ever_kept_bytes
         whole, ours = self.take(holder, poll, now_s)
-        has_grown = self._held(holder, poll.fragment) > before
+        has_grown = ours.held and self._ever_kept_bytes > before_bytes
         reply = say(replace(whole, fragment=poll.fragment) if has_grown else whole)
-        if whole == Poll():
+        if not (whole.fetch or whole.step or whole.objection):
             return ours
-        return reply if ours.held is None else replace(reply, held=ours.held)
+        return reply if ours.held is None else Reply(reply.stream, reply.decision, ours.held)
 
     def take(self, holder: bytes, poll: Poll, now_s: float) -> tuple[Poll, Reply]:
         """What is left for the core, and what we have to say ourselves."""
-        if known := self._holders.get(holder):
-            self._heard_at_s[holder] = now_s
-            self._heard_at_s.move_to_end(holder)
-        ours = self._keep(holder, poll.fragment, now_s) if poll.fragment else Reply()
-        fetch, step = poll.fetch, poll.step
-        if isinstance(step, Ask) and not step.token:
-            token = known.token if known else poll.fragment.token if poll.fragment else None
+        if known := self._heard.get(holder):
+            known.heard_at_s = now_s
+            self._heard.move_to_end(holder)
+        fetch, step, fragment = poll.fetch, poll.step, poll.fragment
+        ours = self._keep(holder, known, fragment, now_s) if fragment else _NOTHING
+        if type(step) is Ask and not step.token:
+            token = known.token if known else fragment.token if fragment else None
             step, ours = replace(step, token=token), ours if token else Reply(held=0)
-        elif isinstance(step, Rest):
+        elif type(step) is Rest:
             start = known.inputs.get(step.name, b"") if known else b""
             if known and step.fits(start):
                 step = step.after(known.token, start)
                 fetch = Fetch(step.question.manifest.id(), 0)
             else:
                 step, ours = None, Reply(held=len(start))
-        self.forget(now_s)
-        return Poll(fetch, step, poll.objection, None, poll.claim), ours
+        if not known or self.kept_bytes > MAX_BYTES:
+            self.forget(now_s)
+        return replace(poll, fetch=fetch, step=step, fragment=None), ours
 
     def forget(self, now_s: float) -> None:
-        while self._holders:
-            quietest, heard_at_s = next(iter(self._heard_at_s.items()))
-            if now_s - heard_at_s >= KEPT_S:
+        """Call it now and then."""
+        while self._heard:
+            quietest, known = next(iter(self._heard.items()))
+            if now_s - known.heard_at_s >= KEPT_S:
                 self._drop(quietest)
             elif self.kept_bytes > MAX_BYTES:
-                since_bytes = self._ever_kept_bytes - self._holders[quietest].came_at_byte
+                since_bytes = self._ever_kept_bytes - known.came_at_byte
                 self._drop(quietest if 2 * since_bytes > MAX_BYTES else next(iter(self._holders)))
             else:
                 return
-
-    def _held(self, holder: bytes, fragment: Fragment | None) -> int:
-        known = self._holders.get(holder)
-        return len(known.inputs.get(fragment.name, b"")) if known and fragment else 0
 
     def _count(self, size: int) -> None:
         self.kept_bytes += size
         self._ever_kept_bytes += size
 
     def _drop(self, holder: bytes) -> None:
-        del self._heard_at_s[holder]
+        del self._heard[holder]
         self.kept_bytes -= _HOLDER_BYTES + sum(map(len, self._holders.pop(holder).inputs.values()))
 
-    def _keep(self, holder: bytes, fragment: Fragment, now_s: float) -> Reply:
-        if holder not in self._holders:
+    def _keep(
+        self, holder: bytes, known: _Holder | None, fragment: Fragment, now_s: float
+    ) -> Reply:
+        if not known:
             if fragment.token is None:
                 return Reply(held=0)
             if reason := self._objection_to(fragment.token, holder):
                 return Reply(None, Refusal(reason, _RETRY_HINT_S), 0)
-            self._holders[holder] = _Holder(fragment.token, self._ever_kept_bytes)
-            self._heard_at_s[holder] = now_s
+            known = _Holder(fragment.token, self._ever_kept_bytes, now_s)
+            self._holders[holder] = self._heard[holder] = known
             self._count(_HOLDER_BYTES)
-        inputs = self._holders[holder].inputs
+        inputs = known.inputs
         start = inputs.get(fragment.name, b"")
-        if fragment.offset <= len(start):
+        if fragment.offset <= len(start) < fragment.offset + len(fragment.data):
             new = fragment.data[
                 len(start) - fragment.offset : MAX_SEALED_INPUT_BYTES - fragment.offset
             ]
@@ -116,4 +118,4 @@ class Fragments:
             self._count(len(new))
         if len(inputs) > _INPUTS_PER_HOLDER:
             self.kept_bytes -= len(inputs.pop(next(iter(inputs))))
-        return Reply(held=len(start))
+        return Reply(None, None, len(start))

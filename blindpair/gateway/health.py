@@ -150,8 +150,10 @@ class Volunteer:
 def take_seats(members: Sequence[Volunteer], name: bytes, job: Job, model: bytes | None) -> None:
     """With no `model`, it is the one in force."""
     for member, seat in zip(members, Seat, strict=True):
-        means = (each for each in member.means if model in (None, each.model))
-        need = first_need(means, job, is_host=seat.is_host)
+        if model:
+            need = member.need(model, job, seat)
+        else:
+            need = first_need(member.means, job, is_host=seat.is_host)
         member.seated(seat)[name] = need or Need(job.answer_length)
 
 

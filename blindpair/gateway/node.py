@@ -185,10 +185,12 @@ class Gateway:
                     self.core.hear(volunteer, report, now_s)
         elif type(message) is messages.Polled:
             holder, poll = message.holder, message.poll
-            say = partial(self.core.poll, holder, now_s=now_s)
-            reply = self._intake.answer(
-                holder, poll, partial(self._fragments.answer, holder, poll, now_s, say)
-            )
+            say = lambda whole: self.core.poll(holder, whole, now_s)  # noqa: E731
+            if poll.fetch:  # as nearly all do, and then it is no newcomer
+                reply = self._fragments.answer(holder, poll, now_s, say)
+            else:
+                answer = partial(self._fragments.answer, holder, poll, now_s, say)
+                reply = self._intake.answer(holder, poll, answer)
             server(messages.Answer(message.number, encode_reply(self._member.config.rules, reply)))
         else:
             self._keep_links(server, message)

@@ -19,6 +19,36 @@ class Conflict(PeerFault):
         self.index = index
 
 
+class _Signed:
+    """By one host. Each attempt's is touched often and soon leaves the cache, so it is small."""
+
+    __slots__ = ("fingerprints", "is_refused", "message_bytes", "messages", "sealed")
+
+    def __init__(self) -> None:
+        self.sealed = b""
+        self.fingerprints = b""  # of the tokens that its partner has yet to sign
+        # Kept encoded: millions of small objects would make the garbage collector's pauses long.
+        self.messages: list[bytes] = []
+        self.message_bytes = 0
+        self.is_refused = False
+
+    def append(self, delivery: Delivery, length: int) -> None:
+        sent = len(self.sealed) // SEALED_TOKEN_BYTES
+        count, odd_bytes = divmod(len(delivery.sealed), SEALED_TOKEN_BYTES)
+        if odd_bytes or not 0 < count <= length - sent:
+            raise PeerFault("the output has the wrong length")
+        if delivery.index != sent:
+            raise PeerFault("the output is out of order")
+        if delivery.fingerprints is None:
+            raise PeerFault("the host did not sign its output and round hashes")
+        self.message_bytes += len(delivery.encoded)
+        if self.message_bytes > MAX_TRANSCRIPT_BYTES:
+            raise PeerFault("the transcript is too long")
+        self.sealed += delivery.sealed
+        self.fingerprints += delivery.fingerprints
+        self.messages.append(delivery.encoded)
+
+
 class Output:
     """What the two hosts have signed. `count` is how many output tokens they agree on.
 
@@ -26,69 +56,51 @@ class Output:
     signed messages differ, one of them convicts its signer, and no client need have read either.
     """
 
+    __slots__ = ("_a", "_b", "_length", "count")
+
     def __init__(self, length: int) -> None:
         self.count = 0
         self._length = length
-        self._sealed = (bytearray(), bytearray())
-        self._fingerprints = (bytearray(), bytearray())
-        # Kept encoded: millions of small objects would make the garbage collector's pauses long.
-        self._messages: tuple[list[bytes], list[bytes]] = ([], [])
-        self._message_bytes = [0, 0]
-        self._refused: set[Side] = set()
+        self._a, self._b = _Signed(), _Signed()
 
     def add(self, side: Side, delivery: Delivery) -> None:
         """Raises `PeerFault`, and then takes nothing more from that host."""
-        if side in self._refused:
+        a, b = self._a, self._b
+        if (host := b if side else a).is_refused:
             return
-        try:
-            self._append(side, delivery)
-            self._compare(min(map(len, self._sealed)) // SEALED_TOKEN_BYTES)
-        except PeerFault as fault:
-            self._refused |= set(Side) if isinstance(fault, Conflict) else {side}
-            raise
+        host.is_refused = True
+        host.append(delivery, self._length)
+        if count := min(len(a.sealed), len(b.sealed)) // SEALED_TOKEN_BYTES - self.count:
+            if self._differ(count):
+                a.is_refused = b.is_refused = True
+                raise Conflict(self.count + next(n for n in range(count) if self._differ(n + 1)))
+            self.count += count
+            a.fingerprints = a.fingerprints[count * FINGERPRINT_BYTES :]
+            b.fingerprints = b.fingerprints[count * FINGERPRINT_BYTES :]
+        host.is_refused = False
 
     def sent_by(self, side: Side) -> int:
-        return len(self._sealed[side]) // SEALED_TOKEN_BYTES
+        return len((self._b if side else self._a).sealed) // SEALED_TOKEN_BYTES
 
     def sealed(self, start: int, stop: int) -> tuple[bytes, bytes]:
-        span = slice(start * SEALED_TOKEN_BYTES, stop * SEALED_TOKEN_BYTES)
-        return bytes(self._sealed[Side.A][span]), bytes(self._sealed[Side.B][span])
+        start, stop = start * SEALED_TOKEN_BYTES, stop * SEALED_TOKEN_BYTES
+        return self._a.sealed[start:stop], self._b.sealed[start:stop]
 
     def messages(self, side: Side) -> tuple[Tokens, ...]:
-        return tuple(map(_decode_tokens, self._messages[side]))
+        return tuple(map(_decode_tokens, (self._b if side else self._a).messages))
 
     def message_with(self, side: Side, index: int) -> Tokens | None:
-        newest_first = map(_decode_tokens, reversed(self._messages[side]))
+        newest_first = map(_decode_tokens, reversed((self._b if side else self._a).messages))
         return next((tokens for tokens in newest_first if tokens.index <= index), None)
 
     def drop_evidence(self) -> None:
         """The signed messages take fifty times the memory of the output itself."""
-        self._messages = ([], [])
-        self._fingerprints = (bytearray(), bytearray())
+        self._a.messages, self._b.messages = [], []
 
-    def _append(self, side: Side, delivery: Delivery) -> None:
-        sent = self.sent_by(side)
-        count, odd_bytes = divmod(len(delivery.sealed), SEALED_TOKEN_BYTES)
-        if odd_bytes or not 0 < count <= self._length - sent:
-            raise PeerFault("the output has the wrong length")
-        if delivery.index != sent:
-            raise PeerFault("the output is out of order")
-        if delivery.fingerprints is None:
-            raise PeerFault("the host did not sign its output and round hashes")
-        self._message_bytes[side] += len(delivery.encoded)
-        if self._message_bytes[side] > MAX_TRANSCRIPT_BYTES:
-            raise PeerFault("the transcript is too long")
-        self._sealed[side].extend(delivery.sealed)
-        self._fingerprints[side].extend(delivery.fingerprints)
-        self._messages[side].append(delivery.encoded)
-
-    def _compare(self, stop: int) -> None:
-        if stop > self.count and self._differ(self.count, stop):
-            raise Conflict(next(at for at in range(self.count, stop) if self._differ(at, at + 1)))
-        self.count = stop
-
-    def _differ(self, start: int, stop: int) -> bool:
-        """The round hashes count too, or two colluders could blame each other for a canary."""
-        a, b = map(hidden_tokens, self.sealed(start, stop))
-        span = slice(start * FINGERPRINT_BYTES, stop * FINGERPRINT_BYTES)
-        return a != b or self._fingerprints[Side.A][span] != self._fingerprints[Side.B][span]
+    def _differ(self, count: int) -> bool:
+        """In the next so many tokens. The round hashes count too, or two colluders could blame
+        each other for a canary."""
+        a, b = self.sealed(self.count, self.count + count)
+        size = count * FINGERPRINT_BYTES
+        is_same = self._a.fingerprints[:size] == self._b.fingerprints[:size]
+        return not is_same or hidden_tokens(a) != hidden_tokens(b)

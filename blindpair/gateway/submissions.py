@@ -1,6 +1,7 @@
 """What a submission must pass before admission looks at it, and what the ledger has refused."""
 
 from collections import OrderedDict
+from functools import lru_cache
 
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.ledger.charging import Found, Void
@@ -10,7 +11,7 @@ from blindpair.protocol.assignment import MEMBERS, check_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.polls import Ask, Claim, Reason, Refusal, Submit
-from blindpair.protocol.privacy_pass import Token, keyring
+from blindpair.protocol.privacy_pass import Token, TokenKey, keyring
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow, Record, Use
 
 MAX_RECORDS = 20_000
@@ -64,12 +65,17 @@ def verify_token(
     keys += [each for ring in rings if is_admitted for each in ring.retired.items()]
     for epoch, key in keys:
         if key.id == token.key_id:
-            try:
-                key.verify(token, holder)
-            except ClientFault:
-                return Reason.TOKEN_FORGED
-            return TokenId(epoch, token.id)
+            return TokenId(epoch, token.id) if _is_good(key, token, holder) else Reason.TOKEN_FORGED
     return Reason.TOKEN_EXPIRED
+
+
+@lru_cache(maxsize=4096)  # It comes with a fragment, an ask and a submission.
+def _is_good(key: TokenKey, token: Token, holder: bytes) -> bool:
+    try:
+        key.verify(token, holder)
+    except ClientFault:
+        return False
+    return True
 
 
 def key_numbers(directory: Directory) -> list[int]:

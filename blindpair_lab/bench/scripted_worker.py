@@ -237,4 +237,5 @@ class _Worker:
     def _name_committee(self) -> Ask:
         roster = self._roster
         named = roster.epoch, roster.version, draw_committee(roster, os.urandom(32))
-        return Ask(*named, _JOB.answer_length, int(self._rules.deadline_s), 0, _JOB.input_length)
+        sizes = _JOB.answer_length, int(self._rules.deadline_s), 0, _JOB.input_length
+        return Ask(*named, *sizes, self._rules.model_digest)
