@@ -1,6 +1,5 @@
 """A page mirror. It is not trusted: launchers check what it serves, and registries watch it."""
 
-import asyncio
 import hashlib
 import time
 from http import HTTPStatus
@@ -8,7 +7,7 @@ from http import HTTPStatus
 import msgspec
 
 from blindpair.mirror.editions import launchers
-from blindpair.net.bursts import collect_seldom
+from blindpair.net.bursts import collect_seldom, work_in_bursts
 from blindpair.net.http import Reply, Request, Route, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
@@ -45,7 +44,7 @@ async def run(settings: Settings) -> None:
         belong(member, settings.metrics_listen, mirror.prepare),
     ):
         collect_seldom()
-        await asyncio.Event().wait()
+        await work_in_bursts()
 
 
 def launcher_routes() -> list[Route]:

@@ -54,10 +54,11 @@ _ADDRESSES_PER_TURN, _ADDRESSES_PER_PLACE = 64, 6
 _ACCEPTS_PER_TURN = 1024  # More, so that one address cannot fill the kernel's queue by itself.
 _TURNS_IN_LINE = 8
 _ACCEPT_AGAIN_S = 0.1
-# A server that is behind opens its door this often, to the few callers whose addresses have the
-# fewest connections. Even with a handshake for each, the door takes about a tenth of its time.
+# A server that is full opens its door at most this often, to the few callers whose addresses have
+# the fewest connections.
 _DOOR_EVERY_S = 0.05
 _LET_IN_WHEN_BEHIND = 8
+_FEWEST_NEWCOMERS = 5  # a second
 _FILES_FOR_CALLERS = 0.9  # of those that the process may open; it needs the rest for its own calls
 _LINGER_S = 1.0  # Closing on a caller that still sends would destroy the reply that says why.
 
@@ -462,7 +463,7 @@ class _Server:
 
     def _accept(self, listener: socket.socket) -> None:
         self._pace.weigh(now_s := time.monotonic(), busy_s())
-        newcomers = self._pace.newcomers(now_s)
+        newcomers = max(_FEWEST_NEWCOMERS, self._pace.newcomers(now_s))
         if self._queue.is_behind:
             newcomers = min(newcomers, _LET_IN_WHEN_BEHIND / _DOOR_EVERY_S)
         is_narrow = newcomers < math.inf
@@ -481,9 +482,8 @@ class _Server:
         except OSError:  # No descriptor is free. The caller still waits, so we would spin.
             shut_s = _ACCEPT_AGAIN_S
         # The kernel turns the rest away for nothing. In a longer line all would give up waiting.
-        listener.listen(
-            min(BACKLOG, _TURNS_IN_LINE * max(len(callers), addresses)) if is_narrow else BACKLOG
-        )
+        line = _TURNS_IN_LINE * max(len(callers), addresses) if is_narrow else BACKLOG
+        listener.listen(min(line, BACKLOG))
         callers.sort(key=lambda each: self._connections_of(each[1]))
         if len(callers) > let_in:
             self._pace.note_turned_away(self._connections_of(callers[let_in][1]), now_s)

@@ -27,7 +27,8 @@ _WEIGHED_EVERY_S, _MEMORY_S = 0.1, 1.0
 _LONGEST_SPAN_S = 0.3  # No span counts for more. A client leaves a relay that slows it for a pause.
 _LEAST_RATE = 250 * LEAST_BYTES  # a second. A server that serves less is not busy with polls.
 _NEWCOMERS_A_POLL = 1 / 300  # while there is no time to spare; their handshakes take 4% of it
-_ROOMY_SHARE, _NEWCOMERS_A_CORE = 0.9, 1500  # Time to spare below that share lets so many more in.
+_NEWCOMERS_A_CORE = 1500  # a second more, for a whole core to spare
+_FULL_WHEN_PACING = 0.9  # The rest is then for those who have been slowed down.
 _RANKS = 4
 
 
@@ -91,7 +92,7 @@ class Pace:
     def __init__(self) -> None:
         self._booked = defaultdict[int, list[int]](lambda: [0] * _RANKS)  # bytes, by slot
         self._room = math.inf  # of a slot
-        self._newcomers = float(_NEWCOMERS_A_CORE)  # a second
+        self._newcomers, self._widened = float(_NEWCOMERS_A_CORE), 0.0  # both a second
         self._crowded_until_s = 0.0  # while even an address with few connections must wait
         self._weighed_at_s = self._busy_s = self._paced_until_s = 0.0
         self._served = self._recent_busy_s = 0.0  # Both fade with time.
@@ -134,13 +135,22 @@ class Pace:
         fullness = min(1.0, max(worked_s, _SLOT_S) / _MEMORY_S / _FULL_SHARE)
         is_pacing = fullness == 1 or now_s < self._paced_until_s
         self._room = _FULL_SHARE * _SLOT_S * rate / fullness**2 if is_pacing else math.inf
-        self._newcomers = rate / LEAST_BYTES * _NEWCOMERS_A_POLL
-        self._newcomers += _NEWCOMERS_A_CORE * max(0, _ROOMY_SHARE - fullness)
+        self._set_door(rate / LEAST_BYTES, fullness, now_s, passed_s)
         kept = math.exp(-passed_s / _MEMORY_S)
         self._served, self._recent_busy_s = kept * self._served, kept * worked_s
         self._weighed_at_s, self._busy_s = now_s, busy_s
         for slot in [each for each in self._booked if each * _SLOT_S < now_s]:
             del self._booked[slot]
+
+    def _set_door(self, polls_per_s: float, fullness: float, now_s: float, passed_s: float) -> None:
+        """It goes on widening while there is time to spare, since some callers come only once."""
+        full = _FULL_WHEN_PACING if now_s < self._paced_until_s else 1
+        roomy = _NEWCOMERS_A_CORE * max(0, full - fullness)
+        if roomy and now_s < self._crowded_until_s:
+            self._widened += roomy * passed_s / _MEMORY_S
+        else:
+            self._widened *= math.exp(-passed_s / _MEMORY_S)
+        self._newcomers = polls_per_s * _NEWCOMERS_A_POLL + roomy + self._widened
 
 
 def _rank(connections: int) -> int:

@@ -171,3 +171,27 @@ async def test_a_server_that_is_behind_lets_few_in_and_a_new_address_first() -> 
             flood, newcomer = [call("127.0.0.1") for _ in range(100)], call("127.0.0.2")
             assert await is_served(newcomer)
             assert sum([await is_served(each) for each in flood]) < 20
+
+
+@pytest.mark.parametrize(("busy", "least", "most"), [(0.2, 1000, 1300), (0.6, 400, 600), (1, 0, 5)])
+def test_while_a_crowd_waits_outside_the_door_follows_the_time_to_spare(
+    busy: float, least: int, most: int
+) -> None:
+    pace = Pace()
+    for step in range(1, 49):
+        pace.weigh(step / 8, busy * step / 8)
+    pace.note_turned_away(1000, 6.0)
+    assert pace.newcomers(6.0) == math.inf, "one address's flood is no crowd"
+    pace.note_turned_away(0, 6.0)
+    assert least < pace.newcomers(7.0) < most
+    assert pace.newcomers(8.0) == math.inf
+
+
+@pytest.mark.parametrize("each_s", [0.0005, 0.002, 0.005])
+def test_a_crowd_of_callers_who_come_only_once_keeps_a_server_at_work(each_s: float) -> None:
+    pace, busy_s, shares = Pace(), 0.0, []
+    for now_s in (step / 8 for step in range(1, 8 * 30)):
+        pace.note_turned_away(0, now_s)
+        shares.append(min(1, each_s * pace.newcomers(now_s)))
+        pace.weigh(now_s, busy_s := busy_s + shares[-1] / 8)
+    assert 0.85 < sum(shares[80:]) / len(shares[80:]) < 0.98
