@@ -227,23 +227,22 @@ class Poller:
         else:
             if reply:  # A session that began with its question goes by what became of that.
                 status = replace(status, is_full=reply.is_busy)
-            return None if self._hear(route, status) else reply
+            self._hear(route, status)
+            return None if status.is_full and route.gateway.key != self.gateway else reply
         finally:
             pace_s = self._caller.paces_s.get(route.url, 0)
             self._session.paced(self._mirror.roster, route, at_s, pace_s)
             if self._now_s() - at_s > self._rules.poll_period_s:
                 self._session.slowed(self._mirror.roster, route)
 
-    def _hear(self, route: Route, status: GatewayStatus) -> bool:
-        """Returns whether the session has left that gateway to look for room."""
+    def _hear(self, route: Route, status: GatewayStatus) -> None:
         self.statuses[route.gateway.key] = status
         self.presence.note_reply()
         if status.can_serve(self._mirror.roster.epoch):
             self._session.answered(route)
-        if route.gateway.key != self.gateway:
-            return False
-        self._gateway_epoch, self._heard_at_s = status.epoch, clock.now_s()
-        return self._session.place(self._mirror.roster, status.size, status.is_full)
+        if route.gateway.key == self.gateway:
+            self._gateway_epoch, self._heard_at_s = status.epoch, clock.now_s()
+            self._session.place(self._mirror.roster, status.size, status.is_full)
 
     async def _send(self, route: Route, request: bytes) -> bytes:
         limit_s, size = self._reply_timeout_s, self._rules.poll_response_bytes

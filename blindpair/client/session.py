@@ -97,13 +97,10 @@ class Session:
         boundary_s = next_multiple(latest_s, rules.poll_boundary_s)
         self.ends_at_s = max(self.ends_at_s, boundary_s + self._linger_s)
 
-    def place(self, roster: Roster, anonymity_set: int, is_full: bool = False) -> bool:
-        """Our gateway has spoken. Only its first word counts, and that revives nothing.
-
-        Returns whether we have left it to look for room.
-        """
+    def place(self, roster: Roster, anonymity_set: int, is_full: bool = False) -> None:
+        """Our gateway has spoken. Only its first word counts, and that revives nothing."""
         if self._full is None or self.is_over:
-            return False
+            return
         ours, is_busy_day = self.route.gateway, anonymity_set >= BUSY_DAY_BATCH
         following = ours
         if self._is_quiet_day is None:
@@ -123,9 +120,8 @@ class Session:
                 self._settle(Route(self.route.relay, self._pick_gateway(roster)))
         if following.key == ours.key:
             self.is_placed, self._full = True, None
-            return False
-        self._settle(Route(self.route.relay, following))
-        return True
+        else:
+            self._settle(Route(self.route.relay, following))
 
     def depart(self, roster: Roster, now_s: float) -> tuple[Route, Route | None]:
         """The routes of the poll that is due at `next_at_s`, and of a probe to go with it.

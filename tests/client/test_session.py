@@ -197,12 +197,11 @@ def test_on_a_busy_day_they_spread_out_and_cost_no_more_polls(wide: Roster) -> N
     assert {session.ends_at_s for session in sessions} == {Session(wide, Random(), 0).ends_at_s}
 
 
-def _look_for_room(roster: Roster, session: Session, full: list[Machine]) -> list[Machine]:
-    visited = [session.route.gateway]
-    while session.place(roster, BUSY_DAY_BATCH, is_full=visited[-1] in full):
-        visited.append(session.route.gateway)
+def _look_for_room(roster: Roster, session: Session, full: list[Machine]) -> None:
+    """It takes a word from each gateway at most, and one to learn what kind of day it is."""
+    for _ in range(len(in_order(roster)) + 1):
+        session.place(roster, BUSY_DAY_BATCH, is_full=session.route.gateway in full)
     assert session.is_placed
-    return visited
 
 
 @pytest.mark.parametrize("is_early", [False, True])
@@ -216,7 +215,7 @@ def test_a_new_session_takes_a_standby_only_once_every_open_gateway_has_said_tha
     gateways, found = in_order(roster), set()
     for seed in range(60):
         session = Session(roster, Random(seed), 0, is_early=is_early)
-        assert len(_look_for_room(roster, session, gateways[:full])) <= len(gateways) + is_early
+        _look_for_room(roster, session, gateways[:full])
         found.add(gateways.index(session.route.gateway))
     assert found == ends
 
@@ -230,7 +229,7 @@ def test_no_later_word_moves_a_session_nor_any_on_a_quiet_day(wide: Roster) -> N
     quiet = (Session(wide, Random(1), 0, is_early=each) for each in (False, True))
     for session, crowd in ((settled, 1000), (for_cover, 1000), *((it, 0) for it in quiet)):
         route = session.route
-        assert not session.place(wide, crowd, is_full=True)
+        session.place(wide, crowd, is_full=True)
         assert session.route == route
 
 

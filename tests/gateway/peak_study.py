@@ -142,10 +142,9 @@ class Peak(Model):
     def _say(self, asker: Asker, poll: Poll) -> Reply:
         reply = self._processes[asker.core].answer(asker.holder, poll, self._now_s)
         session = self._sessions[asker.holder]
-        if not session.place(asker.shortlist.roster, asker.core.status.size, reply.is_busy):
-            return reply
-        asker.core = self._world.cores[session.route.gateway.key]
-        return Reply()
+        session.place(asker.shortlist.roster, asker.core.status.size, reply.is_busy)
+        former, asker.core = asker.core, self._world.cores[session.route.gateway.key]
+        return reply if asker.core is former else Reply()
 
     # Committees
 

@@ -1,0 +1,65 @@
+"""A whole client on a made-up clock, whose question meets gateways that have no time for it."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from blindpair.base.errors import Refused
+from blindpair.client import client, poller
+from blindpair.client.replay import Replay
+from blindpair.client.session import BUSY_DAY_BATCH
+from blindpair.client.wallet import Wallet
+from blindpair.protocol import ohttp, polls
+from blindpair.protocol.polls import GatewayStatus, Reason, Refusal, Reply
+from tests.support import paper_gateway
+from tests.support.fragments import Assembly
+from tests.support.paper import on_paper
+from tests.support.person import ANSWER
+from tests.support.tokens import mint
+from tests.web.world import NOW_S, World
+
+
+def ask_where(full: int, crowd: int, reply_s: float = 0.2) -> tuple[str, list[bytes], int]:
+    """The first `full` gateways that it meets refuse it. All say that they are full."""
+    world, assembly, met, pieces = World(), Assembly(), list[bytes](), list[str]()
+    gateway = paper_gateway.Gateway(world.sealing_secrets, ANSWER[:300])
+    status = GatewayStatus(crowd, epoch=world.roster.epoch, is_full=True)
+
+    async def send(_shell, route, plaintext):
+        key, poll = route.gateway.key, polls.unpack_poll(plaintext)
+        met.extend({key} - set(met))
+        await asyncio.sleep(reply_s)
+        reply = Reply(None, Refusal(Reason.BUSY, 5)) if poll else None
+        if poll and key not in met[:full]:
+            reply = assembly.answer(poll, key, gateway.say)
+        return polls.pack_reply(world.config.rules, reply, status)
+
+    async def play():
+        mirror = mock.AsyncMock(roster=world.roster, config=world.config)
+        await (wallet := Wallet("code", mock.Mock())).give_back(mint(world.issuer_key))
+        replay = mock.AsyncMock(return_value=Replay(ANSWER))
+        async with client.Client(mirror, wallet, mock.Mock(paces_s={}), replay_by=replay) as asker:
+            pieces.extend([it.text async for it in asker.ask("why", seed=1, max_tokens=300)])
+
+    unsealed = mock.Mock(open_response=lambda response: response)
+    with (
+        mock.patch.object(ohttp, "seal_request", lambda _, plaintext: (plaintext, unsealed)),
+        mock.patch.object(ohttp.KeyConfig, "decode"),
+        mock.patch.object(poller.Poller, "_send", send),
+    ):
+        on_paper(play(), poller, unix_s=NOW_S)
+    return "".join(pieces), met, gateway.charges
+
+
+@pytest.mark.parametrize("reply_s", [0.2, 1.5])
+@pytest.mark.parametrize("full", [0, 1])
+def test_a_question_goes_on_to_another_gateway_only_if_it_was_refused(full, reply_s):
+    text, met, charges = ask_where(full, BUSY_DAY_BATCH, reply_s)
+    assert (text, len(met), charges) == (ANSWER[:300], full + 1, 1)
+
+
+@pytest.mark.parametrize(("full", "crowd"), [(99, BUSY_DAY_BATCH), (1, BUSY_DAY_BATCH - 1)])
+def test_it_is_refused_if_all_are_full_or_it_would_be_alone_at_the_next(full, crowd):
+    with pytest.raises(Refused, match="busy"):
+        ask_where(full, crowd)
