@@ -1,15 +1,15 @@
 """Attempts that began elsewhere, or before we restarted, and whose askers have come to us.
 
 An asker's *claim* proves nothing: any holder of a token can make one up. So until both hosts have
-confirmed it, it holds no seat and nobody is blamed for it. Members are asked only on batch
-boundaries, or one who also watched clients' links could tell whose poll had brought the claim.
-Nothing here goes to the ledger.
+shown the ledger's receipt for it, it holds no seat and nobody is blamed for it. Members are asked
+only on batch boundaries, or one who also watched clients' links could tell whose poll had brought
+the claim. Nothing here goes to the ledger.
 """
 
-import itertools
 from collections import OrderedDict
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from random import Random
 
 from blindpair.gateway.attempt import Attempt, Claimed
 from blindpair.gateway.messages import Delivery
@@ -50,11 +50,11 @@ class _Past:
 
 
 class Adoptions:
-    def __init__(self) -> None:
+    def __init__(self, random: Random) -> None:
+        self._random = random
         self._open: dict[bytes, Adoption] = {}  # by holder
         self._by_manifest: dict[bytes, Adoption] = {}
         self._past = OrderedDict[bytes, _Past]()  # by holder, oldest first
-        self._names = itertools.count()
 
     def __len__(self) -> int:
         return len(self._open)
@@ -71,7 +71,7 @@ class Adoptions:
         return is_new and holder not in self._open and len(self._open) < MOST_OPEN
 
     def open(self, attempt: Claimed, signature: bytes, now_s: float) -> None:
-        name = next(self._names) % 2**32
+        name = self._random.getrandbits(32)  # A count would show members who had come first.
         adopt = Adopt(attempt.manifest, attempt.holder, attempt.turn, signature, name)
         self._open[attempt.holder] = self._by_manifest[attempt.manifest] = Adoption(attempt, adopt)
         self._past.setdefault(attempt.holder, _Past(now_s)).claims += 1

@@ -16,7 +16,8 @@ from blindpair.gateway.output import Output
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol import tickets
-from blindpair.protocol.dispatch import AdvertisedCapacity, Voucher
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.dispatch import Adopted, AdvertisedCapacity, Voucher
 from blindpair.protocol.envelopes import NONCE_BYTES, Question, Seat
 from blindpair.protocol.needs import Need
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Claim, Stream, Submit
@@ -129,6 +130,9 @@ class Attempt:
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
+        self._alarmed_at_s: float | None = None
+        self._had_false_alarm = False
+        self._stands_in_for: Attempt | None = None  # It may start only if that one has failed.
         self.moved: set[Seat] = set()  # who say that they answer to another gateway now
 
     def _take_promises(self) -> None:
@@ -145,9 +149,13 @@ class Attempt:
         for host in self.members[:2]:
             host.due[self.manifest] = self
 
-    def follow(self, earlier: "Attempt") -> None:
+    def follow(self, earlier: "Attempt", poll_s: float) -> None:
         """That is its token's last attempt here."""
-        if earlier.state is State.RUNNING:
+        alarmed_at_s = earlier._alarmed_at_s
+        if alarmed_at_s is not None and not (earlier.is_stalled or self.is_part_after(earlier)):
+            self._stands_in_for = earlier
+            self.hold_until(alarmed_at_s + 2 * poll_s)  # by when every client has submitted
+        elif earlier.state is State.RUNNING:
             self.earlier_paces_s = [*earlier.earlier_paces_s, earlier.progress.token_s or math.inf]
 
     def hold_until(self, at_s: float) -> None:
@@ -199,6 +207,21 @@ class Attempt:
             self.progress.note(self.output.count, self._delivered_at_s[behind])
             self.idle_s = 0.0
 
+    def take_alarm(self, at_s: float, now_s: float) -> bool:
+        """A member fell silent. One false alarm is all, or it could keep our client sealing."""
+        is_open = self.ended_at_s > at_s and self.tokens_left > 0 and self.tickets_open(now_s) > 0
+        if is_taken := is_open and not self._had_false_alarm:
+            self._alarmed_at_s = at_s
+        return is_taken
+
+    def is_needless(self, now_s: float) -> bool:
+        """On a boundary: whether the alarm for which it was sealed has proved false."""
+        earlier = self._stands_in_for
+        if not earlier or now_s < self.due_at_s or earlier.is_objected_to or earlier.is_stalled:
+            return False
+        earlier._alarmed_at_s, earlier._had_false_alarm = None, True
+        return earlier.state is State.RUNNING or not earlier.tokens_left
+
     def wait(self, batch_s: float) -> None:
         self.idle_s += batch_s
 
@@ -221,6 +244,10 @@ class Attempt:
     @property
     def is_sent(self) -> bool:
         return self.sent_at_s < math.inf
+
+    @property
+    def is_alarmed(self) -> bool:
+        return self._alarmed_at_s is not None
 
     @property
     def was_paid_late(self) -> bool:
@@ -300,13 +327,18 @@ class Claimed(Attempt):
         self.state, self.turn, self._input_hash = State.CLAIMED, claim.turn, claim.input_hash
         self.confirmed: set[Seat] = set()
 
-    def confirm(self, seat: Seat, member: Volunteer, sealed_input: bytes | None) -> bool:
-        """False if it denies the attempt, or hands over an input that would void a canary."""
-        if sealed_input is None or (
-            seat.is_host and Claim.hash_of(sealed_input) != self._input_hash
-        ):
+    def confirm(self, seat: Seat, member: Volunteer, said: Adopted, directory: Directory) -> bool:
+        """False if it denies the attempt.
+
+        A host must also prove that it is paid for, or two could make attempts up. And it must hand
+        over the true input, or a canary's judges could not open that.
+        """
+        if (sealed_input := said.sealed_input) is None:
             return False
         if seat.is_host:
+            is_paid = said.payment and said.payment.is_for(self.question.manifest, directory)
+            if not (is_paid and Claim.hash_of(sealed_input) == self._input_hash):
+                return False
             self.question = replace(self.question, sealed_input=sealed_input)
         self.members[seat] = member
         self.confirmed.add(seat)
@@ -325,7 +357,7 @@ class Claimed(Attempt):
                 member.due[self.manifest] = self
 
     def start(self, now_s: float, token_age_s: float = 0.0) -> None:
-        """Both hosts have confirmed it, which they do only once they have the ledger's receipt."""
+        """Both hosts have confirmed it."""
         self._take_promises()
         self.sent_at_s = now_s
         super().start(now_s, token_age_s)

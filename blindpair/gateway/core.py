@@ -124,7 +124,7 @@ class Core:
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
         self.postbag = Postbag()
-        self.adoptions = Adoptions()
+        self.adoptions = Adoptions(random)
         self.bookings = Bookings(random, self._rules)
         self._records = submissions.RefusingRecords()
         self.attempts: dict[bytes, Attempt] = {}  # by manifest: those whose tickets are saved
@@ -198,9 +198,20 @@ class Core:
             return Reply(stream)
         if fetch and self._may_be_adopted(holder, attempt, poll.claim, step, now_s):
             return Reply(stream)
-        if fetch and attempt and not self._should_move(attempt, fetch.index, now_s):
-            return Reply(stream)
-        return Reply(stream, self._ask(holder, step, attempt, now_s))
+        if fetch and attempt:
+            return Reply(stream, self._ask_beside(attempt, fetch.index, step, now_s))
+        return Reply(stream, self._ask(holder, step, None, now_s))
+
+    def _ask_beside(
+        self, attempt: Attempt, index: int, ask: Ask, now_s: float
+    ) -> Offer | Refusal | None:
+        if suspects := self._suspects_in(attempt, now_s):
+            if suspects.isdisjoint(ask.committee.members):
+                return self._ask(attempt.holder, ask, None, now_s)
+            return Refusal(Reason.UNAVAILABLE)
+        if self._should_move(attempt, index, now_s):
+            return self._ask(attempt.holder, ask, attempt, now_s)
+        return None
 
     @property
     def _cannot_serve(self) -> bool:
@@ -216,6 +227,18 @@ class Core:
         # After a loss its successor must leave in the batch that every client can reach.
         is_told = attempt.is_objected_to or now_s >= self.queue.offers_from_s(attempt.ended_at_s)
         return is_told and attempt.has_failed(index)
+
+    def _suspects_in(self, attempt: Attempt, now_s: float) -> frozenset[bytes]:
+        """Members that have just fallen silent. Their fellows take 3 s to give up on them.
+
+        The client seals its retry meanwhile, and that starts only if they do. All clients are told
+        from the same moment, whatever happens next, so that their retries leave in one batch.
+        """
+        at_s = self.queue.last_offers_s(now_s)
+        suspects = self.health.suspects(at_s, self._rules.batch_s)
+        if suspects and not suspects.isdisjoint(attempt.seats) and attempt.take_alarm(at_s, now_s):
+            return suspects
+        return frozenset()
 
     def _is_too_slow(self, attempt: Attempt, now_s: float) -> bool:
         return attempt.is_stalled or admission.is_behind(attempt, self._rules, now_s)
@@ -272,7 +295,7 @@ class Core:
         attempt, member = adoption.attempt, self.health.volunteers.get(volunteer)
         seat = attempt.seats[volunteer]
         if isinstance(report, Adopted):
-            is_sound = bool(member and attempt.confirm(seat, member, report.sealed_input))
+            is_sound = bool(member and attempt.confirm(seat, member, report, self._directory))
             if seat.is_host and not is_sound:
                 self._give_up(adoption, now_s)
             elif attempt.confirmed >= {Seat.HOST_A, Seat.HOST_B}:
@@ -540,7 +563,7 @@ class Core:
         earlier = self._latest.get(attempt.holder)
         self._pending[attempt.holder] = attempt
         if earlier:
-            attempt.follow(earlier)
+            attempt.follow(earlier, self._rules.poll_period_s)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = bool(earlier and self._was_left_by_choice(earlier, attempt.queued_at_s))
         if earlier and attempt.is_part_after(earlier):
@@ -551,7 +574,7 @@ class Core:
 
     def _was_left_by_choice(self, attempt: Attempt, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
-            return not self._is_too_slow(attempt, now_s)
+            return not (attempt.is_alarmed or self._is_too_slow(attempt, now_s))
         return attempt.is_objected_to or attempt.ending in (Ending.FINISHED, Ending.BAD_ENVELOPE)
 
     # Run
@@ -715,7 +738,7 @@ class Core:
         if isinstance(report, Adopted):  # A dealer may answer after both hosts.
             member = self.health.volunteers.get(volunteer)
             if member and isinstance(attempt, Claimed) and attempt.awaits(seat):
-                attempt.confirm(seat, member, report.sealed_input)
+                attempt.confirm(seat, member, report, self._directory)
                 attempt.sit()
         elif isinstance(report, Ended):
             self._take_end(attempt, seat, report, now_s)
@@ -728,6 +751,8 @@ class Core:
         What has yet to start ends only once its ticket is saved. If it were refused for nothing, a
         volunteer that kept dropping its link could let one token hold others' seats for ever.
         """
+        # Whether it is a suspect is settled first, or that would depend on when a poll had come.
+        self.health.suspects(self.queue.last_offers_s(now_s), self._rules.batch_s)
         if lost := self.health.volunteers.pop(volunteer, None):
             for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)
@@ -776,7 +801,9 @@ class Core:
         return Removal.GONE in map(removals.get, attempt.seats)
 
     def _review(self, attempt: Attempt, now_s: float) -> None:
-        if attempt.state is not State.RUNNING:
+        if attempt.state is State.QUEUED and attempt.is_needless(now_s):
+            self._refuse(attempt, self._refusal(Reason.STALE), now_s)
+        elif attempt.state is not State.RUNNING:
             # Every ticket gets one boundary, or a token could hold seats and never risk one.
             has_had_a_turn = now_s - attempt.queued_at_s > self._rules.acceptance_s
             if has_had_a_turn and now_s >= attempt.deadline_s:

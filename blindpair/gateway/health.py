@@ -27,6 +27,8 @@ from blindpair.protocol.roster import Roster
 
 _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
+_OVERDUE_AFTER_S = 1.5 * ADVERTISE_EVERY_S
+_MOST_OVERDUE = 1 / 8  # of the volunteers. If more are, the trouble is our own or everybody's.
 _NEEDS_KEPT = 8
 _PROMPT_TOKENS = 120  # Any start is allowed the work of so many output tokens.
 _CONTEXT_PER_PROMPT = 8  # Or less, for an imported model's short context and dear tokens.
@@ -62,6 +64,7 @@ class Volunteer:
     heard_at_s: float
     earlier_nonce: bytes = b""  # a volunteer honours its last two
     renewed_at_s: float = -math.inf
+    lapse_s: tuple[float, float] = (-math.inf, -math.inf)  # the ends of its last long silence
     said_full: bool = False  # since its last heartbeat
     means: tuple[Means, ...] = ()
     # By its present means. One admission asks for the same few needs a dozen times.
@@ -143,6 +146,11 @@ class Volunteer:
         is_heard = now_s - self.heard_at_s < _SILENT_AFTER_S
         return is_heard and not (self.heartbeat.is_leaving or self.said_full)
 
+    def fell_silent(self, at_s: float, within_s: float) -> bool:
+        """Whether its advert was overdue at that past moment, and had not been for longer."""
+        since_s, until_s = self.lapse_s if self.heard_at_s > at_s else (self.heard_at_s, math.inf)
+        return at_s < until_s and 0 <= at_s - since_s - _OVERDUE_AFTER_S < within_s
+
     def honours(self, nonce: bytes) -> bool:
         return nonce in (self.heartbeat.nonce, self.earlier_nonce)
 
@@ -181,6 +189,7 @@ class Health:
         self.volunteers: dict[bytes, Volunteer] = {}
         self._circuits: dict[_Name, _Circuit] = {}
         self._heard_at_s: dict[bytes, float] = {}  # of late, whether its link is still up or not
+        self._suspects: tuple[float, frozenset[bytes]] = -math.inf, frozenset()
 
     def hear(self, key: bytes, heartbeat: AdvertisedCapacity, now_s: float) -> None:
         if not (volunteer := self.volunteers.get(key)):
@@ -195,6 +204,8 @@ class Health:
                 return
             volunteer.earlier_nonce = volunteer.heartbeat.nonce
             volunteer.renewed_at_s = now_s
+        if now_s - volunteer.heard_at_s > _OVERDUE_AFTER_S:
+            volunteer.lapse_s = volunteer.heard_at_s, now_s
         volunteer.heartbeat = heartbeat
         volunteer.heard_at_s = self._heard_at_s[key] = now_s
         volunteer.said_full = False
@@ -207,6 +218,15 @@ class Health:
         if len(members) < len(Seat) or any(each and each.is_open(now_s) for each in circuits):
             return None
         return members
+
+    def suspects(self, at_s: float, batch_s: float) -> frozenset[bytes]:
+        """Who may have died in the batch before `at_s`. It counts against nobody."""
+        if at_s != self._suspects[0]:
+            linked = self.volunteers.items()
+            silent = frozenset(key for key, each in linked if each.fell_silent(at_s, batch_s))
+            are_few = len(silent) <= max(1, _MOST_OVERDUE * len(linked))
+            self._suspects = at_s, silent if are_few else frozenset()
+        return self._suspects[1]
 
     def note_failure(self, suspects: Sequence[bytes], points: int, now_s: float) -> None:
         """Several suspects lose only their work together, so one cannot shut the other out."""

@@ -61,7 +61,7 @@ def cost_in_frames(said: Sequence[FromVolunteer], reports: Sequence[Report]) -> 
                 cost += _SIGNATURE_FRAMES
             cost += len(message.sealed) // SEALED_TOKEN_BYTES * _TOKEN_FRAMES
             last_good = good
-        elif isinstance(message, Tell):
+        elif isinstance(message, Tell) or (isinstance(message, Adopted) and message.payment):
             cost += _NOTICE_FRAMES
     return cost
 

@@ -4,7 +4,7 @@ import enum
 import functools
 import io
 from collections.abc import Sequence
-from typing import Annotated, NamedTuple
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import msgspec
 
@@ -26,8 +26,11 @@ from blindpair.protocol.envelopes import (
     TagOpening,
 )
 from blindpair.protocol.needs import MOST, Means
-from blindpair.protocol.receipts import LedgerReceipt
+from blindpair.protocol.receipts import LedgerReceipt, is_paid, nonce_for
 from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Given
+
+if TYPE_CHECKING:
+    from blindpair.protocol.directory import Directory
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -344,6 +347,25 @@ class Cancel(Message, tag="cancel"):
     manifest: Bytes32
 
 
+class Payment(Message):
+    """Proof that an attempt's ticket is saved."""
+
+    gateway: Bytes32  # that wrote it
+    salt: Annotated[bytes, msgspec.Meta(max_length=SALT_BYTES)]
+    receipt: LedgerReceipt
+
+    def is_for(self, manifest: Manifest, directory: "Directory") -> bool:
+        """Around an amendment, the former seats count too."""
+        receipt, terms, rosters = self.receipt, manifest.terms, directory.rosters.values()
+        is_its_own = receipt.nonce == nonce_for(self.gateway, manifest.id(), self.salt)
+        if not (is_its_own and receipt.length >= terms.job.answer_length and rosters):
+            return False
+        # The roster tells a receipt's age, since our own clock need agree with nobody's.
+        now_s = max(directory.newest.listing.starts_at_s, receipt.saved_at_s)
+        configs = dict.fromkeys(each.config for each in reversed(rosters))
+        return any(is_paid(it, receipt, terms.committee.members, now_s) for it in configs)
+
+
 class Adopt(Message, tag="adopt"):
     """The asker's word that it has come to this gateway, after `turn` moves since it sealed."""
 
@@ -368,6 +390,7 @@ class Adopted(Message, tag="adopted"):
     manifest: Bytes32
     name: Count
     sealed_input: SealedInput | None  # None for no. A canary's judges need it; a dealer has none.
+    payment: Payment | None = None  # from a host
 
 
 class Dispute(Message, tag="dispute"):

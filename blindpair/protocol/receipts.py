@@ -7,6 +7,7 @@ The tree's depth is fixed and its filling secret, so a member does not learn how
 in that batch.
 """
 
+import functools
 from collections.abc import Mapping, Sequence
 from typing import Annotated
 
@@ -93,6 +94,7 @@ def sign_reply(seat: Signer, said: bytes, root: bytes) -> bytes:
     return seat.sign(_PURPOSE, said, root)
 
 
+@functools.lru_cache(maxsize=512)  # The receipts of one batch share their signatures.
 def is_reply_signed(seat: bytes, signature: bytes, said: bytes, root: bytes) -> bool:
     return is_signed(seat, signature, _PURPOSE, said, root)
 

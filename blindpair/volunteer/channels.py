@@ -295,8 +295,6 @@ class Teller(Protocol):
 
     def holds_back(self, gateway: Channel, message: Tokens | Ended) -> bool: ...
 
-    def awaits(self, gateway: Channel, manifest: bytes) -> bool: ...
-
 
 @dataclass(frozen=True, repr=False)
 class Context:

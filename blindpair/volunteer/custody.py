@@ -21,6 +21,7 @@ from blindpair.protocol.dispatch import (
     Ended,
     FromVolunteer,
     Outcome,
+    Payment,
     Tokens,
 )
 from blindpair.volunteer.channels import NO_GATEWAY, Channel, Context, Request
@@ -39,6 +40,7 @@ _decode_draft: Decoder[Draft] = Decoder(Draft)
 class _Ward:
     request: Request
     sealed_input: bytes  # a host's
+    payment: Payment | None = None
     turn: int = 0
     adoptions: int = 0
     answer: bytes = b""  # all of a host's output, encoded, once it has finished
@@ -65,6 +67,10 @@ class Custody:
     def begin(self, request: Request, sealed_input: bytes) -> None:
         self._wards[request.id] = _Ward(request, sealed_input)
 
+    def note_payment(self, manifest: bytes, payment: Payment) -> None:
+        if (ward := self._wards.get(manifest)) and ward.request.origin.key == payment.gateway:
+            ward.payment = payment
+
     def note_end(self, request: Request, *, is_finished: bool) -> None:
         """Only a whole answer is kept. What has failed needs a retry in any case."""
         ward = self._wards[request.id]
@@ -78,7 +84,6 @@ class Custody:
             self._drop(next(each for each in self._wards.values() if each.answer))
 
     def cancel(self, gateway: Channel, manifest: bytes) -> None:
-        """Of one that has finished. It may be unpaid, and then must never leave."""
         if (ward := self._wards.get(manifest)) and ward.answer and ward.request.gateway == gateway:
             self._drop(ward)
 
@@ -108,8 +113,7 @@ class Custody:
 
     def _may_move(self, ward: _Ward, adopt: Adopt) -> bool:
         is_holders = adopt.holder == ward.request.manifest.holder and adopt.turn >= ward.turn
-        is_paid = not self._context.teller.awaits(ward.request.gateway, adopt.manifest)
-        return is_holders and is_paid and ward.adoptions < MOST_ADOPTIONS
+        return is_holders and ward.payment is not None and ward.adoptions < MOST_ADOPTIONS
 
     def _deny(self, gateway: Channel, adopt: Adopt) -> None:
         self._context.outbox.send(gateway, Adopted(adopt.manifest, adopt.name, None))
@@ -131,7 +135,8 @@ class Custody:
         if request.gateway != gateway and not ward.answer:
             outbox.send(request.gateway, Ended(request.id, Outcome.ADOPTED))
         request.gateway = gateway
-        news: list[FromVolunteer] = [Adopted(request.id, name, ward.sealed_input)]
+        payment = ward.payment if request.seat.is_host else None
+        news: list[FromVolunteer] = [Adopted(request.id, name, ward.sealed_input, payment)]
         if ward.answer or request.given:
             draft = _decode_draft(ward.answer) if ward.answer else _whole(request)
             news.append(Tokens.signed(self._context.signer, *draft))

@@ -12,9 +12,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Ended, Outcome, Paid, Run, Tokens
+from blindpair.protocol.dispatch import Ended, Outcome, Paid, Payment, Run, Tokens
 from blindpair.protocol.envelopes import Part
-from blindpair.protocol.receipts import GOOD_FOR_S, LedgerReceipt, is_paid, nonce_for
+from blindpair.protocol.receipts import GOOD_FOR_S, LedgerReceipt
 from blindpair.volunteer.channels import Channel, Clock, Outbox
 
 TRUST_S = 8.0
@@ -47,6 +47,7 @@ class Trust:
     ) -> None:
         self._directory, self._clock, self._outbox = directory, clock, outbox
         self._start, self._stop = start, stop
+        self.on_paid: Callable[[bytes, Payment], None] = lambda *_: None  # of one that has started
         self._awaited: dict[Channel, dict[bytes, _Awaited]] = {}  # by gateway, then by manifest
         self._clear_at_s: dict[Channel, float] = {}  # when each debt will have been forgiven
         self._used: dict[bytes, int] = {}  # when each entry was saved
@@ -65,6 +66,7 @@ class Trust:
             self._await(gateway, message)
         elif self._use(message.receipt, gateway, message):
             self._start(gateway, message.part)
+            self._note_paid(gateway, message, message.receipt)
         else:
             self.tell(gateway, Ended(message.part.manifest.id(), Outcome.UNPAID))
 
@@ -118,21 +120,17 @@ class Trust:
             self._outbox.send(gateway, message)
         if not awaited.is_begun:
             self._start(gateway, awaited.run.part)
+        self._note_paid(gateway, awaited.run, paid.receipt)
+
+    def _note_paid(self, gateway: Channel, run: Run, receipt: LedgerReceipt) -> None:
+        self.on_paid(run.part.manifest.id(), Payment(gateway.key, run.voucher.salt, receipt))
 
     def _use(self, receipt: LedgerReceipt, gateway: Channel, run: Run) -> bool:
-        """True at most once for an entry. Around an amendment, the former seats count too."""
-        manifest = run.part.manifest
-        terms, rosters = manifest.terms, self._directory.rosters.values()
-        is_ours = receipt.nonce == nonce_for(gateway.key, manifest.id(), run.voucher.salt)
-        is_enough = receipt.length >= terms.job.answer_length
-        if receipt.entry in self._used or not (is_ours and is_enough and rosters):
+        """True at most once for an entry."""
+        payment = Payment(gateway.key, run.voucher.salt, receipt)
+        if receipt.entry in self._used or not payment.is_for(run.part.manifest, self._directory):
             return False
-        # The roster tells a receipt's age, since our own clock need agree with nobody's.
         began_at_s = self._directory.newest.listing.starts_at_s
-        now_s, members = max(began_at_s, receipt.saved_at_s), terms.committee.members
-        configs = dict.fromkeys(each.config for each in reversed(rosters))
-        if not any(is_paid(config, receipt, members, now_s) for config in configs):
-            return False
         self._used[receipt.entry] = receipt.saved_at_s
         while self._used[oldest := next(iter(self._used))] < began_at_s - GOOD_FOR_S:
             del self._used[oldest]

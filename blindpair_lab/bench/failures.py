@@ -49,6 +49,9 @@ FAILURES: dict[str, Schedule] = {
     "gateway": _once(Fault("kill", "gateway")),
     # Several, since one host has few answers. Those that one death hit have ended by the next.
     "host": _every(30, Fault("kill", "host"), Fault("join", "volunteer")),
+    # A frozen host closes no link, like one whose lid is shut.
+    "silent": _every(30, Fault("pause", "host", for_s=25), Fault("join", "volunteer")),
+    "frozen-gateway": _once(Fault("pause", "gateway", for_s=30)),
     "tenth": _every(20, *(Fault(do, "volunteer", fraction=0.1) for do in ("kill", "join"))),
     "everything": _all_restart(reboots=False),
     "power-cut": _all_restart(reboots=True),  # Releases before 0.7.0 cannot play this one.
@@ -88,6 +91,7 @@ def summarise(records: list[Record], blows: list[Blow]) -> Row:
         "failed": losses.failed,
         "hit": len(struck),
         "restarted": sum(_was_restarted(record, at) for record, at in struck),
+        "further_tickets": sum(_took_a_ticket(record, at) for record, at in struck),
         "pause_p50_s": percentile(pauses_s, 50),
         "pause_max_s": percentile(pauses_s, 100),
         "added_p50_s": percentile(added_s, 50),
@@ -113,6 +117,12 @@ def _was_restarted(record: Record, hit_at: float) -> bool:
     """An attempt that only goes on at another gateway keeps its manifest."""
     earlier = {attempt.manifest for attempt in record.attempts if attempt.at <= hit_at}
     return any(attempt.manifest not in earlier for attempt in record.attempts)
+
+
+def _took_a_ticket(record: Record, hit_at: float) -> bool:
+    """One that its client had not seen start is sealed again, but for the same ticket."""
+    last = max(attempt.number for attempt in record.attempts if attempt.at <= hit_at)
+    return any(attempt.number > last for attempt in record.attempts)
 
 
 def _longest_pause_s(record: Record, after: float) -> float:

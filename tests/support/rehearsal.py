@@ -49,6 +49,7 @@ from blindpair.protocol.dispatch import (
     FromVolunteer,
     Outcome,
     Paid,
+    Payment,
     Run,
     Voucher,
 )
@@ -60,7 +61,7 @@ from blindpair.protocol.receipts import nonce_for
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.volunteer.pace import Promise
 from blindpair_lab.simulation.sketch import continuation
-from tests.support.asking import receipt_for
+from tests.support.asking import paid_run, receipt_for, with_seats
 from tests.support.federation import Federation, operator_of
 from tests.support.stand_ins import Ledger, Volunteer, Work
 from tests.support.tokens import mint
@@ -157,6 +158,7 @@ class Rehearsal:
         self.random, self.now_s = Random(1), 0.0
         self.model = catalogue.load("tiny")
         self.federation = Federation(model_digest=self.model.digest, **rules).populate(0)
+        self.federation.config = with_seats(self.federation.config)
         self.federation.publication = Publication((issuer_key().public.encoded,))
         self.rules = self.federation.config.rules
         # The draw of pairs follows from the keys, and a rehearsal must be the same at every run.
@@ -389,6 +391,13 @@ class Rehearsal:
             if work.is_done:
                 self._kept[work.manifest] = self.work[core].pop(work.manifest)
 
+    def _payment_for(self, work: Work) -> Payment:
+        if not work.payment:
+            receipt = paid_run(work.parts[Seat.HOST_A], bytes(32)).receipt
+            assert receipt
+            work.payment = Payment(bytes(32), b"", receipt)
+        return work.payment
+
     def _hand_over(self, core: Core, member: Volunteer, adopt: Adopt) -> None:
         """`tests/volunteer/test_custody.py` has the real rules. A host speaks for its committee."""
         former = next((it for it, work in self.work.items() if adopt.manifest in work), None)
@@ -405,7 +414,7 @@ class Rehearsal:
             self.work[core][work.manifest] = self.work[former].pop(work.manifest)
             moved = Ended(work.manifest, Outcome.ADOPTED)
             self._unread[former] += [(each, moved) for each in work.committee]
-        for said in work.hand_over(seat, adopt):
+        for said in work.hand_over(seat, adopt, self._payment_for(work)):
             self.tell(core, member, said)
 
     def tell(self, core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:

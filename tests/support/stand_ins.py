@@ -23,6 +23,7 @@ from blindpair.protocol.dispatch import (
     Ended,
     FromVolunteer,
     Outcome,
+    Payment,
     Tokens,
 )
 from blindpair.protocol.envelopes import (
@@ -115,6 +116,7 @@ class Work:
     sealed: list[bytes] = field(default_factory=list)
     sent: int = 0
     began_at_s: float = 0.0
+    payment: Payment | None = None
     earned_s: float = 0.0
     unread: int = 0  # the work that its prompt still needs, in output tokens
 
@@ -139,9 +141,9 @@ class Work:
             if part := sealed[6 * index : 6 * self.sent]:
                 yield host, host.alter(Tokens.signed(host.signer, self.manifest, index, part))
 
-    def hand_over(self, seat: Seat, adopt: Adopt) -> Iterator[FromVolunteer]:
+    def hand_over(self, seat: Seat, adopt: Adopt, payment: Payment) -> Iterator[FromVolunteer]:
         member = self.committee[seat]
-        yield Adopted(self.manifest, adopt.name, self.parts[seat].sealed_input)
+        yield Adopted(self.manifest, adopt.name, self.parts[seat].sealed_input, payment)
         if seat.is_host and self.sent:
             whole = self.sealed[seat][: 6 * self.sent]
             yield member.alter(Tokens.signed(member.signer, self.manifest, 0, whole))

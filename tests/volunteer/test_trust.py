@@ -125,7 +125,7 @@ def test_no_other_receipt_will_do(rig, forgery, is_later):
 
 
 def test_an_entry_runs_once_though_a_gateway_finds_two_attempts_with_one_nonce(rig, monkeypatch):
-    for module in ("protocol.receipts", "volunteer.trust"):
+    for module in ("protocol.receipts", "protocol.dispatch"):
         monkeypatch.setattr(f"blindpair.{module}.nonce_for", lambda *_: bytes(8))
     first, second = rig.seal(), rig.seal()
     receipt = first.run(Seat.HOST_A).receipt
