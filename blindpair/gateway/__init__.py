@@ -14,6 +14,7 @@ intake.py       whether the gateway's own process has time for a newcomer
 stragglers.py   the slowest pairs, which a newcomer may be made to pass over
 waiting.py      retries that found no room, and the memory that is kept for them
 forecast.py     how long a committee would take over a job
+suspects.py     members that have just fallen silent, for whom a retry is got ready
 blame.py        whose circuits a failed attempt counts against
 health.py       volunteers' heartbeats, seats and circuit breakers
 disputes.py     the proof that a gateway passes on when someone has lied

@@ -49,7 +49,6 @@ class Queue:
         self._random = random
         self.rules = rules
         self._gathered_at_s = 0.0
-        self._offers_at_s = -math.inf, -math.inf
         self.was_frozen = False  # Our own process stood still before the last boundary.
         self._arrivals: list[tuple[Submitted, bool]] = []
         self._ready: list[Submitted] = []
@@ -85,19 +84,10 @@ class Queue:
         batches = math.ceil((reached_at_s - self._gathered_at_s) / batch_s)
         return self._gathered_at_s + (batches - 1) * batch_s - poll_s
 
-    def last_offers_s(self, now_s: float) -> float:
-        """The latest moment that `offers_from_s` could have named."""
-        next_s = self._offers_at_s[1]
-        return next_s if now_s >= next_s else self._offers_at_s[0]
-
     def gather(self, now_s: float) -> None:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
         self.was_frozen = now_s - self._gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
         self._gathered_at_s = now_s
-        self._offers_at_s = (
-            self._offers_at_s[1],
-            now_s + -self.rules.poll_period_s % self.rules.batch_s,
-        )
         due = [each for each in self._arrivals if each[0].due_at_s <= now_s]
         self._arrivals = [each for each in self._arrivals if each[0].due_at_s > now_s]
         self._random.shuffle(due)

@@ -31,6 +31,7 @@ from blindpair.gateway.messages import Delivery, Report
 from blindpair.gateway.output import Conflict
 from blindpair.gateway.rests import Rests
 from blindpair.gateway.stragglers import Stragglers
+from blindpair.gateway.suspects import Suspects
 from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
@@ -118,6 +119,7 @@ class Core:
         self._signer = signer
         self._started_at_unix_s = started_at_unix_s
         self.health = Health()
+        self._suspects = Suspects(self.health.volunteers)
         self._waiting = Waiting()
         self.stragglers: Stragglers | None = None  # Set it, and newcomers pass over slow pairs.
         self._rests = Rests(directory)
@@ -205,7 +207,8 @@ class Core:
     def _ask_beside(
         self, attempt: Attempt, index: int, ask: Ask, now_s: float
     ) -> Offer | Refusal | None:
-        if suspects := self._suspects_in(attempt, now_s):
+        at_s, suspects = self._suspects.alarm(now_s)
+        if suspects and not suspects.isdisjoint(attempt.seats) and attempt.take_alarm(at_s, now_s):
             if suspects.isdisjoint(ask.committee.members):
                 return self._ask(attempt.holder, ask, None, now_s)
             return Refusal(Reason.UNAVAILABLE)
@@ -227,18 +230,6 @@ class Core:
         # After a loss its successor must leave in the batch that every client can reach.
         is_told = attempt.is_objected_to or now_s >= self.queue.offers_from_s(attempt.ended_at_s)
         return is_told and attempt.has_failed(index)
-
-    def _suspects_in(self, attempt: Attempt, now_s: float) -> frozenset[bytes]:
-        """Members that have just fallen silent. Their fellows take 3 s to give up on them.
-
-        The client seals its retry meanwhile, and that starts only if they do. All clients are told
-        from the same moment, whatever happens next, so that their retries leave in one batch.
-        """
-        at_s = self.queue.last_offers_s(now_s)
-        suspects = self.health.suspects(at_s, self._rules.batch_s)
-        if suspects and not suspects.isdisjoint(attempt.seats) and attempt.take_alarm(at_s, now_s):
-            return suspects
-        return frozenset()
 
     def _is_too_slow(self, attempt: Attempt, now_s: float) -> bool:
         return attempt.is_stalled or admission.is_behind(attempt, self._rules, now_s)
@@ -586,6 +577,7 @@ class Core:
         self._effects += self._deferred
         self._deferred = []
         self.queue.gather(now_s)
+        self._suspects.tick(now_s, self._rules)
         self._rests.update(now_s)
         self.bookings.review(now_s)
         for attempt in list(self.in_flight | dict.fromkeys(self._pending.values())):
@@ -750,8 +742,7 @@ class Core:
         What has yet to start ends only once its ticket is saved. If it were refused for nothing, a
         volunteer that kept dropping its link could let one token hold others' seats for ever.
         """
-        # Whether it is a suspect is settled first, or that would depend on when a poll had come.
-        self.health.suspects(self.queue.last_offers_s(now_s), self._rules.batch_s)
+        self._suspects.alarm(now_s)
         if lost := self.health.volunteers.pop(volunteer, None):
             for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)

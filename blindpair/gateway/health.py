@@ -28,7 +28,6 @@ from blindpair.protocol.roster import Roster
 _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
 _OVERDUE_AFTER_S = 1.5 * ADVERTISE_EVERY_S
-_MOST_OVERDUE = 1 / 8  # of the volunteers. If more are, the trouble is our own or everybody's.
 _NEEDS_KEPT = 8
 _PROMPT_TOKENS = 120  # Any start is allowed the work of so many output tokens.
 _CONTEXT_PER_PROMPT = 8  # Or less, for an imported model's short context and dear tokens.
@@ -189,7 +188,6 @@ class Health:
         self.volunteers: dict[bytes, Volunteer] = {}
         self._circuits: dict[_Name, _Circuit] = {}
         self._heard_at_s: dict[bytes, float] = {}  # of late, whether its link is still up or not
-        self._suspects: tuple[float, frozenset[bytes]] = -math.inf, frozenset()
 
     def hear(self, key: bytes, heartbeat: AdvertisedCapacity, now_s: float) -> None:
         if not (volunteer := self.volunteers.get(key)):
@@ -218,15 +216,6 @@ class Health:
         if len(members) < len(Seat) or any(each and each.is_open(now_s) for each in circuits):
             return None
         return members
-
-    def suspects(self, at_s: float, batch_s: float) -> frozenset[bytes]:
-        """Who may have died in the batch before `at_s`. It counts against nobody."""
-        if at_s != self._suspects[0]:
-            linked = self.volunteers.items()
-            silent = frozenset(key for key, each in linked if each.fell_silent(at_s, batch_s))
-            are_few = len(silent) <= max(1, _MOST_OVERDUE * len(linked))
-            self._suspects = at_s, silent if are_few else frozenset()
-        return self._suspects[1]
 
     def note_failure(self, suspects: Sequence[bytes], points: int, now_s: float) -> None:
         """Several suspects lose only their work together, so one cannot shut the other out."""
