@@ -103,8 +103,7 @@ class Volunteer:
         self._openings = Openings(context, equipment.sealing_secrets, self._disputes, complaints)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context, complaints)
-        self._custody = Custody(context, seats, self._hosting.take_tokens)
-        trust.on_paid = self._custody.note_payment
+        self._custody = Custody(context, seats, self._hosting.take_tokens, trust)
         self._advertiser = Advertiser(
             context, capacity, self._nonces, self._requests.values(), self._hosting.promise
         )

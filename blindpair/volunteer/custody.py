@@ -25,6 +25,7 @@ from blindpair.protocol.dispatch import (
     Tokens,
 )
 from blindpair.volunteer.channels import NO_GATEWAY, Channel, Context, Request
+from blindpair.volunteer.trust import Trust
 
 MOST_ADOPTIONS = 16  # of one attempt, since each has us send its output again
 _BYTES_PER_SEAT = (
@@ -50,9 +51,10 @@ class Custody:
     """`unsent` signs the output that a gateway's requests have yet to send."""
 
     def __init__(
-        self, context: Context, seats: int, unsent: Callable[[Channel], list[Tokens]]
+        self, context: Context, seats: int, unsent: Callable[[Channel], list[Tokens]], trust: Trust
     ) -> None:
         self._context, self._unsent = context, unsent
+        trust.on_paid = self._note_payment
         self._room_bytes = max(_LEAST_BYTES, seats * _BYTES_PER_SEAT)
         self._wards: dict[bytes, _Ward] = {}  # by manifest, oldest first
         self._waiting: dict[bytes, tuple[Channel, Adopt]] = {}  # likewise
@@ -67,7 +69,7 @@ class Custody:
     def begin(self, request: Request, sealed_input: bytes) -> None:
         self._wards[request.id] = _Ward(request, sealed_input)
 
-    def note_payment(self, manifest: bytes, payment: Payment) -> None:
+    def _note_payment(self, manifest: bytes, payment: Payment) -> None:
         if (ward := self._wards.get(manifest)) and ward.request.origin.key == payment.gateway:
             ward.payment = payment
 

@@ -14,13 +14,17 @@ def simulate(
     seeds: Annotated[str, typer.Option(help="A..B, both included. One seed shows its timeline.")],
     workers: Annotated[int | None, typer.Option(min=1, help="Seeds at once.")] = None,
     routers: Annotated[bool, typer.Option("--routers", help="Hide half the volunteers.")] = False,
+    gateways: Annotated[bool, typer.Option("--gateways", help="Lose more gateways.")] = False,
 ) -> None:
     """Play fault schedules on a made-up clock and network, and check every promise."""
     from blindpair_lab.local.plan import cores
     from blindpair_lab.simulation import runs
 
     wanted, tally, failed = _parse_seeds(seeds), Counter[str](), list[int]()
+    if routers and gateways:
+        raise BadInput("give --routers or --gateways, not both")
     alteration = "blindpair_lab.simulation.routers:behind_routers" if routers else ""
+    alteration = "blindpair_lab.simulation.adoptions:with_lost_gateways" if gateways else alteration
     for result in runs.simulate(wanted, workers or cores(), alteration):
         broken = result.violations + result.known_bugs
         for line in (result.timeline if len(wanted) == 1 else []) + broken:
@@ -30,7 +34,7 @@ def simulate(
     summary = {"schedules": len(wanted), "failed_seeds": sorted(failed)}
     typer.echo(json.dumps(summary | {"tally": dict(sorted(tally.items()))}, indent=2))
     if failed:
-        options = f"--seeds {min(failed)}" + " --routers" * routers
+        options = f"--seeds {min(failed)}" + " --routers" * routers + " --gateways" * gateways
         raise BlindpairError(f"promises were broken; replay with {options}")
 
 

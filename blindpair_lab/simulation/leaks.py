@@ -33,6 +33,8 @@ def unfiled_counts(world: World) -> Iterator[tuple[str, str]]:
     for machine in world.living("volunteer"):
         if machine.node and machine.node.core._tabs.owed:
             yield machine.name, "final counts to hand in"
+        if machine.node and len(machine.node.core._custody):
+            yield machine.name, "output whose deadline has passed"
     for machine in world.living("gateway"):
         if machine.gateway and machine.gateway.postbag:
             yield machine.name, "final counts to file"

@@ -20,6 +20,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.member import background
 from blindpair.protocol.roster import Removal, Roster
 from blindpair_lab.simulation import sketch
+from blindpair_lab.simulation.adoptions import Handovers
 from blindpair_lab.simulation.chances import Chances
 from blindpair_lab.simulation.faults import FaultPlayer
 from blindpair_lab.simulation.leaks import leaks, memories, unfiled_counts
@@ -72,6 +73,7 @@ class Scenario:
     def __init__(self, schedule: Schedule, folder: Path) -> None:
         self._schedule, self._world = schedule, World(schedule, folder)
         self._faults, self._log = FaultPlayer(self._world), _Log(self._world)
+        self._handovers = Handovers()
         self._askers: list[Asker] = []
         self._books: list[Books] = []
         self._leaks: list[tuple[str, str]] = []
@@ -86,6 +88,7 @@ class Scenario:
         found = [
             *checker.check(history),
             *chances.needless_failures(),
+            *self._handovers.violations(self._schedule, history, played),
             *self._node_violations(),
         ]
         return Result(
@@ -259,6 +262,7 @@ class Scenario:
         tries = [each for record in history.records for each in record.tries]
         tally["in parts"] = sum(bool(each.parts) for each in tries)
         tally["stopped by the device"] = sum(len(each.stops) for each in tries)
+        tally["adoptions"] = len(self._handovers.adopted)
         tally["swindles"] = len(history.misreported)
         tally["ledger writes"] = self._world.ledger.token_writes
         tally["attempts started"] = sum(map(len, history.starts.values()))

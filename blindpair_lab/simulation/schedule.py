@@ -71,6 +71,7 @@ class Schedule:
     asks: list[tuple[float, Ask]]
     faults: list[ScheduledFault]
     hidden: tuple[Reach, ...] = ()  # the classes of the first volunteers. The rest are open.
+    has_deserters: bool = False  # members that may spoil an adoption
 
 
 _OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT, Harm.CUT, Harm.SLOW)

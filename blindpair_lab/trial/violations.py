@@ -31,6 +31,8 @@ class Kind(enum.Enum):
     LEAK = "leak"
     BLIND_AUDIT = "blind audit"
     NEEDLESS_FAILURE = "needless failure"
+    NEEDLESS_RESTART = "needless restart"
+    STOLEN_ATTEMPT = "stolen attempt"
     # Broken just as one of docs/KNOWN-ISSUES.md breaks it. The detail ends with that bug's name.
     KNOWN_BUG = "known bug"
 
