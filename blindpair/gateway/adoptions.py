@@ -89,7 +89,7 @@ class Adoptions:
         if past := self._past.get(attempt.holder):
             past.failed, past.offers_from_s = (attempt.manifest, attempt.turn), offers_from_s
 
-    def overdue(self, now_s: float, *, hears_pairs: bool) -> list[Adoption]:
+    def overdue(self, now_s: float, *, is_deaf: bool) -> list[Adoption]:
         """On every boundary. While we hear nobody, no retry could start either."""
         while self._past and (
             len(self._past) > MOST_HOLDERS
@@ -97,7 +97,7 @@ class Adoptions:
         ):
             self._past.popitem(last=False)
         for each in self._open.values():
-            each.batches_left = each.batches_left - 1 if hears_pairs else _BATCHES_WAITED
+            each.batches_left = _BATCHES_WAITED if is_deaf else each.batches_left - 1
         waiting = self._open.values()
         return [it for it in waiting if it.batches_left < 0 or now_s > it.attempt.deadline_s]
 

@@ -275,7 +275,8 @@ class Core:
         return not can_tell or self.adoptions.holds_up(holder, now_s)
 
     def _ask_for_adoptions(self, now_s: float) -> None:
-        for adoption in self.adoptions.overdue(now_s, hears_pairs=not self._hears_no_pair):
+        is_deaf = self._hears_no_pair or now_s - self.health.last_heard_at_s > self._rules.batch_s
+        for adoption in self.adoptions.overdue(now_s, is_deaf=is_deaf):
             self._give_up(adoption, now_s)
         self._effects += (Send(*each) for each in self.adoptions.asks(self.health.volunteers))
 

@@ -186,6 +186,7 @@ class _Circuit:
 class Health:
     def __init__(self) -> None:
         self.volunteers: dict[bytes, Volunteer] = {}
+        self.last_heard_at_s = -math.inf  # from any of them
         self._circuits: dict[_Name, _Circuit] = {}
         self._heard_at_s: dict[bytes, float] = {}  # of late, whether its link is still up or not
 
@@ -205,7 +206,7 @@ class Health:
         if now_s - volunteer.heard_at_s > _OVERDUE_AFTER_S:
             volunteer.lapse_s = volunteer.heard_at_s, now_s
         volunteer.heartbeat = heartbeat
-        volunteer.heard_at_s = self._heard_at_s[key] = now_s
+        volunteer.heard_at_s = self._heard_at_s[key] = self.last_heard_at_s = now_s
         volunteer.said_full = False
 
     def members(self, committee: Committee, now_s: float, epoch: int) -> list[Volunteer] | None:

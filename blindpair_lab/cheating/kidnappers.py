@@ -46,7 +46,8 @@ class Kidnappers:
     def _snatch(self, core: Core, attempt: Attempt) -> None:
         """With the claims that are outbid, or are another gateway's."""
         claims = [it for it in self._claims.get(attempt.manifest, ()) if it.turn <= attempt.turn]
-        lies = *claims, *(replace(it, turn=it.turn + 9) for it in claims), Cancel(attempt.manifest)
+        lies: list[Adopt | Cancel] = [*claims, *(replace(it, turn=it.turn + 9) for it in claims)]
+        lies.append(Cancel(attempt.manifest))
         core._effects += (Send(member, lie) for member in attempt.seats for lie in lies)
 
 
