@@ -27,6 +27,7 @@ from blindpair.protocol.roster import Roster
 
 _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
+_OVERDUE_AFTER_S = 1.5 * ADVERTISE_EVERY_S
 _NEEDS_KEPT = 8
 _PROMPT_TOKENS = 120  # Any start is allowed the work of so many output tokens.
 _CONTEXT_PER_PROMPT = 8  # Or less, for an imported model's short context and dear tokens.
@@ -62,6 +63,7 @@ class Volunteer:
     heard_at_s: float
     earlier_nonce: bytes = b""  # a volunteer honours its last two
     renewed_at_s: float = -math.inf
+    lapse_s: tuple[float, float] = (-math.inf, -math.inf)  # the ends of its last long silence
     said_full: bool = False  # since its last heartbeat
     means: tuple[Means, ...] = ()
     # By its present means. One admission asks for the same few needs a dozen times.
@@ -143,6 +145,11 @@ class Volunteer:
         is_heard = now_s - self.heard_at_s < _SILENT_AFTER_S
         return is_heard and not (self.heartbeat.is_leaving or self.said_full)
 
+    def fell_silent(self, at_s: float, within_s: float) -> bool:
+        """Whether its advert was overdue at that past moment, and had not been for longer."""
+        since_s, until_s = self.lapse_s if self.heard_at_s > at_s else (self.heard_at_s, math.inf)
+        return at_s < until_s and 0 <= at_s - since_s - _OVERDUE_AFTER_S < within_s
+
     def honours(self, nonce: bytes) -> bool:
         return nonce in (self.heartbeat.nonce, self.earlier_nonce)
 
@@ -179,6 +186,7 @@ class _Circuit:
 class Health:
     def __init__(self) -> None:
         self.volunteers: dict[bytes, Volunteer] = {}
+        self.last_heard_at_s = -math.inf  # from any of them
         self._circuits: dict[_Name, _Circuit] = {}
         self._heard_at_s: dict[bytes, float] = {}  # of late, whether its link is still up or not
 
@@ -195,8 +203,10 @@ class Health:
                 return
             volunteer.earlier_nonce = volunteer.heartbeat.nonce
             volunteer.renewed_at_s = now_s
+        if now_s - volunteer.heard_at_s > _OVERDUE_AFTER_S:
+            volunteer.lapse_s = volunteer.heard_at_s, now_s
         volunteer.heartbeat = heartbeat
-        volunteer.heard_at_s = self._heard_at_s[key] = now_s
+        volunteer.heard_at_s = self._heard_at_s[key] = self.last_heard_at_s = now_s
         volunteer.said_full = False
 
     def members(self, committee: Committee, now_s: float, epoch: int) -> list[Volunteer] | None:

@@ -21,9 +21,11 @@ from blindpair.protocol.dispatch import (
     Ended,
     FromVolunteer,
     Outcome,
+    Payment,
     Tokens,
 )
 from blindpair.volunteer.channels import NO_GATEWAY, Channel, Context, Request
+from blindpair.volunteer.trust import Trust
 
 MOST_ADOPTIONS = 16  # of one attempt, since each has us send its output again
 _BYTES_PER_SEAT = (
@@ -39,6 +41,7 @@ _decode_draft: Decoder[Draft] = Decoder(Draft)
 class _Ward:
     request: Request
     sealed_input: bytes  # a host's
+    payment: Payment | None = None
     turn: int = 0
     adoptions: int = 0
     answer: bytes = b""  # all of a host's output, encoded, once it has finished
@@ -48,9 +51,10 @@ class Custody:
     """`unsent` signs the output that a gateway's requests have yet to send."""
 
     def __init__(
-        self, context: Context, seats: int, unsent: Callable[[Channel], list[Tokens]]
+        self, context: Context, seats: int, unsent: Callable[[Channel], list[Tokens]], trust: Trust
     ) -> None:
         self._context, self._unsent = context, unsent
+        trust.on_paid = self._note_payment
         self._room_bytes = max(_LEAST_BYTES, seats * _BYTES_PER_SEAT)
         self._wards: dict[bytes, _Ward] = {}  # by manifest, oldest first
         self._waiting: dict[bytes, tuple[Channel, Adopt]] = {}  # likewise
@@ -65,6 +69,10 @@ class Custody:
     def begin(self, request: Request, sealed_input: bytes) -> None:
         self._wards[request.id] = _Ward(request, sealed_input)
 
+    def _note_payment(self, manifest: bytes, payment: Payment) -> None:
+        if (ward := self._wards.get(manifest)) and ward.request.origin.key == payment.gateway:
+            ward.payment = payment
+
     def note_end(self, request: Request, *, is_finished: bool) -> None:
         """Only a whole answer is kept. What has failed needs a retry in any case."""
         ward = self._wards[request.id]
@@ -78,7 +86,6 @@ class Custody:
             self._drop(next(each for each in self._wards.values() if each.answer))
 
     def cancel(self, gateway: Channel, manifest: bytes) -> None:
-        """Of one that has finished. It may be unpaid, and then must never leave."""
         if (ward := self._wards.get(manifest)) and ward.answer and ward.request.gateway == gateway:
             self._drop(ward)
 
@@ -108,8 +115,7 @@ class Custody:
 
     def _may_move(self, ward: _Ward, adopt: Adopt) -> bool:
         is_holders = adopt.holder == ward.request.manifest.holder and adopt.turn >= ward.turn
-        is_paid = not self._context.teller.awaits(ward.request.gateway, adopt.manifest)
-        return is_holders and is_paid and ward.adoptions < MOST_ADOPTIONS
+        return is_holders and ward.payment is not None and ward.adoptions < MOST_ADOPTIONS
 
     def _deny(self, gateway: Channel, adopt: Adopt) -> None:
         self._context.outbox.send(gateway, Adopted(adopt.manifest, adopt.name, None))
@@ -131,7 +137,8 @@ class Custody:
         if request.gateway != gateway and not ward.answer:
             outbox.send(request.gateway, Ended(request.id, Outcome.ADOPTED))
         request.gateway = gateway
-        news: list[FromVolunteer] = [Adopted(request.id, name, ward.sealed_input)]
+        payment = ward.payment if request.seat.is_host else None
+        news: list[FromVolunteer] = [Adopted(request.id, name, ward.sealed_input, payment)]
         if ward.answer or request.given:
             draft = _decode_draft(ward.answer) if ward.answer else _whole(request)
             news.append(Tokens.signed(self._context.signer, *draft))
