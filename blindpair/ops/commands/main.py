@@ -57,8 +57,9 @@ app.add_typer(office.app, name="office", rich_help_panel="A real federation")
 for _role, _help in machine.ROLES.items():
     app.command(_role, help=_help, rich_help_panel="Roles")(machine.role_command(_role))
 # Nothing here imports the lab, so that no real node runs its attackers. It adds its own commands.
-for _extension in entry_points(group="blindpair.commands"):
-    _extension.load()(app)
+for _kind in ("blindpair.network", "blindpair.commands"):
+    for _extension in entry_points(group=_kind):
+        _extension.load()(app)
 
 
 def _print_version(is_wanted: bool) -> None:
