@@ -46,6 +46,7 @@ _HELLO_BYTES = 64
 _HELLO_TIMEOUT_S = 10.0
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
 _URGENT_CHUNKS = 2  # The first has the prompt and one token, so the second is needed soon after.
+_AHEAD_S, _AHEAD_BYTES = 0.25, 2**17  # A link may have the more of these still to send.
 _SMALL_FRAME_BYTES = 2**14
 _SEND_MUCH = (Peer.DEALER, *PARTNERS)
 _MAX_BYTES = {
@@ -275,12 +276,15 @@ class Switchboard:
             self._demand[channel].set()
 
     async def _feed(self, host: Channel, link: Link) -> None:
-        """One chunk at a time, so that a slow host fills no more than its own link's buffer."""
+        """One chunk at a time, and each only once the link has nearly sent the last.
+
+        So the deals on a slow link take turns, and none waits behind all that another has asked for.
+        """
         while True:
             await self._demand[host].wait()
             self._demand[host].clear()
             while order := self.core.next_order(host):
-                await self._fill(order, link)
+                await (asyncio.sleep(_AHEAD_S / 3) if _is_busy(link) else self._fill(order, link))
 
     async def _fill(self, order: Order, link: Link) -> None:
         is_urgent = order.deal.sent < _URGENT_CHUNKS
@@ -298,3 +302,8 @@ class Switchboard:
     async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:
         while (exhibit := await self._threads.deal(lambda: next(exhibits, None))) is not None:
             await self._send_in_bulk(judge, exhibit)
+
+
+def _is_busy(link: Link) -> bool:
+    seen = link.look()
+    return seen.unsent_bytes > max(_AHEAD_BYTES, _AHEAD_S * seen.bytes_per_s)

@@ -31,7 +31,7 @@ from tests.support import asking as asking_module
 from tests.support.committee import LiveCommittee
 from tests.support.federation import operator_of
 
-HOMES, FILLING_S = 12, 15
+HOMES, FILLING_S = int(os.environ.get("HOMES", 12)), 15
 answers, seconds, loss, lent = int(sys.argv[1]), *map(float, sys.argv[2:5])
 without = sys.argv[5:]
 asking_module.reference = type("Skipped", (), {"answer": staticmethod(lambda *_: "")})
@@ -41,6 +41,8 @@ if "pacer" in without:
     uplink.Uplink.note = lambda it, flow, *_: flow.pace(it._throttle.upload_bytes_per_s)
 if "urgency" in without:
     switchboard._URGENT_CHUNKS = 0
+if "turns" in without:
+    switchboard._is_busy = lambda _: False
 if "measure" in without:
     uplink.Uplink._measure = lambda *_: None
 for each in without:
