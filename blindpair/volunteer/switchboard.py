@@ -278,7 +278,7 @@ class Switchboard:
     async def _feed(self, host: Channel, link: Link) -> None:
         """One chunk at a time, and each only once the link has nearly sent the last.
 
-        So the deals on a slow link take turns, and none waits behind all that another has asked for.
+        So the deals on a slow link take turns, and none waits behind all of another's.
         """
         while True:
             await self._demand[host].wait()
