@@ -81,7 +81,9 @@ export class Mirror {
     for (let wanted = RELAYS_HEARD; wanted && tried.size < RELAYS_TRIED_MAX; ) {
       const untried = this.config.groups.filter((each) => each.relayUrl && !tried.has(each.name));
       if (!untried.length) break;
-      const groups = shuffled(untried).sort((a, b) => rank(a) - rank(b)).slice(0, wanted);
+      const groups = shuffled(untried)
+        .sort((a, b) => rank(a) - rank(b))
+        .slice(0, wanted);
       for (const { name } of groups) tried.add(name);
       const heard = await Promise.all(groups.map((each) => this.#hear(each.name, each.relayUrl)));
       wanted -= heard.filter(Boolean).length;
