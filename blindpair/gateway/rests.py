@@ -70,8 +70,10 @@ class Rests:
 
     def end(self, members: Collection[bytes], now_s: float) -> bool:
         """Whether an attempt that is running on that committee must end now."""
+        if not self.bar(members):
+            return False
         out = (key for key in members if key in self._out_since_s)
-        return self.bar(members) and not all(self._may_return(key, members, now_s) for key in out)
+        return not all(self._may_return(key, members, now_s) for key in out)
 
     def _may_return(self, key: bytes, members: Collection[bytes], now_s: float) -> bool:
         if key in self._beyond_hope or now_s - self._out_since_s[key] >= VERDICT_WAIT_S:
