@@ -31,6 +31,7 @@ from blindpair.gateway.messages import Delivery, Report
 from blindpair.gateway.output import Conflict
 from blindpair.gateway.rests import Rests
 from blindpair.gateway.stragglers import Stragglers
+from blindpair.gateway.suspects import Suspects
 from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
@@ -118,13 +119,14 @@ class Core:
         self._signer = signer
         self._started_at_unix_s = started_at_unix_s
         self.health = Health()
+        self._suspects = Suspects(self.health.volunteers)
         self._waiting = Waiting()
         self.stragglers: Stragglers | None = None  # Set it, and newcomers pass over slow pairs.
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
         self.postbag = Postbag()
-        self.adoptions = Adoptions()
+        self.adoptions = Adoptions(random)
         self.bookings = Bookings(random, self._rules)
         self._records = submissions.RefusingRecords()
         self.attempts: dict[bytes, Attempt] = {}  # by manifest: those whose tickets are saved
@@ -198,9 +200,21 @@ class Core:
             return Reply(stream)
         if fetch and self._may_be_adopted(holder, attempt, poll.claim, step, now_s):
             return Reply(stream)
-        if fetch and attempt and not self._should_move(attempt, fetch.index, now_s):
-            return Reply(stream)
-        return Reply(stream, self._ask(holder, step, attempt, now_s))
+        if fetch and attempt:
+            return Reply(stream, self._ask_beside(attempt, fetch.index, step, now_s))
+        return Reply(stream, self._ask(holder, step, None, now_s))
+
+    def _ask_beside(
+        self, attempt: Attempt, index: int, ask: Ask, now_s: float
+    ) -> Offer | Refusal | None:
+        at_s, suspects = self._suspects.alarm(now_s)
+        if suspects and not suspects.isdisjoint(attempt.seats) and attempt.take_alarm(at_s, now_s):
+            if suspects.isdisjoint(ask.committee.members):
+                return self._ask(attempt.holder, ask, None, now_s)
+            return Refusal(Reason.UNAVAILABLE)
+        if self._should_move(attempt, index, now_s):
+            return self._ask(attempt.holder, ask, attempt, now_s)
+        return None
 
     @property
     def _cannot_serve(self) -> bool:
@@ -261,7 +275,8 @@ class Core:
         return not can_tell or self.adoptions.holds_up(holder, now_s)
 
     def _ask_for_adoptions(self, now_s: float) -> None:
-        for adoption in self.adoptions.overdue(now_s, hears_pairs=not self._hears_no_pair):
+        is_deaf = self._hears_no_pair or now_s - self.health.last_heard_at_s > self._rules.batch_s
+        for adoption in self.adoptions.overdue(now_s, is_deaf=is_deaf):
             self._give_up(adoption, now_s)
         self._effects += (Send(*each) for each in self.adoptions.asks(self.health.volunteers))
 
@@ -272,7 +287,7 @@ class Core:
         attempt, member = adoption.attempt, self.health.volunteers.get(volunteer)
         seat = attempt.seats[volunteer]
         if isinstance(report, Adopted):
-            is_sound = bool(member and attempt.confirm(seat, member, report.sealed_input))
+            is_sound = bool(member and attempt.confirm(seat, member, report, self._directory))
             if seat.is_host and not is_sound:
                 self._give_up(adoption, now_s)
             elif attempt.confirmed >= {Seat.HOST_A, Seat.HOST_B}:
@@ -540,7 +555,7 @@ class Core:
         earlier = self._latest.get(attempt.holder)
         self._pending[attempt.holder] = attempt
         if earlier:
-            attempt.follow(earlier)
+            attempt.follow(earlier, self._rules.poll_period_s)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = bool(earlier and self._was_left_by_choice(earlier, attempt.queued_at_s))
         if earlier and attempt.is_part_after(earlier):
@@ -551,7 +566,7 @@ class Core:
 
     def _was_left_by_choice(self, attempt: Attempt, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
-            return not self._is_too_slow(attempt, now_s)
+            return not (attempt.is_alarmed or self._is_too_slow(attempt, now_s))
         return attempt.is_objected_to or attempt.ending in (Ending.FINISHED, Ending.BAD_ENVELOPE)
 
     # Run
@@ -563,6 +578,7 @@ class Core:
         self._effects += self._deferred
         self._deferred = []
         self.queue.gather(now_s)
+        self._suspects.tick(now_s, self._rules)
         self._rests.update(now_s)
         self.bookings.review(now_s)
         for attempt in list(self.in_flight | dict.fromkeys(self._pending.values())):
@@ -714,7 +730,7 @@ class Core:
         if isinstance(report, Adopted):  # A dealer may answer after both hosts.
             member = self.health.volunteers.get(volunteer)
             if member and isinstance(attempt, Claimed) and attempt.awaits(seat):
-                attempt.confirm(seat, member, report.sealed_input)
+                attempt.confirm(seat, member, report, self._directory)
                 attempt.sit()
         elif isinstance(report, Ended):
             self._take_end(attempt, seat, report, now_s)
@@ -727,6 +743,7 @@ class Core:
         What has yet to start ends only once its ticket is saved. If it were refused for nothing, a
         volunteer that kept dropping its link could let one token hold others' seats for ever.
         """
+        self._suspects.alarm(now_s)
         if lost := self.health.volunteers.pop(volunteer, None):
             for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)
@@ -775,7 +792,9 @@ class Core:
         return Removal.GONE in map(removals.get, attempt.seats)
 
     def _review(self, attempt: Attempt, now_s: float) -> None:
-        if attempt.state is not State.RUNNING:
+        if attempt.state is State.QUEUED and attempt.is_needless(now_s):
+            self._refuse(attempt, self._refusal(Reason.STALE), now_s)
+        elif attempt.state is not State.RUNNING:
             # Every ticket gets one boundary, or a token could hold seats and never risk one.
             has_had_a_turn = now_s - attempt.queued_at_s > self._rules.acceptance_s
             if has_had_a_turn and now_s >= attempt.deadline_s:
