@@ -143,10 +143,13 @@ class Pace:
             del self._booked[slot]
 
     def _set_door(self, polls_per_s: float, fullness: float, now_s: float, passed_s: float) -> None:
-        """It goes on widening while there is time to spare, since some callers come only once."""
-        full = _FULL_WHEN_PACING if now_s < self._paced_until_s else 1
-        roomy = _NEWCOMERS_A_CORE * max(0, full - fullness)
-        if roomy and now_s < self._crowded_until_s:
+        """It goes on widening while there is time to spare, since some callers come only once.
+
+        But not while any is slowed, or handshakes would take the place of their polls.
+        """
+        is_pacing = now_s < self._paced_until_s
+        roomy = _NEWCOMERS_A_CORE * max(0, (_FULL_WHEN_PACING if is_pacing else 1) - fullness)
+        if roomy and not is_pacing and now_s < self._crowded_until_s:
             self._widened += roomy * passed_s / _MEMORY_S
         else:
             self._widened *= math.exp(-passed_s / _MEMORY_S)
