@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import threading
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -73,3 +74,13 @@ def test_a_chunk_is_dropped_if_its_request_ended_while_it_was_computed() -> None
     assert order.chunk
     assert dealer.core.deliver(order) is None
     assert dealer.core.next_order(host) is None
+
+
+async def test_a_first_chunk_and_a_later_one_each_wait_for_no_crowd_of_the_other_kind() -> None:
+    threads, order = _threads(1), list[bool]()
+    kinds = [False] * 6 + [True] * 6
+    with contextlib.closing(threads):
+        await asyncio.gather(
+            *(threads.deal(partial(order.append, it), is_urgent=it) for it in kinds)
+        )
+    assert order == [False, True] * 6
