@@ -25,7 +25,7 @@ from blindpair.net.member import Member, State, background, read_config
 from blindpair.ops import forecasts, roles
 from blindpair.ops.quota import QUOTA_FILE, Quota, Usage, read_usage, save_usage
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, write_settings
-from blindpair.ops.volunteering import SAVE_EVERY_S, describe, give_up_former_address, read_limits
+from blindpair.ops.volunteering import SAVE_EVERY_S, describe, give_way, read_limits
 from blindpair.protocol.routes import Reach
 from blindpair.volunteer.node import Node, Settings
 
@@ -133,8 +133,8 @@ class _Lender:
                 await asyncio.wait([shift], timeout=_LOOK_EVERY_S)
             except asyncio.CancelledError:
                 self._stops += 1
-            if "same address" in node.member.follower.objection:
-                give_up_former_address(Path())
+            if "same address" in node.member.follower.objection and self._settings == settings:
+                give_way(Path())
             is_over = bool(self._pause()) or self._settings != settings
             is_spent = self._usage.month_bytes >= self._quota.cap_bytes
             if cancelled < max(self._stops, _DRAIN * is_over, _HALT * is_spent):

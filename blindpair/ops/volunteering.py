@@ -95,14 +95,17 @@ def read_limits(folder: Path) -> tuple[Settings, Quota]:
     return settings, sites.read_settings(folder / QUOTA_FILE, Quota)
 
 
-def give_up_former_address(folder: Path) -> None:
-    """Registries find a machine that has moved, so it keeps the address that it first enrolled.
-    But its owner's next machine may be given that one, and then each would put the other out."""
+def give_way(folder: Path) -> None:
+    """To another of its owner's machines, which has enrolled the same private address.
+
+    One of them has moved since, or they are in two homes. Registries find a machine wherever it is,
+    so any entry that differs will do: our present address, or else the next port.
+    """
     with contextlib.suppress(BadInput, Unavailable, OSError, ValueError):
-        host, _ = split_address(read_limits(folder)[0].address)
+        host, port = split_address(read_limits(folder)[0].address)
         own = _own_address(config_of(folder, None))
-        if own != host and ipaddress.ip_address(host).is_private:
-            set_up(folder, None, own, 0, {})
+        if (address := ipaddress.ip_address(host)).is_private and not address.is_loopback:
+            set_up(folder, None, own, port + (own == host), {})
 
 
 def describe(settings: Settings, quota: Quota) -> str:

@@ -44,9 +44,16 @@ def test_a_volunteers_address_and_port_are_each_remembered(apart, tmp_path):
     assert after(None, "", 7500) == "home.test:7500"
     assert after(None, "2001:db8::1", 0) == "[2001:db8::1]:7500"
     assert after(None, "", 7501) == "[2001:db8::1]:7501"
-    # Once another of its owner's machines has enrolled that address:
-    volunteering.give_up_former_address(tmp_path)
-    assert after(None, "", 0) == "127.0.0.1:7501"
-    after(None, "home.test", 0)
-    volunteering.give_up_former_address(tmp_path)
-    assert after(None, "", 0) == "home.test:7501"
+
+
+@pytest.mark.parametrize(
+    ("enrolled", "then"),
+    [("10.0.0.5", "10.0.0.6:7440"), ("10.0.0.6", "10.0.0.6:7441"), ("home.test", "home.test:7440")],
+)
+def test_a_volunteer_gives_way_to_its_twin_only_at_a_private_address(
+    apart, tmp_path, monkeypatch, enrolled, then
+):
+    monkeypatch.setattr(volunteering, "_own_address", lambda _: "10.0.0.6")
+    volunteering.set_up(tmp_path, apart.invite("ana"), enrolled, 0, {})
+    volunteering.give_way(tmp_path)
+    assert volunteering.read_limits(tmp_path)[0].address == then
