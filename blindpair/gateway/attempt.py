@@ -71,6 +71,8 @@ class Ending(enum.Enum):
 class Progress:
     """Seconds a token of late: the better of the last two spans, since one pause says nothing."""
 
+    __slots__ = ("_latest_s", "_mark", "token_s")
+
     def __init__(self) -> None:
         self.token_s = 0.0  # until there have been two
         self._latest_s = 0.0
@@ -89,6 +91,13 @@ class Progress:
 
 class Attempt:
     """It holds a seat at each of its members until it ends."""
+
+    # Those that each poll, delivery or boundary reads. In a dictionary they cost thrice the misses.
+    __slots__ = (
+        *("__dict__", "_alarmed_at_s", "_delivered_at_s", "deadline_s", "earlier_paces_s"),
+        *("ending", "fetched_at_s", "holder", "idle_s", "length", "manifest", "output"),
+        *("progress", "promised_s", "seats", "state"),
+    )
 
     def __init__(
         self,
@@ -271,6 +280,8 @@ class Attempt:
 
     @property
     def is_stalled(self) -> bool:
+        if self.idle_s <= _NEXT_TOKEN_WITHIN_S:  # the least of the limits below
+            return False
         if self.output.count:
             lot_s = min(_TOKENS_AT_ONCE * self.promised_s, _FIRST_TOKEN_WITHIN_S)
             return self.idle_s > max(_NEXT_TOKEN_WITHIN_S, lot_s)
