@@ -29,6 +29,8 @@ So the books enforce who sets a cap, and the issuers enforce its size. An issuer
 | Counts that they tell each other | One liar could use up every capped code at the others |
 | **Each sells its own part** | Chosen. Nothing is shared, and clients already try the next issuer after a 402. A part is lost while its issuer is down, and starts afresh if its disk is lost |
 
+The first version asked the ledger whether a draw at its cap was a repeat. The seats could have seen that read, and then the same draw paid for at the next issuer, and so known it for a capped code's. An issuer now remembers each code's last eight draws itself, under marks that its disk alone cannot match to the ledger, and refuses before any call.
+
 A cap is also an oracle for a group that keeps a copy of the code: it can draw with it until it is refused. We found no exact cap without that. The same group could revoke all codes but one, and it also hands out the launcher. SECURITY lists it.
 
 ## How coarse the views are

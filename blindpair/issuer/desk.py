@@ -37,7 +37,7 @@ class Desk:
     ) -> None:
         self._key, self._folder, self._store = key, folder, store
         self._roster, self._copier = roster, copier
-        self._minute, self._used_bytes = 0, Counter[str]()
+        self._minute, self._used_bytes = 0, Counter[tuple[str, str]]()
         self._credits: dict[str, Credit] = {}
         self._pay, self._pay_at_s, self._reading_pay = b"", -math.inf, asyncio.Lock()
 
@@ -52,7 +52,7 @@ class Desk:
     async def _visit(self, request: Request) -> Reply:
         config = self._roster().config
         visit = affairs.open_visit(config, self._key, time.time(), request.body)
-        self._use_share(group := visit.group, len(visit.new_list))
+        self._use_share(request.path, group := visit.group, len(visit.new_list))
         await self._copier.catch_up()
         if visit.new_list not in (b"", self._folder.lists.of(group).signed):
             if not 0 < len(visit.new_list) <= code_lists.MOST_BYTES:
@@ -79,7 +79,7 @@ class Desk:
         """A live balance would date every draw. So a reading stands for a period, unless the
         office has changed the credit, or half of it has gone."""
         config, now_s = self._roster().config, int(time.time())
-        self._use_share(group := affairs.open_credit_pass(config, request.body))
+        self._use_share(request.path, group := affairs.open_credit_pass(config, request.body))
         live = await read_credit(self._store, group, now_s)
         told = self._credits.setdefault(group, live)
         is_old = abs(now_s - told.at_s) >= affairs.period_s(config.rules)
@@ -97,9 +97,10 @@ class Desk:
             return Reply.error(HTTPStatus.NOT_FOUND, "the office has drawn up no pay sheet yet")
         return Reply(self._pay, CONTENT_TYPE)
 
-    def _use_share(self, group: str, size_bytes: int = 0) -> None:
+    def _use_share(self, path: str, group: str, size_bytes: int = 0) -> None:
+        """Every issuer has seen a group's pass, and must not stop its revocations with that."""
         if (minute := int(time.monotonic() // 60)) != self._minute:
             self._minute, self._used_bytes = minute, Counter()
-        if self._used_bytes[group] >= _BYTES_A_MINUTE:
+        if self._used_bytes[path, group] >= _BYTES_A_MINUTE:
             raise Refused("this group has called too often", 60)
-        self._used_bytes[group] += _CALL_BYTES + size_bytes
+        self._used_bytes[path, group] += _CALL_BYTES + size_bytes

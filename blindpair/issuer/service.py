@@ -1,10 +1,11 @@
 """What an issuer answers. The ledger knows which draws are paid for, so any can finish one."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 
 from blindpair.base.errors import BadInput, ClientFault, Refused, Unavailable
@@ -30,7 +31,6 @@ _LATEST, _FEWEST_IN_FLIGHT = 1000, 512
 # Repeats are free, so without this one member could keep every other group waiting.
 GROUP_IN_FLIGHT_MAX = 1024
 _BUSY_RETRY_S = 2.0
-_DOUBTS_KEPT = 1024
 # A block costs every seat as much as fifty draws do. So once a few have come within a second, they
 # go to the ledger together with the other issuers', at multiples of this in Unix time.
 _ROUND_S, _FEW_DRAWS = 0.5, 4
@@ -67,7 +67,7 @@ class Issuer:
         self._roster = roster
         self._copier = copier
         self._in_flight: Counter[str] = Counter()
-        self._in_doubt = deque[tuple[str, bytes]](maxlen=_DOUBTS_KEPT)
+        self._paying: list[bytes] = []  # the ids of the draws that await the ledger
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
         self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
         self._round: asyncio.Task[None] | None = None
@@ -137,53 +137,65 @@ class Issuer:
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
         self._in_flight[group] += len(messages)
         try:
+            draw_id = privacy_pass.draw_id(key.public, messages)
+            if self._is_capped(code, group, len(messages), draw_id):
+                raise _Capped  # before any call, from which the seats could tell this code's draws
             await self._await_round()
             await self._copier.catch_up()
             if self._group_of(code) != group:
                 raise _Revoked
-            draw_id = privacy_pass.draw_id(key.public, messages)
-            await self._pay(shown_hash(code), group, len(messages), draw_id, key_epoch, signature)
+            async with self._counting(code, group, len(messages), draw_id) as on_new:
+                # Or one wallet could hold all that a small group has. A client then asks for fewer.
+                await self._accounts.draw(
+                    group,
+                    len(messages),
+                    draw_id,
+                    key_epoch,
+                    signature,
+                    is_sparing=True,
+                    on_new=on_new,
+                )
             return b"".join([await self._sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)
 
-    async def _pay(
-        self, code: str, group: str, count: int, draw_id: bytes, key_epoch: int, signature: bytes
-    ) -> None:
-        """A draw counts against its code's cap from before it is paid for, until it proves to be
-        refused or a repeat. One whose outcome is unknown stays counted, but only once."""
-        roster, tallies = self._roster(), self._folder.tallies
-        cap = self._folder.lists.of(group).caps.get(code)
+    def _is_capped(self, code: str, group: str, count: int, draw_id: bytes) -> bool:
+        cap = self._folder.lists.of(group).caps.get(shown_hash(code))
+        if cap is None or (tally := self._tally(group)).has(code, draw_id):
+            return False
+        return tally.drawn_by(code) + count > part_of_cap(cap, self._roster(), self._key)
 
-        def tally() -> Tally:
-            return tallies.of(group, roster.config.rules, time.time())
-
-        added = 0 if (code, draw_id) in self._in_doubt or group == COVER_ACCOUNT else count
-        drawn = tally().drawn.get(code, 0) if added else 0
-        if added and cap is not None and drawn + added > part_of_cap(cap, roster, self._key):
-            if not await self._accounts.has_drawn(group, draw_id, key_epoch):
-                raise _Capped
-            added = 0
-        if added:
-            tally().add(code, added)
-        is_new = asyncio.Event()
+    @contextlib.asynccontextmanager
+    async def _counting(
+        self, code: str, group: str, count: int, draw_id: bytes
+    ) -> AsyncIterator[Callable[[], None]]:
+        """A draw counts from before it is paid for, until it proves to be refused or a repeat.
+        Call what this yields if the ledger lacks it. One whose outcome is unknown stays counted."""
+        if self._is_capped(code, group, count, draw_id):
+            raise _Capped
+        has_cap, is_new = shown_hash(code) in self._folder.lists.of(group).caps, asyncio.Event()
+        if has_cap and draw_id in self._paying:  # Or one try could take back what the other used.
+            raise Refused("that draw is under way", _BUSY_RETRY_S)
+        if is_added := not (tally := self._tally(group)).has(code, draw_id):
+            tally.add(code, draw_id, count)
+        self._paying.append(draw_id)
         try:
-            if cap is not None:
-                await tallies.save()
-            # Or one wallet could hold all that a small group has. A client then asks for fewer.
-            await self._accounts.draw(
-                group, count, draw_id, key_epoch, signature, is_sparing=True, on_new=is_new.set
-            )
+            if has_cap:
+                await self._folder.tallies.save()
+            yield is_new.set
         except (BadInput, Full):
             is_new.clear()
             raise
         except BaseException:  # Another draw's write may yet carry it.
             is_new.set()
-            self._in_doubt.append((code, draw_id))
             raise
         finally:
-            if added and not is_new.is_set():
-                tally().add(code, -added)
+            self._paying.remove(draw_id)
+            if is_added and not is_new.is_set():
+                self._tally(group).take_back(code, draw_id, count)
+
+    def _tally(self, group: str) -> Tally:
+        return self._folder.tallies.of(group, self._roster().config.rules, time.time())
 
     async def _await_round(self) -> None:
         self._came_at_s.append(now_s := time.monotonic())

@@ -14,10 +14,15 @@ import msgspec
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault
+from blindpair.base.hashing import digest
+from blindpair.issuer.members import shown_hash
 from blindpair.net.folder import write_if_room
 from blindpair.protocol.affairs import DRAWS_STEP, period_s
 from blindpair.protocol.config import Role, Rules
+from blindpair.protocol.drawing import letters_of
 from blindpair.protocol.roster import Roster
+
+_DRAWS_KEPT, _MARK_BYTES = 8, 12
 
 
 class Tally(msgspec.Struct):
@@ -26,9 +31,21 @@ class Tally(msgspec.Struct):
     month: str = ""
     drawn: dict[str, int] = {}
     told: dict[str, int] = {}  # as `drawn` stood at the end of some period
+    latest: dict[str, list[bytes]] = {}  # A repeat of one of these draws is no new one.
 
-    def add(self, code: str, count: int) -> None:
-        self.drawn[code] = max(0, self.drawn.get(code, 0) + count)
+    def drawn_by(self, shown: str) -> int:
+        return self.drawn.get(shown_hash(shown), 0)
+
+    def has(self, shown: str, draw_id: bytes) -> bool:
+        return _mark(shown, draw_id) in self.latest.get(shown_hash(shown), ())
+
+    def add(self, shown: str, draw_id: bytes, count: int) -> None:
+        self.drawn[code := shown_hash(shown)] = self.drawn_by(shown) + count
+        self.latest[code] = [*self.latest.get(code, ()), _mark(shown, draw_id)][-_DRAWS_KEPT:]
+
+    def take_back(self, shown: str, draw_id: bytes, count: int) -> None:
+        self.drawn[code := shown_hash(shown)] = max(0, self.drawn_by(shown) - count)
+        self.latest[code] = [it for it in self.latest.get(code, ()) if it != _mark(shown, draw_id)]
 
     def view(self) -> dict[str, int]:
         return {code: n - n % DRAWS_STEP for code, n in self.told.items() if n >= DRAWS_STEP}
@@ -37,6 +54,11 @@ class Tally(msgspec.Struct):
         """A change in the view thus stands for many draws, even in a group that seldom has one."""
         if sum(self.drawn.values()) - sum(self.told.values()) >= DRAWS_STEP:
             self.told = dict(self.drawn)
+
+
+def _mark(shown: str, draw_id: bytes) -> bytes:
+    """What is shown of a code is on no disk, so ours cannot match it to the ledger's draws."""
+    return digest("counted draw", letters_of(shown).encode(errors="replace"), draw_id)[:_MARK_BYTES]
 
 
 _decode_tally: Decoder[Tally] = Decoder(Tally)

@@ -79,9 +79,6 @@ class Accounts:
 
         return name, await self._store.transact(body)
 
-    async def has_drawn(self, group: str, draw_id: bytes, epoch: int) -> bool:
-        return await self._store.get(records.draw_key(group, draw_id, epoch)) is not None
-
     async def draw(
         self,
         group: str,

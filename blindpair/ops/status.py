@@ -57,7 +57,7 @@ from blindpair.ops.certificates import Validity
 from blindpair.ops.lenders import Lender
 from blindpair.ops.quota import read_usage
 from blindpair.ops.tables import table
-from blindpair.protocol.affairs import Credit
+from blindpair.protocol.affairs import PAY_STEP, Credit
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
 from blindpair.protocol.config import HOW_TO_UPGRADE, Config, Role, model_to_run
 from blindpair.protocol.receipts import quorum
@@ -90,8 +90,7 @@ class Status(msgspec.Struct):
         heading = f"{self.name}, at {self._time()}"
         lines = [heading, *self._headlines(), *self.notes, "", *figures]
         rows = [
-            (it.person, it.machine or "-", it.state, "-" if it.earned is None else f"{it.earned:,}")
-            for it in self.volunteers
+            (it.person, it.machine or "-", it.state, _earned(it.earned)) for it in self.volunteers
         ]
         if rows:
             lines += ["", table(("volunteer", "machine", "state", "earned"), rows)]
@@ -267,6 +266,10 @@ def assess_certificates(status: Status, found: Sequence[tuple[str, Validity]]) -
     if first:
         until_s = min(each.until_s for each in first.values())
         status.figures["certificate_days_left"] = max(0, int(until_s - status.at_s) // 86400)
+
+
+def _earned(shares: int | None) -> str:
+    return "-" if shares is None else f"{shares:,}" if shares else f"under {PAY_STEP:,}"
 
 
 def _days(count: int) -> str:

@@ -1,5 +1,6 @@
 """A group keeps its own codes, through real issuers, on one seat's books."""
 
+import asyncio
 import contextlib
 import time
 from functools import partial
@@ -215,9 +216,17 @@ async def test_a_draw_that_was_paid_for_is_finished_at_the_cap_and_counts_once(w
 
         assert await send(0, b"a") == await send(0, b"a") == await send(1, b"a")
         await send(1, b"b")
-        for at in range(2):
-            with pytest.raises(Rejected, match="cap"):
-                await send(at, b"c")
+        with mock.patch.object(CodeCopier, "catch_up", side_effect=AssertionError):
+            for at in range(2):  # The seats hear nothing of it.
+                with pytest.raises(Rejected, match="cap"):
+                    await send(at, b"c")
+    async with world.issuers():
+        assert await send(0, b"a")
+        await (await world.codes()).cap("ana", 8)
+        await asyncio.gather(
+            *(send(0, it) for it in [b"d"] * 5 + [b"e"] * 5), return_exceptions=True
+        )
+    assert await Accounts(world.ledger.office.store).balance(OURS) == 1000 - 6
 
 
 @pytest.mark.parametrize("cap", [0, 1, 2, 7, 100])
@@ -237,12 +246,14 @@ def test_the_view_shows_only_heavy_codes_and_dates_no_draw(tmp_path):
     def at(hours):
         return tallies.of(OURS, rules, start_s + hours * 3600)
 
-    at(0).add("light", DRAWS_STEP - 1)
-    at(0).add("heavy", 3 * DRAWS_STEP - 1)
+    at(0).add("light", b"1", DRAWS_STEP - 1)
+    at(0).add("heavy", b"2", 3 * DRAWS_STEP - 1)
     assert at(0.9).view() == {}
-    assert at(1).view() == {"heavy": 2 * DRAWS_STEP}
-    at(1).add("light", 1)
-    assert at(9).view() == {"heavy": 2 * DRAWS_STEP}, "that hour's one draw was the light code's"
+    assert at(1).view() == {code_hash("heavy"): 2 * DRAWS_STEP}
+    at(1).add("light", b"3", 1)
+    assert at(9).view() == {code_hash("heavy"): 2 * DRAWS_STEP}, (
+        "that hour's one draw was the light code's"
+    )
     assert (at(24 * 31).view(), at(24 * 31).drawn) == ({}, {})
 
 

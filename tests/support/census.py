@@ -22,6 +22,7 @@ NOT_FUZZED = {
     "never leaves the processes or the disk of one machine": (
         "client",
         "gateway.messages",
+        "issuer.lists",
         "ledger.agreement.messages.Certified",
         "ledger.agreement.messages.Saved",
         "ledger.books",
@@ -48,6 +49,8 @@ NOT_FUZZED = {
         "protocol.roster.Listing",
     ),
     "is read only by a client or a browser": (
+        "protocol.affairs.Credit",
+        "protocol.affairs.Standing",
         "protocol.bhttp.Response",
         "protocol.launching.Federation",
         "protocol.polls.Offer",

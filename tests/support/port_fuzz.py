@@ -51,6 +51,7 @@ from blindpair.net.member import background
 from blindpair.ops.office import Office
 from blindpair.protocol import committee_messages as members
 from blindpair.protocol import (
+    affairs,
     dispatch,
     evidence,
     heartbeat,
@@ -64,6 +65,7 @@ from blindpair.protocol import (
 )
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import draw_committee
+from blindpair.protocol.code_lists import CodeList
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import decode_credential
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Question, Seat
@@ -78,6 +80,7 @@ from blindpair.protocol.roster import (
 from blindpair.registry import agenda, shelf, votes
 from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
+from blindpair_lab.local.office import group_signer
 from blindpair_lab.local.processes import die_with
 from tests.support import census
 from tests.support.asking import paid_run
@@ -117,6 +120,10 @@ _IN_ACCOUNTS = (
         records.Totals,
         records.Unlisted,
         records.Mandate,
+        records.TakenBack,
+        affairs.PaySheet,
+        affairs.Visit,
+        CodeList,
         Proof,
     ),
 )
@@ -671,9 +678,30 @@ class Fuzzer:
         ):
             await self._show_amendments()
             await self._write_beside_tokens(gateway, issuer, office)
+            await self._visit_as_a_group(caller, issuer)
             for _ in range(self._rounds // 2):
                 with contextlib.suppress(Refused, Unavailable):
                     await self._retry_on_forgery(caller, gateway)
+
+    async def _visit_as_a_group(self, caller: Caller, store: Store) -> None:
+        """Under its real key, so that an issuer and the books read all that it has signed."""
+        name, issuer = self._roster.config.groups[0].name, self._of("issuer")[0]
+        signer, forger = group_signer(self._network.layout.office, name), self._forger
+        first = CodeList(name, signer.public, 1, frozenset({"_" + "0" * 64}))
+        ours = replace(forger.make(CodeList), group=name, key=signer.public)
+        lists = [*map(forger.encoded, (first, ours)), *self._plenty(CodeList)]
+        sound = affairs.Visit(name, issuer.signer.public, int(time.time()))
+        signed = (encode((it, signer.sign("list of codes", self._noted(it)))) for it in lists)
+        visits = [forger.encoded(replace(sound, new_list=each)) for each in signed]
+        for visit in (*visits, *self._plenty(affairs.Visit)):
+            body = encode((visit, signer.sign("visit to an issuer", self._noted(visit))))
+            for path in (affairs.CODES_PATH, affairs.CREDIT_PATH):
+                with self._counting(f"issuer, {path}"):
+                    url, kind = issuer.settings["url"] + path, affairs.CONTENT_TYPE
+                    await caller.post(url, kind, body, timeout_s=5, max_bytes=2**20)
+        with self._counting("ledger, list of codes"):
+            if await store.get(key := layout.CODE_LISTS + name):
+                self.stored.add(layout.kind_of(key))
 
     async def _show_amendments(self) -> None:
         line = Quorum(self._of("gateway")[-1].dir)
@@ -705,6 +733,9 @@ class Fuzzer:
             (office, layout.CODE_HASHES + rng.choice((name, "", "zz")), str),
             (office, records.MANDATES + name, records.Mandate),
             (office, layout.CODES_CHANGED, bytes),
+            (office, records.GRANTS + name, records.TakenBack),
+            (office, layout.HALVES + name, bytes),
+            (office, layout.PAY, affairs.PaySheet),
         ]
         await asyncio.gather(
             *(
