@@ -171,6 +171,8 @@ class Forger:
                 return rng.randbytes(size)
             case inspect.StrType(pattern=str(pattern)) if "[0-9a-f]" in pattern:
                 return rng.choice([*self.turncoats, rng.randbytes(64)]).hex()
+            case inspect.IntType(lt=0):
+                return rng.choice((-1, -(2**40), -(2**63), 0))
             case inspect.EnumType(cls=members):
                 return rng.choice(list(members))
         choices: dict[type, tuple[object, ...]] = {
