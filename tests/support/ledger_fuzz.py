@@ -234,8 +234,13 @@ def check_nothing_went_back(
                 assert (last.granted >= first.granted, last.drawn) == (True, first.drawn), key
             else:
                 assert (last.granted, last.drawn >= first.drawn) == (first.granted, True), key
+        elif key.startswith(layout.USAGE):
+            account = records.GROUPS + key.removeprefix(layout.USAGE)
+            drawn = [records.decode_group(it[account].value).drawn for it in (before, after)]
+            noted = [sum(msgspec.msgpack.decode(it).values()) for it in (old, new)]
+            assert 0 <= noted[1] - noted[0] <= drawn[1] - drawn[0], f"{key} is not its draws"
         elif role == "office":
-            assert key.startswith(layout.CODES), f"{key} was overwritten"
+            assert key.startswith((layout.CODES, layout.PAY)), f"{key} was overwritten"
         else:
             own = (records.BATCHES, layout.REPORTS, BALLOTS, layout.COVER_DREW_AT, "registry/")
             assert key.startswith(own), f"{key} was overwritten"

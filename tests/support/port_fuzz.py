@@ -49,7 +49,6 @@ from blindpair.net.folder import Folder
 from blindpair.net.links import Handler, Link, Links, split_address
 from blindpair.net.member import background
 from blindpair.ops.office import Office
-from blindpair.protocol import committee_messages as members
 from blindpair.protocol import (
     affairs,
     dispatch,
@@ -63,6 +62,7 @@ from blindpair.protocol import (
     rotation,
     tickets,
 )
+from blindpair.protocol import committee_messages as members
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.code_lists import CodeList
