@@ -147,8 +147,7 @@ class Server:
 
     async def _serve_batch(self, request: http.Request) -> http.Reply:
         bodies = polls.split_batch(request.body, self._rules.poll_request_bytes)
-        is_due = self._start_timer()
-        opened = list(map(self._try_to_open, bodies))
+        is_due, opened = self._start_timer(), list(map(self._try_to_open, bodies))
         responses = iter(await self._answer([each for each in opened if each], is_due))
         unread = polls.unread(self._rules.poll_response_bytes)
         batch = b"".join([next(responses) if each else unread for each in opened])
