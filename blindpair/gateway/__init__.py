@@ -2,8 +2,9 @@
 
 The core has no I/O. Start at `attempt.py`, and then read `core.py`.
 
-attempt.py      one committee's work on one sealed question, and the table of its four states
+attempt.py      one committee's work on one sealed question, and the table of its states
 core.py         polls, volunteers' messages and batch boundaries in; replies and effects out
+adoptions.py    attempts that began elsewhere, until their hosts have confirmed them
 bookings.py     what an offer holds for its token, and for how long
 submissions.py  the checks of a token and its ticket, and what the ledger has refused
 batch.py        what leaves on a batch boundary: new attempts, and their tickets for the ledger
@@ -13,6 +14,7 @@ intake.py       whether the gateway's own process has time for a newcomer
 stragglers.py   the slowest pairs, which a newcomer may be made to pass over
 waiting.py      retries that found no room, and the memory that is kept for them
 forecast.py     how long a committee would take over a job
+suspects.py     members that have just fallen silent, for whom a retry is got ready
 blame.py        whose circuits a failed attempt counts against
 health.py       volunteers' heartbeats, seats and circuit breakers
 disputes.py     the proof that a gateway passes on when someone has lied

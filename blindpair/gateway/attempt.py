@@ -7,6 +7,8 @@ only this one changes it.
 import enum
 import math
 
+from msgspec.structs import replace
+
 from blindpair.gateway.forecast import forecast, needs_of, one_more
 from blindpair.gateway.health import Volunteer, take_seats
 from blindpair.gateway.messages import Delivery
@@ -14,10 +16,12 @@ from blindpair.gateway.output import Output
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol import tickets
-from blindpair.protocol.dispatch import Voucher
-from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream, Submit
-from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Use
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.dispatch import Adopted, AdvertisedCapacity, Voucher
+from blindpair.protocol.envelopes import NONCE_BYTES, Question, Seat
+from blindpair.protocol.needs import Need
+from blindpair.protocol.polls import TOKENS_PER_REPLY, Claim, Stream, Submit
+from blindpair.protocol.tickets import BEFORE_NEWCOMERS, Ticket, Use
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -31,6 +35,7 @@ _SPAN_S = 3.5  # a pace is measured over at least this long
 class State(enum.Enum):
     QUEUED = enum.auto()  # for a batch boundary
     WRITING = enum.auto()  # its ticket is on its way to the ledger, again after each silence
+    CLAIMED = enum.auto()  # It began elsewhere, its asker says. Its hosts have yet to confirm that.
     RUNNING = enum.auto()  # the ticket is saved
     ENDED = enum.auto()  # its output can still be fetched, until it is forgotten
 
@@ -45,6 +50,7 @@ class _Event(enum.Enum):
 _TRANSITIONS = {
     State.QUEUED: {_Event.BOUNDARY: State.WRITING, _Event.END: State.ENDED},
     State.WRITING: {_Event.SAVED: State.RUNNING, _Event.END: State.ENDED},
+    State.CLAIMED: {_Event.SAVED: State.RUNNING, _Event.END: State.ENDED},
     State.RUNNING: {_Event.END: State.ENDED},
     State.ENDED: {},
 }
@@ -59,10 +65,13 @@ class Ending(enum.Enum):
     OBJECTED = enum.auto()  # the client disputed a tag, or exposed a canary
     REPLACED = enum.auto()  # by a later ticket of its token, saved here
     LATE = enum.auto()
+    ADOPTED = enum.auto()  # by another gateway, or again by us
 
 
 class Progress:
     """Seconds a token of late: the better of the last two spans, since one pause says nothing."""
+
+    __slots__ = ("_latest_s", "_mark", "token_s")
 
     def __init__(self) -> None:
         self.token_s = 0.0  # until there have been two
@@ -83,27 +92,32 @@ class Progress:
 class Attempt:
     """It holds a seat at each of its members until it ends."""
 
+    # Those that each poll, delivery or boundary reads. In a dictionary they cost thrice the misses.
+    __slots__ = (
+        *("__dict__", "_alarmed_at_s", "_delivered_at_s", "deadline_s", "earlier_paces_s"),
+        *("ending", "fetched_at_s", "holder", "idle_s", "length", "manifest", "output"),
+        *("progress", "promised_s", "seats", "state"),
+    )
+
     def __init__(
         self,
-        submit: Submit,
-        token: TokenId,
-        use: Use,
-        salt: bytes,
+        question: Question,
+        ticket: Ticket | Claim,
+        left_s: float,
         members: list[Volunteer],
         now_s: float,
     ) -> None:
-        manifest = submit.question.manifest
-        self.question = submit.question
+        manifest = question.manifest
+        self.question = question
         self.manifest = manifest.id()
         self.holder = manifest.holder
         self.committee = manifest.terms.committee
         self.epoch = manifest.terms.epoch
         self.model = manifest.terms.model
         self.length = manifest.terms.job.answer_length
-        self.number = submit.ticket.number
-        self.token = token
-        self.use = use
-        self.voucher = Voucher(token.digest, salt, submit.ticket.length)
+        self.number = ticket.number
+        self.to_come = ticket.length  # with the later parts
+        self.turn = 0  # of the claim by which we have it
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
 
@@ -114,21 +128,28 @@ class Attempt:
         self.queued_at_s = now_s
         self.due_at_s = now_s  # It leaves on the first boundary from then on.
         self.left_at_s = self.sent_at_s = self.started_at_s = self.ended_at_s = math.inf
-        self.deadline_s = now_s + submit.left_s
+        self.deadline_s = now_s + left_s
         self.fetched_at_s = -math.inf
         self._charged_at_s = math.inf
 
         self.output = Output(self.length)
-        needs = needs_of(members, manifest.terms.job, self.model)
-        self.reading_s, self.promised_s = forecast(members, needs, one_more)
-        # By the most modest member's word, so that liars cannot excuse a silence.
-        slowest_s = min((each.slowest_reading_s for each in needs), default=0.0)
-        self._excused_s = _READING_MARGIN * min(self.reading_s, slowest_s)
+        self._take_promises()
         self.progress = Progress()
         self.earlier_paces_s: list[float] = []  # of the committees that this part left as slow
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
+        self._alarmed_at_s: float | None = None
+        self._had_false_alarm = False
+        self._stands_in_for: Attempt | None = None  # It may start only if that one has failed.
+        self.moved: set[Seat] = set()  # who say that they answer to another gateway now
+
+    def _take_promises(self) -> None:
+        needs = needs_of(self.members, self.question.manifest.terms.job, self.model)
+        self.reading_s, self.promised_s = forecast(self.members, needs, one_more)
+        # By the most modest member's word, so that liars cannot excuse a silence.
+        slowest_s = min((each.slowest_reading_s for each in needs), default=0.0)
+        self._excused_s = _READING_MARGIN * min(self.reading_s, slowest_s)
 
     # Its life
 
@@ -137,9 +158,13 @@ class Attempt:
         for host in self.members[:2]:
             host.due[self.manifest] = self
 
-    def follow(self, earlier: "Attempt") -> None:
+    def follow(self, earlier: "Attempt", poll_s: float) -> None:
         """That is its token's last attempt here."""
-        if earlier.state is State.RUNNING:
+        alarmed_at_s = earlier._alarmed_at_s
+        if alarmed_at_s is not None and not (earlier.is_stalled or self.is_part_after(earlier)):
+            self._stands_in_for = earlier
+            self.hold_until(alarmed_at_s + 2 * poll_s)  # by when every client has submitted
+        elif earlier.state is State.RUNNING:
             self.earlier_paces_s = [*earlier.earlier_paces_s, earlier.progress.token_s or math.inf]
 
     def hold_until(self, at_s: float) -> None:
@@ -169,7 +194,7 @@ class Attempt:
 
     def end(self, ending: Ending, now_s: float) -> list[bytes]:
         """Returns the members who must be told to stop."""
-        is_cut_short = self.is_sent and ending is not Ending.FINISHED
+        is_cut_short = self.is_sent and ending not in (Ending.FINISHED, Ending.ADOPTED)
         self._move(_Event.END)
         self.ending, self.ended_at_s = ending, now_s
         seated = [key for key, seat in self.seats.items() if self.vacate(seat)]
@@ -190,6 +215,21 @@ class Attempt:
             behind = side if self.output.sent_by(side) == self.output.count else 1 - side
             self.progress.note(self.output.count, self._delivered_at_s[behind])
             self.idle_s = 0.0
+
+    def take_alarm(self, at_s: float, now_s: float) -> bool:
+        """A member fell silent. One false alarm is all, or it could keep our client sealing."""
+        is_open = self.ended_at_s > at_s and self.tokens_left > 0 and self.tickets_open(now_s) > 0
+        if is_taken := is_open and not self._had_false_alarm:
+            self._alarmed_at_s = at_s
+        return is_taken
+
+    def is_needless(self, now_s: float) -> bool:
+        """On a boundary: whether the alarm for which it was sealed has proved false."""
+        earlier = self._stands_in_for
+        if not earlier or now_s < self.due_at_s or earlier.is_objected_to or earlier.is_stalled:
+            return False
+        earlier._alarmed_at_s, earlier._had_false_alarm = None, True
+        return earlier.state is State.RUNNING or not earlier.tokens_left
 
     def wait(self, batch_s: float) -> None:
         self.idle_s += batch_s
@@ -215,6 +255,10 @@ class Attempt:
         return self.sent_at_s < math.inf
 
     @property
+    def is_alarmed(self) -> bool:
+        return self._alarmed_at_s is not None
+
+    @property
     def was_paid_late(self) -> bool:
         """Only then can a member have given up on its receipt, or on one that awaited its own."""
         return self.started_at_s - self.sent_at_s > _PROMPT_RECEIPT_S
@@ -236,6 +280,8 @@ class Attempt:
 
     @property
     def is_stalled(self) -> bool:
+        if self.idle_s <= _NEXT_TOKEN_WITHIN_S:  # the least of the limits below
+            return False
         if self.output.count:
             lot_s = min(_TOKENS_AT_ONCE * self.promised_s, _FIRST_TOKEN_WITHIN_S)
             return self.idle_s > max(_NEXT_TOKEN_WITHIN_S, lot_s)
@@ -249,8 +295,8 @@ class Attempt:
 
     def is_part_after(self, earlier: "Attempt") -> bool:
         """Its ticket asks for just what that one left, so its client has read all of it."""
-        rest = earlier.use.entry.ticket.length - earlier.length
-        return earlier.ending is Ending.FINISHED and self.use.entry.ticket.length == rest
+        is_rest = self.to_come == earlier.to_come - earlier.length
+        return earlier.ending is Ending.FINISHED and is_rest
 
     def has_failed(self, index: int) -> bool:
         """For a client that has just been sent the output from `index`: there will be no more."""
@@ -263,3 +309,66 @@ class Attempt:
         if seat.is_host and (suspect is None or suspect.is_host):
             return self.committee.hosts
         return self.committee.hosts[seat.side], self.committee.dealers[seat.side]
+
+
+class Submitted(Attempt):
+    """One that begins here, so that its ticket is ours to write."""
+
+    def __init__(
+        self,
+        submit: Submit,
+        token: TokenId,
+        use: Use,
+        salt: bytes,
+        members: list[Volunteer],
+        now_s: float,
+    ) -> None:
+        super().__init__(submit.question, submit.ticket, submit.left_s, members, now_s)
+        self.token, self.use = token, use
+        self.voucher = Voucher(token.digest, salt, submit.ticket.length)
+
+
+class Claimed(Attempt):
+    """One that we adopt. Only those that have `confirmed` it are its members here."""
+
+    def __init__(self, claim: Claim, left_s: float, now_s: float) -> None:
+        nobody = Volunteer(AdvertisedCapacity(bytes(NONCE_BYTES), 0, 0), -math.inf)
+        question = Question(claim.manifest, b"", (b"", b"", b"", b""), b"")
+        super().__init__(question, claim, left_s, [nobody] * len(Seat), now_s)
+        self.state, self.turn, self._input_hash = State.CLAIMED, claim.turn, claim.input_hash
+        self.confirmed: set[Seat] = set()
+
+    def confirm(self, seat: Seat, member: Volunteer, said: Adopted, directory: Directory) -> bool:
+        """False if it denies the attempt.
+
+        A host must also prove that it is paid for, or two could make attempts up. And it must hand
+        over the true input, or a canary's judges could not open that.
+        """
+        if (sealed_input := said.sealed_input) is None:
+            return False
+        if seat.is_host:
+            is_paid = said.payment and said.payment.is_for(self.question.manifest, directory)
+            if not (is_paid and Claim.hash_of(sealed_input) == self._input_hash):
+                return False
+            self.question = replace(self.question, sealed_input=sealed_input)
+        self.members[seat] = member
+        self.confirmed.add(seat)
+        return True
+
+    def awaits(self, seat: Seat) -> bool:
+        return seat not in self.confirmed and self.state is not State.ENDED
+
+    def sit(self) -> None:
+        job = self.question.manifest.terms.job
+        for seat in self.confirmed:
+            member = self.members[seat]
+            need = member.need(self.model, job, seat) or Need(self.length)
+            member.seated(seat)[self.manifest] = need
+            if seat.is_host:
+                member.due[self.manifest] = self
+
+    def start(self, now_s: float, token_age_s: float = 0.0) -> None:
+        """Both hosts have confirmed it."""
+        self._take_promises()
+        self.sent_at_s = now_s
+        super().start(now_s, token_age_s)

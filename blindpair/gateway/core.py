@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.gateway import admission, blame, disputes, health, submissions
-from blindpair.gateway.attempt import Attempt, Ending, State
+from blindpair.gateway.adoptions import Adoption, Adoptions
+from blindpair.gateway.attempt import Attempt, Claimed, Ending, State, Submitted
 from blindpair.gateway.batch import Queue, Save, Writer
 from blindpair.gateway.bookings import Bookings
 from blindpair.gateway.counts import Postbag
@@ -30,6 +31,7 @@ from blindpair.gateway.messages import Delivery, Report
 from blindpair.gateway.output import Conflict
 from blindpair.gateway.rests import Rests
 from blindpair.gateway.stragglers import Stragglers
+from blindpair.gateway.suspects import Suspects
 from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
@@ -37,12 +39,14 @@ from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
+    Adopted,
     AdvertisedCapacity,
     Cancel,
     Counted,
     Dispute,
     Ended,
     Forgone,
+    FromGateway,
     Outcome,
     Paid,
     Run,
@@ -55,6 +59,7 @@ from blindpair.protocol.lengths import always_whole
 from blindpair.protocol.polls import (
     Acceptance,
     Ask,
+    Claim,
     GatewayStatus,
     Offer,
     Poll,
@@ -84,7 +89,7 @@ _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return 
 @dataclass(frozen=True, repr=False)
 class Send:
     volunteer: bytes
-    message: Run | Forgone | Paid | Cancel | Dispute
+    message: FromGateway
 
 
 Effect = Send | Save | Prosecute | Publish | Tell
@@ -101,6 +106,7 @@ class Totals:
     refusals: Counter[Reason] = field(default_factory=Counter)  # of newcomers
     durations: Counter[int] = field(default_factory=Counter)  # of answers, in whole seconds
     longest_ledger_wait_s: float = 0.0  # from an attempt's boundary until its envelopes left
+    adoptions: int = 0
 
 
 class Core:
@@ -113,12 +119,14 @@ class Core:
         self._signer = signer
         self._started_at_unix_s = started_at_unix_s
         self.health = Health()
+        self._suspects = Suspects(self.health.volunteers)
         self._waiting = Waiting()
         self.stragglers: Stragglers | None = None  # Set it, and newcomers pass over slow pairs.
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
         self.postbag = Postbag()
+        self.adoptions = Adoptions(random)
         self.bookings = Bookings(random, self._rules)
         self._records = submissions.RefusingRecords()
         self.attempts: dict[bytes, Attempt] = {}  # by manifest: those whose tickets are saved
@@ -129,7 +137,7 @@ class Core:
         self._unsaved: dict[bytes, float] = {}
         self._with_evidence: list[Attempt] = []  # of the finished ones
         # By token's holder: the attempt that is queued or being written, and the last to start.
-        self._pending: dict[bytes, Attempt] = {}
+        self._pending: dict[bytes, Submitted] = {}
         self._latest: dict[bytes, Attempt] = {}
         self._effects: list[Effect] = []
         # What a poll sets off waits for the boundary. If it left at once, a member who also
@@ -138,7 +146,7 @@ class Core:
         self._next_boundary_s = 0  # in Unix time
         self._hears_no_pair = True
         self._has_turned_away = False  # since the last boundary
-        self._returning_until_s = math.inf
+        self._served_s = 0.0  # in all, since we started
         self.is_draining = False  # Set it, and it accepts no more questions.
         self._retries_first_until_s = self._ledger_full_until_s = 0.0
         self.status = GatewayStatus()
@@ -179,16 +187,34 @@ class Core:
             # Its start is the news, whatever else the client was reading.
             index = fetch.index if fetch and fetch.manifest == new.manifest else 0
             return Reply(new.fetch(index, now_s))
+        if isinstance(step, Submit):  # Its predecessor runs on meanwhile, and may yet finish.
+            last = self._latest.get(holder)
+            stream = last.fetch(step.have, now_s) if last and step.have is not None else None
+            return Reply(stream, self._submit(holder, step, now_s))
         attempt = self._saved_attempt(holder, fetch.manifest) if fetch else None
         stream = attempt.fetch(fetch.index, now_s) if fetch and attempt else None
-        if isinstance(step, Submit):
-            return Reply(stream, self._submit(holder, step, now_s))
+        if step and poll.claim:
+            self._take_claim(holder, poll.claim, step, now_s)
         # Without the ledger an ask is left open: its client may yet find another gateway.
         if step is None or self.writer.lacks_ledger:
             return Reply(stream)
-        if fetch and attempt and not self._should_move(attempt, fetch.index, now_s):
+        if fetch and self._may_be_adopted(holder, attempt, poll.claim, step, now_s):
             return Reply(stream)
-        return Reply(stream, self._ask(holder, step, attempt, now_s))
+        if fetch and attempt:
+            return Reply(stream, self._ask_beside(attempt, fetch.index, step, now_s))
+        return Reply(stream, self._ask(holder, step, None, now_s))
+
+    def _ask_beside(
+        self, attempt: Attempt, index: int, ask: Ask, now_s: float
+    ) -> Offer | Refusal | None:
+        at_s, suspects = self._suspects.alarm(now_s)
+        if suspects and not suspects.isdisjoint(attempt.seats) and attempt.take_alarm(at_s, now_s):
+            if suspects.isdisjoint(ask.committee.members):
+                return self._ask(attempt.holder, ask, None, now_s)
+            return Refusal(Reason.UNAVAILABLE)
+        if self._should_move(attempt, index, now_s):
+            return self._ask(attempt.holder, ask, attempt, now_s)
+        return None
 
     @property
     def _cannot_serve(self) -> bool:
@@ -221,6 +247,83 @@ class Core:
         elif prosecution := disputes.of_canary(attempt, objection):
             self._deferred.append(prosecution)
         self._deferred += self._end(attempt, Ending.OBJECTED, now_s)
+
+    # Adopt
+
+    def _take_claim(self, holder: bytes, claim: Claim, ask: Ask, now_s: float) -> None:
+        manifest, last = claim.manifest.id(), self._latest.get(holder)
+        if last and last.manifest == manifest:
+            # If its client has been away, that gateway's claim must be outbid, used or not.
+            was_cut_off = last.ending is Ending.MEMBER_LOST and self._hears_no_pair
+            is_wanted = (claim.turn > last.turn or was_cut_off) and not last.is_objected_to
+            is_wanted &= last.tokens_left > 0
+        else:  # A late poll must not bring an earlier attempt back.
+            is_wanted = manifest not in self.attempts and not (last and last.number >= claim.number)
+        if not (is_wanted and ask.token and self.adoptions.may_open(holder, manifest, claim.turn)):
+            return
+        if submissions.is_sound_claim(self._directory, holder, claim, ask.token):
+            left_s = min(ask.left_s, self._directory.longest_deadline_s)
+            self.adoptions.open(Claimed(claim, left_s, now_s), claim.signature, now_s)
+
+    def _may_be_adopted(
+        self, holder: bytes, known: Attempt | None, claim: Claim | None, ask: Ask, now_s: float
+    ) -> bool:
+        """Then no retry is offered. The claimed ticket may go again: it is saved only once."""
+        if claim and ask.number <= claim.number:
+            return False
+        can_tell = known or (claim and ask.token and self._directory.rosters)
+        return not can_tell or self.adoptions.holds_up(holder, now_s)
+
+    def _ask_for_adoptions(self, now_s: float) -> None:
+        is_deaf = self._hears_no_pair or now_s - self.health.last_heard_at_s > self._rules.batch_s
+        for adoption in self.adoptions.overdue(now_s, is_deaf=is_deaf):
+            self._give_up(adoption, now_s)
+        self._effects += (Send(*each) for each in self.adoptions.asks(self.health.volunteers))
+
+    def _hear_of_claim(
+        self, adoption: Adoption, volunteer: bytes, report: Adopted | Delivery | Ended, now_s: float
+    ) -> None:
+        """Whatever goes wrong before both hosts have confirmed it is nobody's fault."""
+        attempt, member = adoption.attempt, self.health.volunteers.get(volunteer)
+        seat = attempt.seats[volunteer]
+        if isinstance(report, Adopted):
+            is_sound = bool(member and attempt.confirm(seat, member, report, self._directory))
+            if seat.is_host and not is_sound:
+                self._give_up(adoption, now_s)
+            elif attempt.confirmed >= {Seat.HOST_A, Seat.HOST_B}:
+                self._adopt(adoption, now_s)
+        elif isinstance(report, Delivery) and seat.is_host:
+            try:
+                attempt.take(seat.side, report, now_s)
+            except PeerFault:
+                self._give_up(adoption, now_s)
+        elif isinstance(report, Ended) and report.outcome is not Outcome.FINISHED:
+            self._give_up(adoption, now_s)
+
+    def _adopt(self, adoption: Adoption, now_s: float) -> None:
+        attempt, pending = adoption.attempt, self._pending.get(adoption.attempt.holder)
+        is_linked = all(
+            self.health.volunteers.get(key) is attempt.members[seat]
+            for key, seat in attempt.seats.items()
+            if seat in attempt.confirmed
+        )
+        is_twin = bool(pending and pending.manifest == attempt.manifest)
+        if is_twin or not is_linked or self._rests.end(attempt.seats, now_s):
+            self._give_up(adoption, now_s)
+            return
+        self.adoptions.close(attempt)
+        if earlier := self._latest.get(attempt.holder):
+            is_same = earlier.manifest == attempt.manifest
+            self._fail(earlier, Ending.ADOPTED if is_same else Ending.REPLACED, now_s)
+        attempt.start(now_s)
+        attempt.sit()
+        self.in_flight[attempt] = None
+        self._latest[attempt.holder] = self.attempts[attempt.manifest] = attempt
+        self.totals.adoptions += 1
+
+    def _give_up(self, adoption: Adoption, now_s: float) -> None:
+        self.adoptions.fail(adoption.attempt, self.queue.offers_from_s(now_s))
+        self._effects += (Send(key, Cancel(adoption.attempt.manifest)) for key in adoption.asked)
 
     # Admit
 
@@ -331,7 +434,7 @@ class Core:
         is_fresh = _manifest_of(submit) not in self._unsaved
         if not (is_fresh and all(map(Volunteer.honours, members, terms.nonces))):
             return self._refusal(Reason.STALE)
-        attempt = Attempt(submit, token, use, salt, members, now_s)
+        attempt = Submitted(submit, token, use, salt, members, now_s)
         if not likely:
             self._seat(attempt)
         self._enqueue(attempt)
@@ -383,16 +486,16 @@ class Core:
         if self.queue.is_jammed:  # A newcomer needs no place, so it would pass those that wait.
             return self._refusal(Reason.BUSY)
         must_wait = now_s < self._retries_first_until_s or self.writer.is_overdue
-        must_wait = must_wait or self._keeps_room_for_lost_attempts(now_s)
+        must_wait = must_wait or self._keeps_room_for_lost_attempts()
         return self._refusal(Reason.STALE) if must_wait or self.is_draining else None
 
-    def _keeps_room_for_lost_attempts(self, now_s: float) -> bool:
-        """After a restart the volunteers look idle, whatever was accepted before it.
+    def _keeps_room_for_lost_attempts(self) -> bool:
+        """If the volunteers lost power with us, they look idle, whatever was accepted before.
 
         No poll need tell us so: a dead gateway's clients only probe us, until we can serve.
         """
         return (
-            now_s < self._returning_until_s
+            self._served_s < _RETURNING_S
             and len(self.in_flight) + self.bookings.seated >= _FEW_ATTEMPTS
             and any(
                 it.listing.starts_at_s < self._started_at_unix_s and it.machine(self._signer.public)
@@ -448,11 +551,11 @@ class Core:
     ) -> Refusal:
         return Refusal(reason, self._random.randint(*_RETRY_HINT_S), fits, None, part, prompt_fits)
 
-    def _enqueue(self, attempt: Attempt) -> None:
+    def _enqueue(self, attempt: Submitted) -> None:
         earlier = self._latest.get(attempt.holder)
         self._pending[attempt.holder] = attempt
         if earlier:
-            attempt.follow(earlier)
+            attempt.follow(earlier, self._rules.poll_period_s)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = bool(earlier and self._was_left_by_choice(earlier, attempt.queued_at_s))
         if earlier and attempt.is_part_after(earlier):
@@ -463,7 +566,7 @@ class Core:
 
     def _was_left_by_choice(self, attempt: Attempt, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
-            return not self._is_too_slow(attempt, now_s)
+            return not (attempt.is_alarmed or self._is_too_slow(attempt, now_s))
         return attempt.is_objected_to or attempt.ending in (Ending.FINISHED, Ending.BAD_ENVELOPE)
 
     # Run
@@ -475,6 +578,7 @@ class Core:
         self._effects += self._deferred
         self._deferred = []
         self.queue.gather(now_s)
+        self._suspects.tick(now_s, self._rules)
         self._rests.update(now_s)
         self.bookings.review(now_s)
         for attempt in list(self.in_flight | dict.fromkeys(self._pending.values())):
@@ -490,6 +594,7 @@ class Core:
         if self.writer.lacks_ledger or self.queue.was_frozen:
             self._records.clear()  # Meanwhile the ledger may have been restored from a backup.
         self._weigh_load(now_s)
+        self._ask_for_adoptions(now_s)
 
     def _drop_unwanted(self, now_s: float) -> None:
         """A ticket that has missed its boundary is written only for a client that is waiting.
@@ -515,8 +620,7 @@ class Core:
         is_busy = 2 * len(self.in_flight) >= seats
         epoch = max(self._directory.rosters, default=0)
         heard = health.count_heard(pairs, now_s)
-        if self._cannot_serve and now_s < self._returning_until_s:
-            self._returning_until_s = now_s + _RETURNING_S
+        self._served_s += 0 if self._cannot_serve else self._rules.batch_s
         self._hears_no_pair, lacks_pairs = not heard, not epoch or 2 * heard < len(listed)
         lacks_pairs |= self.is_draining  # so that all who can move do, whether they ask or not
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):
@@ -574,10 +678,12 @@ class Core:
             else:
                 self.writer.add(attempt)  # Another gateway was changing the record.
 
-    def _start(self, attempt: Attempt, receipt: LedgerReceipt, age_s: int, now_s: float) -> None:
+    def _start(self, attempt: Submitted, receipt: LedgerReceipt, age_s: int, now_s: float) -> None:
         attempt.start(now_s, age_s)
         self.bookings.note_saved(attempt.holder, now_s)
         self._seat(attempt)
+        if adoption := self.adoptions.of_holder(attempt.holder):
+            self._give_up(adoption, now_s)
         if earlier := self._latest.get(attempt.holder):
             self._fail(earlier, Ending.REPLACED, now_s)
         self._latest[attempt.holder] = self._pending.pop(attempt.holder)
@@ -595,7 +701,7 @@ class Core:
         is_linked = list(map(self.health.volunteers.get, attempt.seats)) == attempt.members
         return is_linked and not self._rests.bar(attempt.seats)
 
-    def _send(self, attempt: Attempt, receipt: LedgerReceipt | None, now_s: float) -> None:
+    def _send(self, attempt: Submitted, receipt: LedgerReceipt | None, now_s: float) -> None:
         attempt.send(now_s)
         totals, waited_s = self.totals, now_s - attempt.left_at_s
         totals.longest_ledger_wait_s = max(totals.longest_ledger_wait_s, waited_s)
@@ -613,21 +719,31 @@ class Core:
         if isinstance(report, Counted):
             self.postbag.add(volunteer, report, submissions.key_numbers(self._directory))
             return
+        adoption = self.adoptions.of_manifest(report.manifest)
+        if adoption and adoption.is_answered_by(volunteer, report):
+            self._hear_of_claim(adoption, volunteer, report, now_s)
+            return
         attempt = self.attempts.get(report.manifest)
         seat = attempt.seats.get(volunteer) if attempt else None
         if attempt is None or seat is None or attempt.ending is Ending.FINISHED:
             return
-        if isinstance(report, Ended):
+        if isinstance(report, Adopted):  # A dealer may answer after both hosts.
+            member = self.health.volunteers.get(volunteer)
+            if member and isinstance(attempt, Claimed) and attempt.awaits(seat):
+                attempt.confirm(seat, member, report, self._directory)
+                attempt.sit()
+        elif isinstance(report, Ended):
             self._take_end(attempt, seat, report, now_s)
         elif seat.is_host:
             self._take_output(attempt, seat, report, now_s)
 
     def lose(self, volunteer: bytes, now_s: float) -> None:
-        """Its link has dropped, and it gives up our work when that happens.
+        """Its link has dropped. If only the link has failed, its work may yet be adopted.
 
         What has yet to start ends only once its ticket is saved. If it were refused for nothing, a
         volunteer that kept dropping its link could let one token hold others' seats for ever.
         """
+        self._suspects.alarm(now_s)
         if lost := self.health.volunteers.pop(volunteer, None):
             for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)
@@ -660,7 +776,11 @@ class Core:
 
     def _take_end(self, attempt: Attempt, seat: Seat, ended: Ended, now_s: float) -> None:
         attempt.vacate(seat)
-        if ended.outcome is Outcome.FINISHED:
+        if ended.outcome is Outcome.ADOPTED:  # If one host alone says so, the attempt has stalled.
+            attempt.moved.add(seat)
+            if attempt.moved >= {Seat.HOST_A, Seat.HOST_B}:
+                self._fail(attempt, Ending.ADOPTED, now_s)
+        if ended.outcome in (Outcome.FINISHED, Outcome.ADOPTED):
             return
         blame.note_end(self.health, attempt, seat, ended, now_s)
         is_unsound = ended.outcome is Outcome.BAD_ENVELOPE
@@ -672,7 +792,9 @@ class Core:
         return Removal.GONE in map(removals.get, attempt.seats)
 
     def _review(self, attempt: Attempt, now_s: float) -> None:
-        if attempt.state is not State.RUNNING:
+        if attempt.state is State.QUEUED and attempt.is_needless(now_s):
+            self._refuse(attempt, self._refusal(Reason.STALE), now_s)
+        elif attempt.state is not State.RUNNING:
             # Every ticket gets one boundary, or a token could hold seats and never risk one.
             has_had_a_turn = now_s - attempt.queued_at_s > self._rules.acceptance_s
             if has_had_a_turn and now_s >= attempt.deadline_s:
@@ -718,8 +840,8 @@ class Core:
         self.in_flight.pop(attempt, None)
         self.totals.endings[ending] += 1
         at_work = attempt.end(ending, now_s)
-        if attempt.may_be_saved and not attempt.is_sent:  # or it would be paid in full
-            forgone = Forgone(attempt.question.manifest, attempt.voucher)
+        if isinstance(attempt, Submitted) and attempt.may_be_saved and not attempt.is_sent:
+            forgone = Forgone(attempt.question.manifest, attempt.voucher)  # or it is paid in full
             members = filter(self._directory.is_serving, attempt.committee.members)
             return [Send(member, forgone) for member in members]
         return [Send(member, Cancel(attempt.manifest)) for member in at_work]
@@ -738,7 +860,8 @@ class Core:
                 self._with_evidence.append(attempt)
         while self._ended and now_s - self._ended[0].ended_at_s > KEPT_AFTER_END_S:
             attempt = self._ended.popleft()
-            del self.attempts[attempt.manifest]
+            if self.attempts.get(attempt.manifest) is attempt:  # or we have adopted it since
+                del self.attempts[attempt.manifest]
             if self._latest.get(attempt.holder) is attempt:
                 del self._latest[attempt.holder]
 

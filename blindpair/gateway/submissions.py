@@ -1,15 +1,17 @@
 """What a submission must pass before admission looks at it, and what the ledger has refused."""
 
 from collections import OrderedDict
+from functools import lru_cache
 
-from blindpair.base.errors import ClientFault
+from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import tickets
+from blindpair.protocol.assignment import MEMBERS, check_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.polls import Ask, Reason, Refusal, Submit
-from blindpair.protocol.privacy_pass import Token, keyring
+from blindpair.protocol.polls import Ask, Claim, Reason, Refusal, Submit
+from blindpair.protocol.privacy_pass import Token, TokenKey, keyring
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS, NotNow, Record, Use
 
 MAX_RECORDS = 20_000
@@ -37,6 +39,22 @@ def verify(directory: Directory, holder: bytes, submit: Submit) -> TokenId | Rea
     return verify_token(directory, submit.token, holder, is_admitted=True)  # by its offer
 
 
+def is_sound_claim(directory: Directory, holder: bytes, claim: Claim, token: Token) -> bool:
+    """As far as we can tell. Only its members know whether there is such an attempt."""
+    terms = claim.manifest.terms
+    config, roster = directory.config_of_model(terms.model), directory.rosters.get(terms.epoch)
+    if not config or claim.manifest.holder != holder:
+        return False
+    try:
+        config.rules.check_job(terms.job)
+        if roster:  # If we have restarted, we may lack an earlier epoch's.
+            check_committee(roster, terms.committee)
+    except PeerFault:
+        return False
+    is_of_four = len(set(terms.committee.members)) == MEMBERS
+    return is_of_four and not objection_to_token(directory, token, holder)
+
+
 def verify_token(
     directory: Directory, token: Token, holder: bytes, *, is_admitted: bool
 ) -> TokenId | Reason:
@@ -47,12 +65,17 @@ def verify_token(
     keys += [each for ring in rings if is_admitted for each in ring.retired.items()]
     for epoch, key in keys:
         if key.id == token.key_id:
-            try:
-                key.verify(token, holder)
-            except ClientFault:
-                return Reason.TOKEN_FORGED
-            return TokenId(epoch, token.id)
+            return TokenId(epoch, token.id) if _is_good(key, token, holder) else Reason.TOKEN_FORGED
     return Reason.TOKEN_EXPIRED
+
+
+@lru_cache(maxsize=4096)  # It comes with a fragment, an ask and a submission.
+def _is_good(key: TokenKey, token: Token, holder: bytes) -> bool:
+    try:
+        key.verify(token, holder)
+    except ClientFault:
+        return False
+    return True
 
 
 def key_numbers(directory: Directory) -> list[int]:

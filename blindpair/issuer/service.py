@@ -1,16 +1,20 @@
-"""What an issuer answers. It keeps nothing between requests, so any issuer can finish any draw."""
+"""What an issuer answers. The ledger knows which draws are paid for, so any can finish one."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 
-from blindpair.base.errors import ClientFault, Refused, Unavailable
+from blindpair.base.errors import BadInput, ClientFault, Refused, Unavailable
 from blindpair.issuer.copier import CodeCopier
 from blindpair.issuer.folder import IssuerFolder
+from blindpair.issuer.members import shown_hash
+from blindpair.issuer.tallies import Tally, part_of_cap
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.calls import Full
 from blindpair.ledger.records import NoConsent, NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import privacy_pass
@@ -36,9 +40,14 @@ _UNKNOWN_CODE = Reply.error(
 )
 _UNKNOWN_KEY = Reply.error(HTTPStatus.UNPROCESSABLE_ENTITY, "the token key is unknown or expired")
 _NO_CREDIT = Reply.error(HTTPStatus.PAYMENT_REQUIRED, "the group has too little credit")
+_CAPPED = Reply.error(HTTPStatus.PAYMENT_REQUIRED, privacy_pass.AT_ITS_CAP)
 
 
 class _Revoked(Exception):
+    pass
+
+
+class _Capped(Exception):
     pass
 
 
@@ -49,12 +58,16 @@ class Issuer:
         accounts: Accounts,
         roster: Callable[[], Roster],
         copier: CodeCopier,
+        key: bytes = b"",
     ) -> None:
+        """`key` is ours in the roster, by which we know our part of each cap."""
+        self._key = key
         self._folder = folder
         self._accounts = accounts
         self._roster = roster
         self._copier = copier
         self._in_flight: Counter[str] = Counter()
+        self._paying: list[bytes] = []  # the ids of the draws that await the ledger
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
         self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
         self._round: asyncio.Task[None] | None = None
@@ -104,6 +117,8 @@ class Issuer:
             return _UNKNOWN_KEY
         except NoCredit:
             return _NO_CREDIT
+        except _Capped:
+            return _CAPPED
         if group == COVER_ACCOUNT:
             self.cover_has_drawn.set()
         return Reply(signed, privacy_pass.BATCH_RESPONSE_TYPE)
@@ -122,18 +137,65 @@ class Issuer:
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
         self._in_flight[group] += len(messages)
         try:
+            draw_id = privacy_pass.draw_id(key.public, messages)
+            if self._is_capped(code, group, len(messages), draw_id):
+                raise _Capped  # before any call, from which the seats could tell this code's draws
             await self._await_round()
             await self._copier.catch_up()
             if self._group_of(code) != group:
                 raise _Revoked
-            draw_id = privacy_pass.draw_id(key.public, messages)
-            # Or one wallet could hold all that a small group has. A client then asks for fewer.
-            await self._accounts.draw(
-                group, len(messages), draw_id, key_epoch, signature, is_sparing=True
-            )
+            async with self._counting(code, group, len(messages), draw_id) as on_new:
+                # Or one wallet could hold all that a small group has. A client then asks for fewer.
+                await self._accounts.draw(
+                    group,
+                    len(messages),
+                    draw_id,
+                    key_epoch,
+                    signature,
+                    is_sparing=True,
+                    on_new=on_new,
+                )
             return b"".join([await self._sign(key, message) for message in messages])
         finally:
             self._in_flight[group] -= len(messages)
+
+    def _is_capped(self, code: str, group: str, count: int, draw_id: bytes) -> bool:
+        cap = self._folder.lists.of(group).caps.get(shown_hash(code))
+        if cap is None or (tally := self._tally(group)).has(code, draw_id):
+            return False
+        return tally.drawn_by(code) + count > part_of_cap(cap, self._roster(), self._key)
+
+    @contextlib.asynccontextmanager
+    async def _counting(
+        self, code: str, group: str, count: int, draw_id: bytes
+    ) -> AsyncIterator[Callable[[], None]]:
+        """A draw counts from before it is paid for, until it proves to be refused or a repeat.
+        Call what this yields if the ledger lacks it. One whose outcome is unknown stays counted."""
+        if self._is_capped(code, group, count, draw_id):
+            raise _Capped
+        has_cap, is_new = shown_hash(code) in self._folder.lists.of(group).caps, asyncio.Event()
+        if has_cap and draw_id in self._paying:  # Or one try could take back what the other used.
+            raise Refused("that draw is under way", _BUSY_RETRY_S)
+        if is_added := not (tally := self._tally(group)).has(code, draw_id):
+            tally.add(code, draw_id, count)
+        self._paying.append(draw_id)
+        try:
+            if has_cap:
+                await self._folder.tallies.save()
+            yield is_new.set
+        except (BadInput, Full):
+            is_new.clear()
+            raise
+        except BaseException:  # Another draw's write may yet carry it.
+            is_new.set()
+            raise
+        finally:
+            self._paying.remove(draw_id)
+            if is_added and not is_new.is_set():
+                self._tally(group).take_back(code, draw_id, count)
+
+    def _tally(self, group: str) -> Tally:
+        return self._folder.tallies.of(group, self._roster().config.rules, time.time())
 
     async def _await_round(self) -> None:
         self._came_at_s.append(now_s := time.monotonic())

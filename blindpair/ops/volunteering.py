@@ -1,6 +1,7 @@
-"""A volunteer's folder: from an invitation and its owner's limits to files. `lender.py` runs it."""
+"""A volunteer's folder: from an invitation and its owner's limits to files. `shifts.py` runs it."""
 
 import contextlib
+import ipaddress
 import socket
 import time
 from collections.abc import Mapping
@@ -58,8 +59,7 @@ def set_up(
 ) -> None:
     """`limits` are fields of `Settings` and `Quota`. What is not given stays as it was."""
     given = read_invitation(invitation) if invitation else None
-    if not (given or (folder / CREDENTIAL_FILE).exists()):
-        raise BadInput("the first time, name the invitation that your group gave you")
+    _require_invited(folder, given)
     saved = _saved(folder, limits)
     quota = changed_quota(folder, limits)
     if quota.monthly_gb and is_usage_lost(folder) and "monthly_gb" not in limits:
@@ -93,6 +93,19 @@ def read_limits(folder: Path) -> tuple[Settings, Quota]:
     settings = sites.read_settings(folder / SETTINGS_FILE, Settings)
     settings.capacity()
     return settings, sites.read_settings(folder / QUOTA_FILE, Quota)
+
+
+def give_way(folder: Path) -> None:
+    """To another of its owner's machines, which has enrolled the same private address.
+
+    One of them has moved since, or they are in two homes. Registries find a machine wherever it is,
+    so any entry that differs will do: our present address, or else the next port.
+    """
+    with contextlib.suppress(BadInput, Unavailable, OSError, ValueError):
+        host, port = split_address(read_limits(folder)[0].address)
+        own = _own_address(config_of(folder, None))
+        if (address := ipaddress.ip_address(host)).is_private and not address.is_loopback:
+            set_up(folder, None, own, port + (own == host), {})
 
 
 def describe(settings: Settings, quota: Quota) -> str:
@@ -144,6 +157,11 @@ def _take_invitation(folder: Path, given: InvitationFile) -> None:
     write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))
 
 
+def _require_invited(folder: Path, given: InvitationFile | None) -> None:
+    if not (given or (folder / CREDENTIAL_FILE).exists()):
+        raise BadInput("the first time, name the invitation that your group gave you")
+
+
 def _require_same_name(folder: Path, credential: Credential) -> None:
     """A new name may follow the theft of this folder, whose keys the thief then has."""
     former = credential
@@ -162,6 +180,7 @@ def _has_followed(folder: Path, config: Config) -> bool:
 
 def config_of(folder: Path, given: InvitationFile | None) -> Config:
     """The latest that we know of."""
+    _require_invited(folder, given)
     if given and not _has_followed(folder, given.config):
         return given.config
     return read_config(folder / CONFIG_FILE)

@@ -4,7 +4,7 @@ import enum
 import functools
 import io
 from collections.abc import Sequence
-from typing import Annotated, NamedTuple
+from typing import TYPE_CHECKING, Annotated, NamedTuple
 
 import msgspec
 
@@ -16,10 +16,21 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES, Transcript, fingerprints_of
 from blindpair.protocol import envelopes
-from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat, TagOpening
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
+    Manifest,
+    Nonce,
+    Part,
+    SealedInput,
+    Seat,
+    TagOpening,
+)
 from blindpair.protocol.needs import MOST, Means
-from blindpair.protocol.receipts import LedgerReceipt
+from blindpair.protocol.receipts import LedgerReceipt, is_paid, nonce_for
 from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Given
+
+if TYPE_CHECKING:
+    from blindpair.protocol.directory import Directory
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -277,6 +288,8 @@ class Outcome(enum.IntEnum):
     """A nonce that is no longer honoured, or a repeat. A client can bring either about."""
     UNPAID = 11
     """The ledger's receipt was unsound or used, or came too late. No member is to blame."""
+    ADOPTED = 12
+    """It goes on, for the gateway to which its asker has moved."""
 
 
 class Ended(Message, tag="ended"):
@@ -334,6 +347,52 @@ class Cancel(Message, tag="cancel"):
     manifest: Bytes32
 
 
+class Payment(Message):
+    """Proof that an attempt's ticket is saved."""
+
+    gateway: Bytes32  # that wrote it
+    salt: Annotated[bytes, msgspec.Meta(max_length=SALT_BYTES)]
+    receipt: LedgerReceipt
+
+    def is_for(self, manifest: Manifest, directory: "Directory") -> bool:
+        """Around an amendment, the former seats count too."""
+        receipt, terms, rosters = self.receipt, manifest.terms, directory.rosters.values()
+        is_its_own = receipt.nonce == nonce_for(self.gateway, manifest.id(), self.salt)
+        if not (is_its_own and receipt.length >= terms.job.answer_length and rosters):
+            return False
+        # The roster tells a receipt's age, since our own clock need agree with nobody's.
+        now_s = max(directory.newest.listing.starts_at_s, receipt.saved_at_s)
+        configs = dict.fromkeys(each.config for each in reversed(rosters))
+        return any(is_paid(it, receipt, terms.committee.members, now_s) for it in configs)
+
+
+class Adopt(Message, tag="adopt"):
+    """The asker's word that it has come to this gateway, after `turn` moves since it sealed."""
+
+    manifest: Bytes32
+    holder: Bytes32
+    turn: Count
+    signature: Bytes64
+    name: Count  # the gateway's own, which the answer repeats
+
+    @staticmethod
+    def sign(holder: Signer, gateway: bytes, manifest: bytes, turn: int) -> bytes:
+        return holder.sign("adoption", gateway, manifest, encode(turn))
+
+    def is_for(self, gateway: bytes) -> bool:
+        words = gateway, self.manifest, encode(self.turn)
+        return is_signed(self.holder, self.signature, "adoption", *words)
+
+
+class Adopted(Message, tag="adopted"):
+    """A member's answer to `Adopt`. After a yes, a host's output starts again from 0."""
+
+    manifest: Bytes32
+    name: Count
+    sealed_input: SealedInput | None  # None for no. A canary's judges need it; a dealer has none.
+    payment: Payment | None = None  # from a host
+
+
 class Dispute(Message, tag="dispute"):
     """To all four members. A gateway only passes proof on, and each checks it for itself."""
 
@@ -341,8 +400,8 @@ class Dispute(Message, tag="dispute"):
     proof: BadTag | TokenConflict
 
 
-FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell | Counted
-FromGateway = Run | Forgone | Paid | Cancel | Dispute
+FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell | Counted | Adopted
+FromGateway = Run | Forgone | Paid | Cancel | Adopt | Dispute
 
 
 class Bundle(Message, tag="bundle"):

@@ -18,7 +18,7 @@ from blindpair.protocol import committee_messages, dispatch
 from blindpair.protocol.committee_messages import SILENCE_S, Ping, Pong
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Ended, Outcome, Tokens
+from blindpair.protocol.dispatch import Draft, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
 from blindpair.protocol.evidence import Charge, Witness
 from blindpair.protocol.notices import ConflictNotice, Logged
@@ -37,16 +37,13 @@ class Clock:
     """
 
     def __init__(self, monotonic: Callable[[], float]) -> None:
-        self._monotonic = monotonic
+        # For our own signs of life. Others judge us by clocks that have not stood still.
+        self.real_s = self._monotonic = monotonic
         self._ticked_at_s = monotonic()
         self._counted_s, self._woke_at_s = 0.0, -math.inf
 
     def now_s(self) -> float:
         return self._counted_s + min(self._monotonic() - self._ticked_at_s, _LONGEST_TICK_S)
-
-    def real_s(self) -> float:
-        """For our own signs of life. Others judge us by clocks that have not stood still."""
-        return self._monotonic()
 
     @property
     def woke_at_s(self) -> float:
@@ -84,6 +81,9 @@ class Channel(NamedTuple):
     peer: Peer
     key: bytes
     via: bytes = b""  # the forwarder, if a dealer and its host need one
+
+
+NO_GATEWAY = Channel(Peer.GATEWAY, b"")  # It is never linked, so what is sent to it is dropped.
 
 
 def partner_in(roster: Roster, key: bytes) -> Channel | None:
@@ -226,17 +226,21 @@ class Engine:
     make_pace: Callable[[float], Pace] = Pace
 
 
-@dataclass(frozen=True, repr=False)
+@dataclass(eq=False, repr=False)
 class Request:
-    """Our part in one attempt."""
+    """Our part in one attempt. Only `gateway` and `given` change."""
 
     id: bytes
     manifest: Manifest
     model: AnyModel
     seat: Seat
-    gateway: Channel
+    gateway: Channel  # the one that we answer to now: see `custody.py`
     started_at_s: float
     forwarder: bytes = b""  # of our side's preprocessing, if it needs one
+    given: list[Draft] = field(default_factory=list)  # the output that a host has signed
+
+    def __post_init__(self) -> None:
+        self.origin = self.gateway  # the one that wrote its ticket
 
     @property
     def terms(self) -> Terms:
@@ -269,7 +273,8 @@ class Request:
 
     @property
     def channels(self) -> list[Channel]:
-        return [self.gateway, self.feed, *([self.partner] if self.seat.is_host else [])]
+        gateways = [] if self.gateway == NO_GATEWAY else [self.gateway]
+        return [*gateways, self.feed, *([self.partner] if self.seat.is_host else [])]
 
 
 def forwarder_of(directory: Directory, terms: Terms, seat: Seat) -> bytes:

@@ -21,7 +21,7 @@ from blindpair.net.bypass import MARK
 from blindpair.net.datagrams import Detour, Port
 from blindpair.net.links import MAX_FRAME_BYTES, Link, Taker
 from blindpair.net.member import Member, background
-from blindpair.net.slots import SlotScheduler
+from blindpair.net.slots import SlotScheduler, when_allowed
 from blindpair.protocol.committee_messages import (
     SILENCE_S,
     decode_hello,
@@ -37,6 +37,7 @@ from blindpair.volunteer.evidence import EvidenceSender
 from blindpair.volunteer.forwarding import Forwarding
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.threads import Threads
+from blindpair.volunteer.uplink import Kind, Uplink
 from blindpair.volunteer.whereabouts import Whereabouts
 
 _FIRST_REDIAL_S = 0.1
@@ -44,6 +45,8 @@ _LAST_REDIAL_S = 1.0
 _HELLO_BYTES = 64
 _HELLO_TIMEOUT_S = 10.0
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
+_URGENT_CHUNKS = 2  # The first has the prompt and one token, so the second is needed soon after.
+_AHEAD_S, _AHEAD_BYTES = 0.25, 2**17  # A link may have the more of these still to send.
 _SMALL_FRAME_BYTES = 2**14
 _SEND_MUCH = (Peer.DEALER, *PARTNERS)
 _MAX_BYTES = {
@@ -71,7 +74,8 @@ class Switchboard:
         self.slots = SlotScheduler()
         self._caller = Caller(member, whereabouts, self.slots)
         directory = member.follower.directory
-        self.forwarding = Forwarding(member.signer.public, directory, throttle, self.slots)
+        self._uplink = uplink = Uplink(throttle, time.monotonic, partial(when_allowed, self.slots))
+        self.forwarding = Forwarding(member.signer.public, directory, throttle, uplink, self.slots)
         self._links: dict[Channel, Link] = {}
         self._detours: dict[Channel, Detour] = {}  # one for each partner's link
         self._port_at = cache(partial(Port, number=whereabouts.own_port))
@@ -158,9 +162,12 @@ class Switchboard:
             for channel, link in feeds.items():
                 if link.read_bytes > read_bytes.get(link, 0):
                     self.core.note_life(channel)
+                link.catch_up()
             read_bytes = {link: link.read_bytes for link in feeds.values()}
             for detour in self._detours.values():
                 detour.look_for_loss()
+            self._uplink.tick(self.core.open_requests - len(self.core.hosting()))
+            self.core.note_line(self._uplink.bytes_per_s, self._uplink.forwarded_bytes_per_s)
             self.core.tick()
             self._sort_feeds()
             if self.slots:
@@ -269,23 +276,34 @@ class Switchboard:
             self._demand[channel].set()
 
     async def _feed(self, host: Channel, link: Link) -> None:
-        """One chunk at a time, so that a slow host fills no more than its own link's buffer."""
+        """One chunk at a time, and each only once the link has nearly sent the last.
+
+        So the deals on a slow link take turns, and none waits behind all of another's.
+        """
         while True:
             await self._demand[host].wait()
             self._demand[host].clear()
             while order := self.core.next_order(host):
-                await self._fill(order, link)
+                await (asyncio.sleep(_AHEAD_S / 3) if _is_busy(link) else self._fill(order, link))
 
     async def _fill(self, order: Order, link: Link) -> None:
-        await self._threads.deal(order.compute)
+        is_urgent = order.deal.sent < _URGENT_CHUNKS
+        await self._threads.deal(order.compute, is_urgent=is_urgent)
         if preprocessing := self.core.deliver(order):
-            await self._send_in_bulk(link, encode(preprocessing))
+            await self._send_in_bulk(
+                link, encode(preprocessing), Kind.URGENT if is_urgent else Kind.USUAL
+            )
 
-    async def _send_in_bulk(self, link: Link, data: bytes) -> None:
+    async def _send_in_bulk(self, link: Link, data: bytes, kind: Kind = Kind.USUAL) -> None:
         self._throttle.note_dealt(len(data))
-        link.pace(self._throttle.upload_bytes_per_s)  # otherwise our frames would queue behind it
+        self._uplink.note(link, link.peer, kind, len(data))
         await link.send(data)
 
     async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:
         while (exhibit := await self._threads.deal(lambda: next(exhibits, None))) is not None:
             await self._send_in_bulk(judge, exhibit)
+
+
+def _is_busy(link: Link) -> bool:
+    seen = link.look()
+    return seen.unsent_bytes > max(_AHEAD_BYTES, _AHEAD_S * seen.bytes_per_s)

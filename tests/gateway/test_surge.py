@@ -57,6 +57,7 @@ def test_a_dead_gateways_answers_finish_on_volunteers_that_cannot_start_them_all
     [survivor] = set(world.cores.values()) - {dead}
     world.start_s = _START_S
     world.down.add(dead)
+    world.lose_work()
     world.run_until(lambda: world.owed_s)
     late = world.ask(16)
     world.finish()
@@ -77,6 +78,7 @@ def test_a_retry_that_comes_while_others_wait_for_a_place_is_not_refused() -> No
     world.set_pace(10)  # so that each keeps its place for that long
     straggler.is_present = False
     world.down.add(dead := world.core_of(straggler))
+    world.lose_work()
     [survivor] = set(world.cores.values()) - {dead}
     world.run_until(lambda: survivor.queue._held_back)
     straggler.is_present, before = True, len(straggler.replies)
@@ -326,6 +328,7 @@ def test_no_newcomer_starts_ahead_of_restarts_that_wait_for_a_place() -> None:
     for volunteer in world.volunteers.values():
         volunteer.first_token_s = 8
     world.down.add(dead := world.core_of(first))
+    world.lose_work()
     [survivor] = set(world.cores.values()) - {dead}
     world.run_until(lambda: survivor.queue._held_back)
     newcomer = world.ask(16)
@@ -423,7 +426,7 @@ def test_the_standby_carries_all_of_a_full_gateways_answers_within_8_s_of_its_de
     assert all(len(person.text) > had[person] for person in people)
     world.finish()
     assert all(person.is_answered for person in people)
-    assert world.ledger.writes == 2 * len(people)
+    assert world.ledger.writes == len(people)
 
 
 class OwnProcessors(Rehearsal):
@@ -432,7 +435,7 @@ class OwnProcessors(Rehearsal):
     each_s = 0.01
 
     def _step(self) -> None:
-        work = [it for core in self._live() for it in self.work[core].values()]
+        work = [it for each in self.work.values() for it in each.values()]
         for host in self.volunteers.values():
             hosted = sum(host in it.committee[:2] for it in work)
             host.pace_s, host.promise = self.each_s * max(1, hosted), Promise(0, self.each_s)
@@ -512,7 +515,6 @@ def test_a_few_need_not_wait_for_retries_nor_anybody_at_a_new_gateway(
     assert all(person.is_accepted for person in people)
 
 
-@known_bug("N-pace-8", "newcomers took their time")
 def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
     world = OwnProcessors(volunteers=4, seats=32, gateways=2)
     accepted = [world.ask() for _ in range(8)]
@@ -530,7 +532,6 @@ def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
     assert all(person.is_answered for person in accepted), "newcomers took their time"
 
 
-@known_bug("U-gates-1", "it still waits")
 def test_a_restarted_gateway_stops_waiting_though_its_ledger_comes_and_goes() -> None:
     world = Rehearsal(volunteers=4, seats=32)
     restart(world)
