@@ -12,7 +12,16 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.net import parity
-from blindpair.net.bypass import LARGEST_FRAME_BYTES, MARK, WINDOW, Bypass, Carried, Heard, Opened
+from blindpair.net.bypass import (
+    LARGEST_FRAME_BYTES,
+    MARK,
+    WINDOW,
+    Bypass,
+    Carried,
+    Heard,
+    Opened,
+    Taken,
+)
 
 PORTS = (1000, 1001)
 SIZES = (2160, 10224, 4464, 8928, 4896, 1944)  # a token's frames, for nine answers
@@ -213,3 +222,35 @@ def test_neither_end_holds_more_than_a_window_whatever_the_other_does() -> None:
         assert len(ours._flying) <= WINDOW
     assert max(len(theirs._whole), len(theirs._pieces)) <= WINDOW
     assert all(len(pieces) <= 48 for _, pieces in theirs._pieces.values())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_whatever_a_peer_says_or_seals_is_ignored_or_is_its_fault(seed: int) -> None:
+    pair, outcomes = warm(seed=seed), Counter[str]()
+    (liar, end), draw = pair.ends, pair.random
+
+    def number() -> int:
+        near = end._taken, end._taken + draw.randint(-2, 9)
+        return draw.choice((0, 1, 255, 2**16 - 1, 2**32 - 1, *near))
+
+    for step in range(3000):
+        now_s, junk = pair.now_s + step / 100, draw.randbytes(draw.choice((0, 1, 32, 575, 1150)))
+        size = draw.choice((number(), len(junk), 2 * len(junk))) % 2**16
+        liar._taken = number()
+        liar._seal((number(), size, draw.choice((0, 1, 2, 255))), junk, 0)
+        assert end.take_datagram(pair.datagrams.pop()[2], number() % 2**16, now_s)
+        carried = Carried(number(), junk, number())
+        kinds = (Opened(number(), junk), Heard(junk), Taken(number()), carried)
+        data = bytearray(encode(draw.choice(kinds)))
+        if draw.random() < 0.3:
+            data[draw.randrange(min(len(data), 20))] = draw.randrange(256)
+        try:
+            end.take_message(MARK + data, now_s)
+        except PeerFault:
+            outcomes["faults"] += 1
+        while end.next_frame() is not None:
+            outcomes["frames"] += 1
+        end.send(junk, now_s)
+        end.tick(now_s)
+        assert max(len(end._whole), len(end._pieces), len(end._flying)) <= WINDOW
+    assert min(outcomes["faults"], outcomes["frames"]) > 20

@@ -70,6 +70,7 @@ NOT_FUZZED = {
         "volunteer.openings",
     ),
     "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
+    "is for a partner on a lossy line; tests/net/test_bypass.py fuzzes it": ("net.bypass",),
     "is asked for only after an amendment": ("ledger.calls.Versions",),
     FOR_SEATS: (
         *(f"ledger.agreement.messages.{each}" for each in ("Certificate", "Packet", "Progress")),
