@@ -70,23 +70,25 @@ async def _is_online(service: UpnpService) -> bool:
     return status.get("NewConnectionStatus") in ("Connected", "Up")
 
 
-async def add(router: UpnpService, port: int, own: str, own_port: int, lease_s: int) -> bool:
+async def add(
+    router: UpnpService, port: int, own: str, own_port: int, lease_s: int, kind: str = "TCP"
+) -> bool:
     """Whether the router agreed. One that knows only permanent leases is left closed."""
     terms = {"NewInternalClient": own, "NewInternalPort": own_port, "NewLeaseDuration": lease_s}
     # Others in the house can read the router's list, so the entry does not say what it is for.
-    entry = {"NewEnabled": True, "NewPortMappingDescription": "TCP"}
+    entry = {"NewEnabled": True, "NewPortMappingDescription": kind}
     try:
-        await _call(router, "AddPortMapping", port, **entry, **terms)
+        await _call(router, "AddPortMapping", port, kind, **entry, **terms)
     except UpnpActionError:
         return False
     return True
 
 
-async def delete(router: UpnpService, port: int) -> None:
-    await _call(router, "DeletePortMapping", port)
+async def delete(router: UpnpService, port: int, kind: str) -> None:
+    await _call(router, "DeletePortMapping", port, kind)
 
 
-async def _call(router: UpnpService, action: str, port: int, **more: Any) -> None:
+async def _call(router: UpnpService, action: str, port: int, kind: str, **more: Any) -> None:
     await router.action(action).async_call(
-        NewRemoteHost="", NewExternalPort=port, NewProtocol="TCP", **more
+        NewRemoteHost="", NewExternalPort=port, NewProtocol=kind, **more
     )

@@ -37,7 +37,7 @@ class PortMapper:
         self._own = ""
         self._is_wanted = asyncio.Event()
         self._mapped_port = 0
-        self._give_back: Callable[[], Awaitable[None]] | None = None
+        self._give_back: dict[str, Callable[[str], Awaitable[None]]] = {}
 
     def want(self, own: str) -> None:
         """The registries could not dial us, and our address `own` is behind a router."""
@@ -68,13 +68,17 @@ class PortMapper:
         former = self._mapped_port
         for port in (former or self._port, *random.sample(range(2**14, 2**15), _OTHER_PORTS)):
             if await upnp.add(router, port, own, self._port, LEASE_S):
-                self._mapped_port, self._give_back = port, partial(upnp.delete, router, port)
+                self._mapped_port = port
+                self._give_back["TCP"] = partial(upnp.delete, router, port)
                 if was_wanted or port != former:
                     self._on_mapped(port)
+                is_same = port == self._port  # A partner's datagrams come to our own number.
+                if is_same and await upnp.add(router, port, own, port, LEASE_S, kind="UDP"):
+                    self._give_back["UDP"] = partial(upnp.delete, router, port)
                 return
 
     async def _unmap(self) -> None:
-        if self._give_back:
-            with contextlib.suppress(Exception):
-                async with asyncio.timeout(_FAREWELL_S):
-                    await self._give_back()
+        with contextlib.suppress(Exception):
+            async with asyncio.timeout(_FAREWELL_S):
+                for kind, give_back in self._give_back.items():
+                    await give_back(kind)

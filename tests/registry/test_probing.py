@@ -336,8 +336,8 @@ async def test_a_port_is_mapped_renewed_and_given_back(
     monkeypatch.setattr(port_mapping, "RENEW_S", 0.5)
     home, asked, add = street.world.add_home(Router.STRICT, Line()), [], upnp.add
 
-    async def adding(*arguments: Any) -> bool:
-        has_agreed = await add(*arguments)
+    async def adding(*arguments: Any, **named: Any) -> bool:
+        has_agreed = await add(*arguments, **named)
         asked.append((arguments[1], arguments[-1]))
         return has_agreed
 
@@ -347,7 +347,7 @@ async def test_a_port_is_mapped_renewed_and_given_back(
         assert await street.until_listed(node, Reach.OPEN) == f"{home.address}:{PORT}"
         await street.until_listed(unwilling, Reach.CLOSED)
         await street.until(lambda: len(asked) > 3)
-        assert (set(asked), mappings(home)) == ({(PORT, port_mapping.LEASE_S)}, 1)
+        assert (set(asked), mappings(home)) == ({(PORT, port_mapping.LEASE_S)}, 2)  # TCP and UDP
         await street.registries.stop(node)
         assert mappings(home) == 0
 
