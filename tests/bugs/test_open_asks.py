@@ -17,8 +17,11 @@ from tests.support.mishaps import restart
 from tests.support.rehearsal import Rehearsal, midway
 
 
-@known_bug("N-check-11", "did not finish within")
-def test_a_long_answer_outlives_two_outages_that_its_deadline_would_hold():
+@pytest.mark.parametrize(
+    "loses_work",
+    [False, pytest.param(True, marks=known_bug("N-check-11", "did not finish within"))],
+)
+def test_a_long_answer_outlives_two_outages_that_its_deadline_would_hold(loses_work):
     """The answer takes 53 s, and no gateway serves for 32 s of its 90."""
     world = Rehearsal()
     world.set_pace(0.175)
@@ -26,6 +29,8 @@ def test_a_long_answer_outlives_two_outages_that_its_deadline_would_hold():
     for had, down_s in ((120, 10), (160, 22)):
         world.run_until(lambda had=had: len(person.text) > had)
         world.down.add(world.core)
+        if loses_work:
+            world.lose_work()
         world.run(down_s)
         restart(world)
     world.finish()

@@ -25,7 +25,7 @@ SKETCHED = [seed for seed in range(1, 300) if seed % REAL_ENGINE_ONE_IN]
 REAL = range(0, 900, REAL_ENGINE_ONE_IN)
 SEEN_SOMEWHERE = (
     *("refused", "hung_up", "retries", "evictions", "replayed tokens", "in parts"),
-    *("stopped by the device", "tokens with 7 tickets used"),
+    *("stopped by the device", "tokens with 7 tickets used", "adoptions"),
 )
 
 
@@ -81,6 +81,9 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
             SKETCHED,
         ),
         (bugs.a_client_waits_past_its_deadline, Kind.LATE_END, SKETCHED),
+        (bugs.a_gateway_that_was_left_takes_an_attempt_back, Kind.STOLEN_ATTEMPT, SKETCHED),
+        (bugs.any_signature_has_an_attempt_adopted, Kind.STOLEN_ATTEMPT, SKETCHED),
+        (bugs.any_gateway_can_cancel_an_attempt, Kind.NEEDLESS_RESTART, SKETCHED),
         (bugs.a_dealers_seat_is_never_returned, Kind.LEAK, SKETCHED),
         (bugs.a_seat_is_never_returned, Kind.LEAK, SKETCHED),
         (bugs.whoever_is_accused_is_convicted, Kind.HONEST_EVICTED, REAL),
@@ -224,3 +227,10 @@ def test_every_promise_holds_with_half_of_the_volunteers_behind_routers() -> Non
     results = list(simulate(range(1, 13), WORKERS, alteration))
     assert {result.seed: result.violations for result in results if result.violations} == {}
     assert sum(result.tally["forwarders"] for result in results) > len(results) / 2
+
+
+def test_every_promise_holds_while_gateways_are_lost_and_lie_about_adoption() -> None:
+    alteration = "blindpair_lab.simulation.adoptions:with_lost_gateways"
+    results = list(simulate(SKETCHED[:20], WORKERS, alteration))
+    assert {result.seed: result.violations for result in results if result.violations} == {}
+    assert sum(result.tally["adoptions"] for result in results) > len(results)

@@ -16,12 +16,16 @@ from blindpair.gateway.core import Core
 from blindpair.judge.node import Node
 from blindpair.ledger import charging, vetting
 from blindpair.protocol import lengths, tickets
+from blindpair.protocol.dispatch import Adopt
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Reason, Refusal
 from blindpair.protocol.tickets import NotNow, Record, Use
 from blindpair.volunteer import tabs
+from blindpair.volunteer.core import Volunteer
+from blindpair.volunteer.custody import Custody
 from blindpair.volunteer.dealer import Dealing
 from blindpair.volunteer.trust import Trust
+from blindpair_lab.cheating.kidnappers import Kidnappers
 from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.simulation import world
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
@@ -203,6 +207,34 @@ def a_client_waits_past_its_deadline(schedule: Schedule) -> Schedule:
     """A gateway that answers would end the request in time anyway, so both are frozen."""
     substitute(request.Request, check_time=lambda *_: None)
     return _with(schedule, *[ScheduledFault(6, Harm.PAUSE, "gateway", 100)] * 2)
+
+
+def a_gateway_that_was_left_takes_an_attempt_back(schedule: Schedule) -> Schedule:
+    substitute(Custody, _may_move=lambda *_: True)
+    return _with_kidnappers(schedule)
+
+
+def any_signature_has_an_attempt_adopted(schedule: Schedule) -> Schedule:
+    substitute(Adopt, is_for=lambda *_: True)
+    return _with_kidnappers(schedule)
+
+
+def any_gateway_can_cancel_an_attempt(schedule: Schedule) -> Schedule:
+    cancel = Volunteer._cancel
+
+    def obey(member: Volunteer, gateway: Any, manifest: bytes) -> None:
+        request = member._requests.get(manifest)
+        cancel(member, request.gateway if request else gateway, manifest)
+
+    substitute(Volunteer, _cancel=obey)
+    return _with_kidnappers(schedule)
+
+
+def _with_kidnappers(schedule: Schedule) -> Schedule:
+    Kidnappers().corrupt()
+    cut = ScheduledFault(5, Harm.CUT, "gateway", 20, "relay")
+    asks = [(1.0, Ask("question", 300, schedule.seed, 0))]
+    return dataclasses.replace(schedule, asks=asks, faults=[cut], tokens_per_exchange=4)
 
 
 def a_dealers_seat_is_never_returned(_: object) -> None:

@@ -49,4 +49,5 @@ async def test_the_gateway_is_killed_in_mid_answer(visit: Visit) -> None:
     await visit.was_told("Trying another way")
     assert await visit.answer() == expected()
     assert await visit.was_always_right()
-    assert (await visit.network.audit()).charged == before.charged + 1
+    after = await visit.network.audit()
+    assert (after.charged, after.writes) == (before.charged + 1, before.writes + 1)
