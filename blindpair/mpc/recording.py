@@ -28,9 +28,11 @@ from blindpair.mpc.kernel.script import (
     Script,
     View,
     Words,
+    takes_bytes,
 )
 
 _LINE_WORDS = 8  # a vector that straddles two cache lines costs double
+_FEWEST_BYTES = 2**13  # in a table that is kept as bytes: a smaller one stays in the cache as words
 _REDUCTIONS = (Operation.RUNNING_SUM, Operation.SUM_OF_PRODUCTS)
 
 
@@ -290,8 +292,10 @@ class Constants:
         backwards = tuple(1 + axis for axis, step in enumerate(words.strides) if step < 0)
         corner = np.flip(words[None], backwards)  # which starts at the lowest address
         spanned = as_strided(corner, ((high - low) // words.itemsize,), (words.itemsize,))
-        if (name := digest("constant", spanned.view(np.uint8).data)) not in self._tables:
-            table = aligned(len(spanned))
+        if (
+            name := digest("constant", words.dtype.str.encode(), spanned.view(np.uint8).data)
+        ) not in self._tables:
+            table = aligned(-(-spanned.nbytes // 8)).view(words.dtype)[: len(spanned)]
             table[:] = spanned
             self._tables[name] = table  # only now, since another thread may be recording too
             self.size_bytes += table.nbytes
@@ -377,7 +381,7 @@ class Recorder:
         noted, self._noted = _needed(self._noted), []
         self._place_temporaries(noted)
         stages: list[list[Instruction]] = [[] for _ in range(self._stage + 1)]
-        for stage, operation, operands, parameters in noted:
+        for stage, operation, operands, parameters in map(_narrowed, noted):
             pause()
             stages[stage].append(Instruction(operation, tuple(map(view, operands)), parameters))
         words = {region: self._words[region] for region in Region}
@@ -418,6 +422,21 @@ def _needed(noted: list[_Noted]) -> list[_Noted]:
     return kept[::-1]
 
 
+def _narrowed(entry: _Noted) -> _Noted:
+    """A product by a large table of small numbers takes them as bytes."""
+    if entry.operation is not Operation.SUM_OF_PRODUCTS:
+        return entry
+    out, x, y = entry.operands
+    if y.block or not (x.block and y.places.strides[2] and takes_bytes(_place(out), _place(x))):
+        return entry
+    table = y.places[tuple(slice(None if step else 1) for step in y.places.strides)].view(np.int64)
+    if table.size < _FEWEST_BYTES or not -128 <= table.min() <= table.max() < 128:
+        return entry
+    by_term = table.swapaxes(2, 3).astype(np.int8, order="C").swapaxes(2, 3)
+    narrow = Cells(y.recorder, None, np.broadcast_to(by_term, y.shape))
+    return entry._replace(operation=Operation.TIMES_BYTES, operands=(out, x, narrow))
+
+
 def _loops(views: Sequence[np.ndarray], is_reduction: bool) -> Iterator[list[np.ndarray]]:
     """The operands with `AXES` axes, arranged so that the innermost loop can use vectors.
 
@@ -444,7 +463,11 @@ def _loops(views: Sequence[np.ndarray], is_reduction: bool) -> Iterator[list[np.
 
 
 def _view(constants: Constants, cells: Cells) -> View | Words:
-    if not (block := cells.block):
-        return constants.shared(cells.places)
+    return _place(cells) if cells.block else constants.shared(cells.places)
+
+
+def _place(cells: Cells) -> View:
+    block = cells.block
+    assert block
     strides = tuple(stride // cells.places.itemsize for stride in cells.places.strides)
     return View(block.region, block.start + int(cells.places.flat[0]), cells.shape, strides)

@@ -1,6 +1,8 @@
 /* Runs a stage of a script. Included once for each PATH, from `path.h`; see `plain.py`. */
 
 #define sum_matrix ON_PATH(sum_matrix)
+#define bytes_at ON_PATH(bytes_at)
+#define times_bytes ON_PATH(times_bytes)
 #define sum_line ON_PATH(sum_line)
 #define sum_products ON_PATH(sum_products)
 #define run_strided ON_PATH(run_strided)
@@ -14,14 +16,29 @@
 #define MOST_SUMS (WIDTH == 4 ? 8 : 4) /* as many as stay in registers */
 typedef int64_t signed_words __attribute__((vector_size(16 * WIDTH)));
 
+/* A vector's worth of signed bytes, as words. */
+INLINE vector bytes_at(const int8_t *from) {
+#if WIDTH == 1
+    return (vector)(signed_words){from[0], from[1]};
+#elif WIDTH == 2
+    return (vector)_mm256_cvtepi8_epi64(_mm_loadu_si32(from));
+#else
+    return (vector)_mm512_cvtepi8_epi64(_mm_loadu_si64(from));
+#endif
+}
+
 /* `vectors` of outputs whose `y` lie side by side, and which share their `x`. */
-INLINE void sum_matrix(const instruction *in, uint64_t *out, const uint64_t *x, const uint64_t *y,
-                       size_t vectors) {
+INLINE void sum_matrix(const instruction *in, uint64_t *out, const uint64_t *x, const void *y,
+                       size_t vectors, int has_bytes) {
     ptrdiff_t of_x = in->operands[1].strides[3], of_y = in->operands[2].strides[3];
     products sums[MOST_SUMS] = {0};
     for (ptrdiff_t k = 0; k < in->sizes[3]; k++)
-        EACH_VECTOR(j, vectors)
-            add_product(sums + j, (vector){0} + x[k * of_x], words_at(y + k * of_y + j * LANES));
+        EACH_VECTOR(j, vectors) {
+            ptrdiff_t at = k * of_y + (ptrdiff_t)j * LANES;
+            add_product(sums + j, (vector){0} + x[k * of_x],
+                        has_bytes ? bytes_at((const int8_t *)y + at)
+                                  : words_at((const uint64_t *)y + at));
+        }
     EACH_VECTOR(j, vectors) store((block *)(out + j * LANES), carried(sums[j]));
 }
 
@@ -51,10 +68,23 @@ ENTRY void sum_products(const instruction *in, uint64_t *const at[]) {
             if (step == 1 && of_x == 0 && of_y == 1) {
                 UNROLLED for (size_t vectors = MOST_SUMS; vectors; vectors /= 2)
                     for (; k + vectors * LANES <= count; k += vectors * LANES)
-                        sum_matrix(in, LINE(0) + k, LINE(1), LINE(2) + k, vectors);
+                        sum_matrix(in, LINE(0) + k, LINE(1), LINE(2) + k, vectors, 0);
             }
             for (; k < count; k++)
                 LINE(0)[k * step] = sum_line(in, LINE(1) + k * of_x, LINE(2) + k * of_y);
+        }
+}
+
+/* As words, a model's weights would not stay in the second cache from one row to the next. */
+ENTRY void times_bytes(const instruction *in, uint64_t *const at[]) {
+    const operand *of = in->operands;
+    for (ptrdiff_t i = 0; i < in->sizes[0]; i++)
+        for (ptrdiff_t j = 0; j < in->sizes[1]; j++) {
+            const int8_t *y = (int8_t *)at[2] + i * of[2].strides[0] + j * of[2].strides[1];
+            size_t k = 0;
+            UNROLLED for (size_t vectors = MOST_SUMS; vectors; vectors /= 2)
+                for (; k + vectors * LANES <= in->sizes[2]; k += vectors * LANES)
+                    sum_matrix(in, LINE(0) + k, LINE(1), y + k, vectors, 1);
         }
 }
 
@@ -148,6 +178,7 @@ INLINE void run_instruction(const instruction *in, const cipher *c, uint64_t *co
     const uint32_t *sizes = in->sizes;
     switch (in->operation) {
     case SUM_OF_PRODUCTS: sum_products(in, at); break;
+    case TIMES_BYTES: times_bytes(in, at); break;
     case GATHER: gather(sizes, at[0], at[1], at[2]); break;
     case SCATTER: scatter(sizes, at[0], at[1], at[2]); break;
     case SELECT: select_nodes(sizes, at[0], (block *)at[1], at[2]); break;
@@ -174,8 +205,8 @@ INLINE void run_row(const stage *now, const uintptr_t starts[]) {
         uint64_t *at[OPERANDS];
         for (size_t n = 0; n < in->operand_count; n++) at[n] = OPERAND(n);
         /* A key is one of the row's inputs, so it changes only if its address does. */
-        if ((in->operation == HASH || in->operation >= SPREAD) && key != at[1])
-            set_key(&c, (const uint8_t *)(key = at[1]));
+        int is_keyed = in->operation == HASH || in->operation == SPREAD || in->operation == LOOK_UP;
+        if (is_keyed && key != at[1]) set_key(&c, (const uint8_t *)(key = at[1]));
         run_instruction(in, &c, at);
     }
 }
