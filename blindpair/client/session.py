@@ -2,11 +2,11 @@
 
 Nothing here knows what the polls hold, so a client that is asking moves just as an idle one does.
 
-Leaving a gateway costs an attempt and the output that is waiting there. So a client that misses its
+Leaving a gateway costs a pause, and the asker's committee sees it. So a client that misses its
 gateway keeps polling it, and sends idle *probes* to another by the same relay. It moves only if the
 probes are answered while its own polls are not. That one rule covers a dead gateway, a gateway
 that cannot serve, a bad relay, and the client's own link going down for a while.
-A path that merely loses polls would soon use up a token's attempts, so each recent move makes the
+A path that merely loses polls would soon use up a token's claims, so each recent move makes the
 next need one more answered probe.
 
 An *early* session begins before its question is written, so it hides among all who are online. It

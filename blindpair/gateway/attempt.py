@@ -16,6 +16,7 @@ from blindpair.gateway.output import Output
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol import tickets
+from blindpair.protocol.committee_messages import SILENCE_S
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Adopted, AdvertisedCapacity, Voucher
 from blindpair.protocol.envelopes import NONCE_BYTES, Question, Seat
@@ -223,6 +224,15 @@ class Attempt:
             self._alarmed_at_s = at_s
         return is_taken
 
+    def wait_out_silence(self, now_s: float) -> None:
+        """Before a boundary. Busy members give up later, so a silence gets another batch."""
+        earlier = self._stands_in_for
+        if not (earlier and earlier.state is State.RUNNING and earlier._alarmed_at_s is not None):
+            return
+        is_silent = any(each.heard_at_s < earlier._alarmed_at_s for each in earlier.members)
+        if is_silent and self.due_at_s <= now_s < earlier._alarmed_at_s + SILENCE_S:
+            self.hold_until(math.nextafter(now_s, math.inf))
+
     def is_needless(self, now_s: float) -> bool:
         """On a boundary: whether the alarm for which it was sealed has proved false."""
         earlier = self._stands_in_for
@@ -341,13 +351,15 @@ class Claimed(Attempt):
     def confirm(self, seat: Seat, member: Volunteer, said: Adopted, directory: Directory) -> bool:
         """False if it denies the attempt.
 
-        A host must also prove that it is paid for, or two could make attempts up. And it must hand
+        The first host must prove that it is paid for, or two could make attempts up. Each must hand
         over the true input, or a canary's judges could not open that.
         """
         if (sealed_input := said.sealed_input) is None:
             return False
         if seat.is_host:
-            is_paid = said.payment and said.payment.is_for(self.question.manifest, directory)
+            is_paid = any(each.is_host for each in self.confirmed) or (
+                said.payment and said.payment.is_for(self.question.manifest, directory)
+            )
             if not (is_paid and Claim.hash_of(sealed_input) == self._input_hash):
                 return False
             self.question = replace(self.question, sealed_input=sealed_input)

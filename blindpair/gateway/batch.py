@@ -39,8 +39,8 @@ class Save:
 class Queue:
     """The attempts that wait for a boundary, and the cap on simultaneous restarts.
 
-    To start an attempt costs a committee far more than to carry it on. If all who had lost a
-    gateway started again at once, they would stall each other, and then start again
+    To start an attempt costs a committee far more than to carry it on. If all started again at
+    once after a power cut, they would stall each other, and then start again
     (journal/a-collapse-of-retries.md). So a restart keeps one of a few places at each of its
     members until its first output, and the slower they become, the fewer are sent to them.
     """

@@ -577,6 +577,8 @@ class Core:
         self._next_boundary_s = boundary_s + math.ceil(self._rules.batch_s)
         self._effects += self._deferred
         self._deferred = []
+        for waiting in self._pending.values():
+            waiting.wait_out_silence(now_s)
         self.queue.gather(now_s)
         self._suspects.tick(now_s, self._rules)
         self._rests.update(now_s)

@@ -57,7 +57,7 @@ class Due(Protocol):
 
 @dataclass(eq=False, slots=True)
 class Volunteer:
-    """A volunteer on one link. When the link drops, it gives up all work that came by it."""
+    """A volunteer on one link. When that drops, we hear no more of the work that came by it."""
 
     heartbeat: AdvertisedCapacity
     heard_at_s: float

@@ -236,7 +236,10 @@ def _print_results(out: Path, page_of_violations: Path | None) -> None:
 def bench_failures(
     out: Annotated[Path, typer.Option(help="A new folder, for each trial's reports and nodes.")],
     failures: Annotated[
-        list[str] | None, typer.Argument(help="gateway, host, tenth, everything or power-cut.")
+        list[str] | None,
+        typer.Argument(
+            help="gateway, frozen-gateway, host, silent, tenth, everything or power-cut."
+        ),
     ] = None,
     volunteers: Annotated[int, typer.Option(min=8)] = 20,
     rate: Annotated[float, typer.Option(min=0.1, help="Questions a second.")] = 1.0,

@@ -224,7 +224,7 @@ def _is_near(blow: Blow, lie: Corruption) -> bool:
 
 
 def _silences_gateway(blow: Blow, attempt: Attempt, lie: Corruption) -> bool:
-    """A committee stops when it loses its gateway. If that is only frozen, it works on unread."""
+    """A committee that loses its gateway may stop. If that is only frozen, it works on unread."""
     is_its_own = not (attempt.gateway and blow.keys) or attempt.gateway in blow.keys
     return (
         blow.fault.role == "gateway" and is_its_own and (lie.is_output or blow.fault.do != "pause")

@@ -45,6 +45,16 @@ def test_the_retry_starts_soon_after_the_silence_is_reported(seat: Seat) -> None
     assert sum(waits_s) / len(waits_s) <= 4.25
 
 
+@pytest.mark.parametrize("phase_s", PHASES_S[::3])
+def test_a_late_report_finds_the_retry_still_waiting(phase_s: float) -> None:
+    world, person = under_way(phase_s)
+    world.committee_of(person)[0].is_awake = False
+    world.run(SILENCE_S + 1.25)
+    give_up(world, person, Seat.HOST_A)
+    world.finish()
+    assert (person.is_answered, len(person.attempts)) == (True, 2)
+
+
 @pytest.mark.parametrize("phase_s", PHASES_S[::2])
 def test_a_host_that_comes_back_costs_no_ticket_and_no_blame(phase_s: float) -> None:
     world, person = under_way(phase_s)

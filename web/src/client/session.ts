@@ -4,7 +4,7 @@
  * Nothing here knows what the polls hold, so a client that is asking moves just as an idle one does.
  * A client that misses its gateway keeps polling it, and sends idle probes to another by the same
  * relay. It moves only if the probes are answered while its own polls are not. A path that merely
- * loses polls would soon use up a token's attempts, so each recent move makes the next need one
+ * loses polls would soon use up a token's claims, so each recent move makes the next need one
  * more answered probe.
  *
  * A session begins before its question is written, so it hides among all who are online. It starts
