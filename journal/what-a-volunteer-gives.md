@@ -34,6 +34,34 @@ The price is that a pilot's default cap is thousands of GB. The machine says so 
 
 **What is left.** People's own questions are not thinned. With 300 GB each, 2,500 volunteers can carry about 8 a second on a month's average, so a busier federation must ask them to lend more. A federation that shrinks to under half of the size at which most joined has thinner cover, and its `status` says so.
 
+## Measured
+
+[One run](what-a-volunteer-gives/homes.py) of a pilot, founded by the guides' commands with epochs of a minute. Five volunteers of four groups each had a network namespace, and nobody asked. The bytes are the kernel's count for each cable, with headers, scaled to 31 days. It ran for less than the hour that we meant, on three cores, which other work starved for about six minutes.
+
+| Caps | Minutes | Told, in GB a month | The three who were alone in their groups | The other two |
+|---|---|---|---|---|
+| The default, 7,000 | 33 | up to 4,353 | 3,172 to 3,287 | 1,731 and 1,765 |
+THIN
+
+The worst 13 minutes came to 3,824. An answer moved 27 MB, counted at both ends, where we reckon with 31. Each machine's own count was 1 to 2% over its cable's, but in another run an idle one's was up to 2% under. It stops taking work at least 2% short of its cap, with the default line. Its count of shares was within 0.4% of the ledger's. In a run with many interrupted answers it was half of the ledger's, which we read before the final counts of the last two minutes were in. We did not look further.
+
+## Moves, sleep and copies
+
+[The routers' port](private-addresses.md#moves-sleep-and-copies) had mended both faults that were reported. We tried them on real processes, with epochs of 30 s.
+
+| We | And |
+|---|---|
+| Changed a host's address | It was taken off the roster, and served again after 19 s |
+| Froze one for about 25 s | It served again 4 s after it woke. A real suspend was not tried |
+| Started a copy of a folder elsewhere | The copy served, and the first said why it did not. It was taken back within a minute of the copy's stop |
+| Gave a machine's former address to its owner's next machine | **One of the two stayed out for good.** Whichever is refused now enrols its present address, or else the next port, and served again after 6 s |
+
+## ARM, and Debian's own Python
+
+We ran the wheel of `make wheel FOR=aarch64` under QEMU, with Debian's Python for ARM, as the only volunteer of one of four groups. It hosted 3 answers and dealt for 6, and an ask equalled the reference, after two interruptions.
+
+It first failed twice. QEMU cannot pace a socket, which is now no error. The other fault was not ARM's: **Debian 12's Python 3.11.2 cannot name X25519, so no node could make a link under it.** Our 3.11.7 had hidden that since the cheaper handshakes. With the fix, `pip install git+URL` under 3.11.2 gave a `demo` and an `up` with exact answers. The suite still runs under one Python only.
+
 ## Smaller choices
 
 - **New limits** are written to the folder by a second `join`, and the running one reads them. Hours and the cap apply at once. The others need a new node, since its seats are in its signed entry.
