@@ -41,9 +41,9 @@ The price is that a pilot's default cap is thousands of GB. The machine says so 
 | Caps | Minutes | Told, in GB a month | The three who were alone in their groups | The other two |
 |---|---|---|---|---|
 | The default, 7,000 | 33 | up to 4,353 | 3,172 to 3,287 | 1,731 and 1,765 |
-THIN
+| Then 1,000, set while they served | 10 | up to 653, by `--estimate`'s rule | 555 to 629 | 187 and 492 |
 
-The worst 13 minutes came to 3,824. An answer moved 27 MB, counted at both ends, where we reckon with 31. Each machine's own count was 1 to 2% over its cable's, but in another run an idle one's was up to 2% under. It stops taking work at least 2% short of its cap, with the default line. Its count of shares was within 0.4% of the ledger's. In a run with many interrupted answers it was half of the ledger's, which we read before the final counts of the last two minutes were in. We did not look further.
+The second row has only 20 answers. In the first, the last 13 minutes that we summed came to 3,824. An answer moved 27 MB, counted at both ends, where we reckon with 31. Each machine's own count was 1 to 2% over its cable's, but in another run an idle one's was up to 2% under. It stops taking work at least 2% short of its cap, with the default line. Its count of shares was within 0.4% of the ledger's. In a run with many interrupted answers it was half of the ledger's, which we read before the final counts of the last two minutes were in. We did not look further.
 
 ## Moves, sleep and copies
 
