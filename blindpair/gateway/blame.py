@@ -1,13 +1,12 @@
 """Whose circuits a failed attempt counts against."""
 
-from blindpair.gateway.attempt import Attempt, State
+from blindpair.gateway.attempt import Attempt, State, Submitted
 from blindpair.gateway.health import BREACH, QUIT, STALL, Health, prompt_s
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
 
 _A_CLIENT_CAN_CAUSE = (Outcome.BAD_ENVELOPE, Outcome.ABANDONED, Outcome.STALE)
 _A_LATE_RECEIPT_CAN_CAUSE = (Outcome.UNPAID, Outcome.SILENT, Outcome.ABANDONED)
-_POINTS = {Outcome.SILENT: STALL, Outcome.MISBEHAVED: BREACH}
 
 
 def note_end(health: Health, attempt: Attempt, seat: Seat, ended: Ended, now_s: float) -> None:
@@ -24,15 +23,36 @@ def note_end(health: Health, attempt: Attempt, seat: Seat, ended: Ended, now_s: 
         # may have made it up, and must not be able to spoil every committee in turn.
         health.note_failure(attempt.committee.members, BREACH, now_s)
         health.note_doubt(member, now_s)
-    elif ended.outcome in _POINTS:
-        couple = attempt.couple(seat, ended.suspect)
-        health.note_failure(couple, _POINTS[ended.outcome], now_s)
+    elif ended.outcome is Outcome.MISBEHAVED:
+        health.note_failure(attempt.couple(seat, ended.suspect), BREACH, now_s)
+    elif ended.outcome is Outcome.SILENT:
+        note_silence(health, attempt, attempt.couple(seat, ended.suspect), now_s)
     elif attempt.state is State.RUNNING and ended.outcome in _A_CLIENT_CAN_CAUSE:
-        # A token has one say in that. Its client avoids a committee that failed it.
-        if attempt.number == 0:
-            health.note_doubt(member, now_s)
+        _doubt(health, attempt, member, now_s)
     elif attempt.state is State.RUNNING:
         health.note_failure([member], QUIT, now_s)
+
+
+def note_silence(
+    health: Health, attempt: Attempt, couple: tuple[bytes, bytes], now_s: float
+) -> None:
+    """It counts only if all four had their envelopes from us, and still answer to us.
+
+    Otherwise a client and another gateway could bring it about, by starting or adopting only some.
+    """
+    if isinstance(attempt, Submitted) and not attempt.moved:
+        health.note_failure(couple, STALL, now_s)
+    for seat in attempt.moved:
+        _doubt(health, attempt, attempt.committee.members[seat], now_s)
+
+
+def _doubt(health: Health, attempt: Attempt, member: bytes, now_s: float) -> None:
+    """A token has one say, and a claim's number is only its client's word.
+
+    Its client avoids a committee that failed it.
+    """
+    if isinstance(attempt, Submitted) and attempt.number == 0:
+        health.note_doubt(member, now_s)
 
 
 def is_pairs_fault(stalled: Attempt, now_s: float) -> bool:

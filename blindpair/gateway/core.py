@@ -252,6 +252,8 @@ class Core:
 
     def _take_claim(self, holder: bytes, claim: Claim, ask: Ask, now_s: float) -> None:
         manifest, last = claim.manifest.id(), self._latest.get(holder)
+        if (pending := self._pending.get(holder)) and pending.manifest == manifest:
+            return  # If that claim failed, our `Cancel` would stop what we are starting.
         if last and last.manifest == manifest:
             # If its client has been away, that gateway's claim must be outbid, used or not.
             was_cut_off = last.ending is Ending.MEMBER_LOST and self._hears_no_pair
@@ -278,7 +280,12 @@ class Core:
         is_deaf = self._hears_no_pair or now_s - self.health.last_heard_at_s > self._rules.batch_s
         for adoption in self.adoptions.overdue(now_s, is_deaf=is_deaf):
             self._give_up(adoption, now_s)
-        self._effects += (Send(*each) for each in self.adoptions.asks(self.health.volunteers))
+        for member, adopt in self.adoptions.asks(self.health.volunteers):
+            self._effects.append(Send(member, adopt))
+            if known := self.attempts.get(adopt.manifest):
+                # Its hosts now start again from 0, even if the claim then fails.
+                known.output.close()
+                self._fail(known, Ending.ADOPTED, now_s)
 
     def _hear_of_claim(
         self, adoption: Adoption, volunteer: bytes, report: Adopted | Delivery | Ended, now_s: float
@@ -301,20 +308,18 @@ class Core:
             self._give_up(adoption, now_s)
 
     def _adopt(self, adoption: Adoption, now_s: float) -> None:
-        attempt, pending = adoption.attempt, self._pending.get(adoption.attempt.holder)
+        attempt = adoption.attempt
         is_linked = all(
             self.health.volunteers.get(key) is attempt.members[seat]
             for key, seat in attempt.seats.items()
             if seat in attempt.confirmed
         )
-        is_twin = bool(pending and pending.manifest == attempt.manifest)
-        if is_twin or not is_linked or self._rests.end(attempt.seats, now_s):
+        if not is_linked or self._rests.end(attempt.seats, now_s):
             self._give_up(adoption, now_s)
             return
         self.adoptions.close(attempt)
         if earlier := self._latest.get(attempt.holder):
-            is_same = earlier.manifest == attempt.manifest
-            self._fail(earlier, Ending.ADOPTED if is_same else Ending.REPLACED, now_s)
+            self._fail(earlier, Ending.REPLACED, now_s)
         attempt.start(now_s)
         attempt.sit()
         self.in_flight[attempt] = None
@@ -431,7 +436,8 @@ class Core:
         members = self._vet(ask, now_s, True)  # It has had its offer.
         if isinstance(members, Refusal):
             return members
-        is_fresh = _manifest_of(submit) not in self._unsaved
+        manifest = _manifest_of(submit)
+        is_fresh = manifest not in self._unsaved and not self.adoptions.of_manifest(manifest)
         if not (is_fresh and all(map(Volunteer.honours, members, terms.nonces))):
             return self._refusal(Reason.STALE)
         attempt = Submitted(submit, token, use, salt, members, now_s)
@@ -567,7 +573,8 @@ class Core:
     def _was_left_by_choice(self, attempt: Attempt, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
             return not (attempt.is_alarmed or self._is_too_slow(attempt, now_s))
-        return attempt.is_objected_to or attempt.ending in (Ending.FINISHED, Ending.BAD_ENVELOPE)
+        by_choice = Ending.FINISHED, Ending.BAD_ENVELOPE, Ending.ADOPTED
+        return attempt.is_objected_to or attempt.ending in by_choice
 
     # Run
 
@@ -813,7 +820,7 @@ class Core:
             was_stalled = attempt.is_stalled
             attempt.wait(self._rules.batch_s)
             if attempt.is_stalled and not was_stalled and blame.is_pairs_fault(attempt, now_s):
-                self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
+                blame.note_silence(self.health, attempt, attempt.committee.hosts, now_s)
 
     def _may_run_over(self, attempt: Attempt, now_s: float) -> bool:
         """A token that has run out of tickets would need another for the rest, at its next try."""

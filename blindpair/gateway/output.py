@@ -79,6 +79,10 @@ class Output:
             b.fingerprints = b.fingerprints[count * FINGERPRINT_BYTES :]
         host.is_refused = False
 
+    def close(self) -> None:
+        """Nothing more is taken from either host, and so nothing held against it."""
+        self._a.is_refused = self._b.is_refused = True
+
     def sent_by(self, side: Side) -> int:
         return len((self._b if side else self._a).sealed) // SEALED_TOKEN_BYTES
 

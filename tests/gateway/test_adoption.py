@@ -253,7 +253,7 @@ def test_one_host_cannot_drop_an_attempt_unblamed_by_calling_it_adopted() -> Non
     work = world.work[world.core].pop(person.attempts[0].manifest)
     world.tell(world.core, work.committee[0], Ended(work.manifest, Outcome.ADOPTED))
     world.run(12)
-    assert frozenset(person.attempts[0].committee.hosts) in world.core.health._circuits
+    assert list(world.core.health._circuits) == [(work.committee[0].key, "doubts")]
     world.finish()
     assert person.is_answered
 
