@@ -46,7 +46,9 @@ def test_a_host_that_denies_a_true_claim_cannot_have_its_partner_accused(liar):
     [attempt], hand_over = world.core.in_flight, world._hand_over
 
     def deny_first(core, member, adopt):
-        world.tell(core, world.committee_of(person)[liar], Adopted(adopt.manifest, adopt.name, None))
+        world.tell(
+            core, world.committee_of(person)[liar], Adopted(adopt.manifest, adopt.name, None)
+        )
         if member is not world.committee_of(person)[liar]:
             hand_over(core, member, adopt)
 
