@@ -1,4 +1,4 @@
-"""A changed client, alone or with a gateway, tries to have an honest gateway shun honest members."""
+"""A changed client, alone or with a gateway, tries to have an honest one shun honest members."""
 
 import pytest
 from msgspec.structs import replace
