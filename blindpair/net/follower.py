@@ -86,6 +86,7 @@ class Session:
         self.wanted: asyncio.Queue[Certificate] = asyncio.Queue(4 * MAX_EPOCHS)
         self.shown: set[bytes] = set()  # the names of the lasting notices that the registry has
         self.has_shown_all = asyncio.Event()
+        self.listing_bytes = 0  # of the newest, by the registry's own word
         self._turn = asyncio.Lock()
         self._rate_limit = RateLimit()
         self._void = 0  # lines of its log that we have checked in vain, and not yet charged for
@@ -138,7 +139,9 @@ class Session:
                 return reply
             if isinstance(reply, heartbeat.Replaced):
                 raise _Replaced("another link with our key has taken this one's place")
-            if isinstance(reply, heartbeat.Prompt):
+            if isinstance(reply, heartbeat.Weight):
+                self.listing_bytes = reply.listing_bytes
+            elif isinstance(reply, heartbeat.Prompt):
                 on_prompt(self.link, reply)
                 await self._rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
             elif self._replies.full():
@@ -507,8 +510,10 @@ class Follower:
             await self._catch_up(session, await session.wanted.get())
 
     async def _catch_up(self, session: Session, certificate: Certificate) -> None:
-        epoch = certificate.version.epoch
-        await self._briefly_until(lambda: self._has(epoch), self._turn_s(session))
+        epoch, rank = certificate.version.epoch, self.rank(session)
+        await self._briefly_until(lambda: self._has(epoch), rank * TURN_S)
+        weight_s = session.listing_bytes * TURN_S_PER_BYTE  # which has been told by now
+        await self._briefly_until(lambda: self._has(epoch), rank * weight_s)
         if not self._has(epoch):
             await self._fetch(session, certificate)
         self._take_certificate(certificate)
@@ -534,10 +539,6 @@ class Follower:
         key = self.enrolment.machine.key
         order = sorted(self._sessions, key=lambda each: digest("download order", key, each.key))
         return [self._sessions[registry] for registry in order].index(session)
-
-    def _turn_s(self, session: Session) -> float:
-        listing = known.listing if (known := self._newest_signed()) else b""
-        return self.rank(session) * (TURN_S + len(listing) * TURN_S_PER_BYTE)
 
     def _has(self, epoch: int) -> bool:
         return epoch in self.directory.rosters

@@ -27,6 +27,7 @@ from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
 from blindpair.net.slots import SlotScheduler, watcher, when_allowed
 from blindpair.net.sockets import Place, at_instant, connect
+from blindpair.net.sweeps import Sweeper
 from blindpair.net.tcp import Sending, Tcp
 
 K = TypeVar("K")
@@ -107,7 +108,8 @@ class Link:
         self.detour: Callable[[bytes], None] | None = None  # if set, it gets all that is posted
         self._connection, self._descriptor = connection, connection.fileno()
         self._loop = asyncio.get_running_loop()
-        self._slots, self._watcher = slots, watcher(slots)
+        self._slots = slots
+        self._watcher: asyncio.AbstractEventLoop | SlotScheduler | Sweeper = watcher(slots)
         self._is_closing = False
 
         self.read_bytes = 0  # so far, in whole frames or not
@@ -253,6 +255,12 @@ class Link:
             self._slots.remove_reader(self._descriptor)
             self._slots, self._watcher = None, self._loop
 
+    def join_sweeps(self, sweeper: Sweeper) -> None:
+        """From now on only that reads it. Call it between frames, and not under slots."""
+        if not self._is_closing:
+            self._watcher.remove_reader(self._descriptor)
+            self._watcher = sweeper
+
     def set_patient(self, is_patient: bool) -> None:
         """As `SlotScheduler.set_patient`. But a frame that has begun to come is read promptly."""
         if self._slots and not self._is_closing:
@@ -367,7 +375,7 @@ class Link:
             return
         self._may_be_reset = True
         self._read_records()
-        if self._may_be_reset and not self._slots:
+        if self._may_be_reset and self._watcher is self._loop:
             self._loop.call_soon(self._go_on_reading)
 
     def _read_records(self) -> None:

@@ -18,7 +18,7 @@ from blindpair.protocol.launching import Endorsement
 from blindpair.protocol.log import Word
 from blindpair.protocol.notices import Attestation, Conviction, Notice
 from blindpair.protocol.progress import Extent
-from blindpair.protocol.roster import UNLIMITED, Certificate, SignedRoster
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, UNLIMITED, Certificate, SignedRoster
 from blindpair.protocol.routes import HOLES, Reach
 from blindpair.protocol.veils import Unveiled
 
@@ -179,6 +179,13 @@ class Summoned(Message, tag="summoned"):
     host: Bytes32
 
 
+class Weight(Message, tag="weight"):
+    """It follows an `Update` that shows a large listing, so that the machine gives the registry
+    that it asks first the time to send so much. Otherwise all four would be sending it."""
+
+    listing_bytes: Annotated[int, msgspec.Meta(ge=0, le=MAX_ROSTER_BYTES)]
+
+
 class Fetched(Message, tag="fetched"):
     roster: SignedRoster | None
 
@@ -224,7 +231,7 @@ Request = (
     | Summon
 )
 Prompt = CallFrom | Found | Summoned  # These come unasked, to a volunteer that is `Listening`.
-Reply = Ruling | Fetched | Patched | Located | Replaced | Update | Prompt
+Reply = Ruling | Fetched | Patched | Located | Replaced | Update | Weight | Prompt
 
 decode_request: Decoder[Request] = Decoder(Request)
 decode_reply: Decoder[Reply] = Decoder(Reply)

@@ -161,7 +161,7 @@ class Node:
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments, informing),
             background(self._archive.keep_notices(), self._archive.keep_log()),
-            background(self._keep_config_saved(), server.rounds.run()),
+            background(self._keep_config_saved(), server.run()),
             background(keep_findings(self._folder.path, self._attendance)),
             background(self._archive.keep_rosters(), self._keep_in_order()),
             background(self._keeper.follow(self._directory), self._archive.keep_on_disk()),

@@ -76,6 +76,7 @@ class Outlook:
             outside=tuple((it.enrolment.machine.key, it.outside) for it in fit if it.outside),
             load=(self._demand.load,),
             lent_gb=(median_high(lent or [UNLIMITED]),),
+            lasts_s=(timetable.time_to_wear_s() if timetable else UNLIMITED,),
         )
 
     def changes(self, listing: Listing) -> Changes:

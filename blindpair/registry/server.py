@@ -17,6 +17,7 @@ from blindpair.net.follower import LOG_READERS
 from blindpair.net.keeper import Keeper
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.member import background
+from blindpair.net.sweeps import Sweeper
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.config import Role
@@ -37,7 +38,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.patches import last_step, make_patch
 from blindpair.protocol.progress import Extent
-from blindpair.protocol.roster import Certificate, Machine, Roster
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, Certificate, Machine, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.locating import Locator, note_summons
@@ -52,6 +53,8 @@ MAX_QUEUED_PER_CALLER = 16
 MAX_QUEUED_S = 30.0  # at the door's pace, under half of the links can then be queued
 STRANGER_GAP_S = 0.5
 _CONFIGS_ENDORSED = 5
+_UNSWEPT_LINKS = 500  # Their heartbeats take a fortieth of a core, so they can be read at once.
+_LARGE_BYTES = 2**15  # of a listing, which then has about 230 machines
 _LOCATED_PER_FRAME = 16  # in what a link's rate is charged
 _UNHURRIED_S = 0.1  # Heartbeats this far apart are well within a link's rate.
 
@@ -87,6 +90,7 @@ class Feed:
         self._words: dict[bytes, Word] = {}  # by the entry's name
         self._whole_at: int | None = None  # the log's count of changes when all had been told
         self._certificates: list[Certificate] = []  # newest first
+        self._weighed = 0  # the last epoch whose size was considered
         self._told: set[bytes] = set()
         self._hearings: dict[bytes, Terms] = {}  # of the conflicts that it was told, by manifest
         self._chain: Chain | None = None
@@ -108,6 +112,14 @@ class Feed:
         endorsements = self._endorsements() if is_mirror and rosters else ()
         words, is_whole = self._take_words() if is_due else (None, None)
         return heartbeat.Update(certificates, notices, endorsements, chain, words, is_whole)
+
+    def take_weight(self) -> heartbeat.Weight | None:
+        """Once for each large listing that it has been shown."""
+        if not self._certificates or self._weighed == self._certificates[0].version.epoch:
+            return None
+        self._weighed = self._certificates[0].version.epoch
+        size = len(self._directory.newest.signed.listing)
+        return heartbeat.Weight(min(size, MAX_ROSTER_BYTES)) if size > _LARGE_BYTES else None
 
     def _take_words(self) -> tuple[tuple[Word, ...], bool]:
         """With whether they are the last."""
@@ -204,10 +216,23 @@ class Server:
             Turns(MAX_DOWNLOADS_PER_GROUP),
         )
         self._offers = Turns(1, MAX_QUEUED_PER_CALLER)
-        self._probes, self.rounds = Turnstile(), Rounds(news)
+        self._probes, self._rounds, self._sweeper = Turnstile(), Rounds(news), Sweeper()
+        self._listings: asyncio.Queue[tuple[Link, bytes]] = asyncio.Queue()  # one a link and epoch
         self._probers: dict[Link, Prober] = {}  # by session
         self._sessions: dict[bytes, Link] = {}
         self._seconds, self._locator = Seconds(), Locator(attendance)
+
+    async def run(self) -> None:
+        async with background(self._rounds.run(), self._sweeper.run()):
+            await self._send_listings()
+
+    async def _send_listings(self) -> None:
+        """One in each turn of the loop. Thousands in one turn would stop all else for seconds."""
+        while True:
+            link, reply = await self._listings.get()
+            with contextlib.suppress(Unavailable):
+                link.post(reply)
+                await asyncio.sleep(0)
 
     async def handle(self, link: Link) -> None:
         try:
@@ -295,6 +320,13 @@ class Server:
                 return _encoded_patch(*step)
         return self._fetched(request.epoch)
 
+    def _post_listing(self, link: Link, reply: bytes) -> None:
+        """A service waits behind no volunteer."""
+        if len(reply) > _LARGE_BYTES and self._probers[link].is_volunteers:
+            self._listings.put_nowait((link, reply))
+        else:
+            link.post(reply)
+
     def _prober_of(self, key: bytes) -> Prober | None:
         return self._probers.get(self._sessions[key]) if key in self._sessions else None
 
@@ -331,7 +363,9 @@ class Server:
                 self._news.senders[link.peer] = partial(self._tell_now, link, feed)
                 is_volunteer = machine.role is Role.VOLUNTEER
                 if is_volunteer:  # of which there are thousands, so it then waits its turn
-                    self.rounds.visits[link] = partial(self._tell_now, link, feed)
+                    self._rounds.visits[link] = partial(self._tell_now, link, feed)
+                    if len(self._sessions) > _UNSWEPT_LINKS:
+                        link.join_sweeps(self._sweeper)
                     while self._tell_now(link, feed):  # Its chain and notices are few.
                         pass
                 async with background(prober.run() if is_volunteer else self._tell(link, feed)):
@@ -339,7 +373,7 @@ class Server:
         finally:
             presence.linked = False
             del self._probers[link]
-            self.rounds.visits.pop(link, None)
+            self._rounds.visits.pop(link, None)
 
     async def _lead(self, link: Link) -> None:
         """Another registry follows us (`peers.py`)."""
@@ -373,7 +407,7 @@ class Server:
                         await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
-                    link.post(self._reply_to(request))
+                    self._post_listing(link, self._reply_to(request))
                 case heartbeat.Report(notice):
                     link.post(encode(await self._rule_on(notice, link.peer)))
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
@@ -474,6 +508,8 @@ class Server:
         try:
             if update or must_post:
                 link.post(encode(update or heartbeat.Update()))
+            if weight := feed.take_weight():
+                link.post(encode(weight))
         except Unavailable:
             return False
         return _may_have_more(update)
@@ -487,6 +523,8 @@ class Server:
             if update or clock.time() >= due_s:
                 await link.send(encode(update or heartbeat.Update()))
                 due_s = clock.time() + heartbeat.KEEPALIVE_S
+            if weight := feed.take_weight():
+                link.post(encode(weight))
             if not _may_have_more(update):
                 await briefly(changed, due_s - clock.time())
 

@@ -1,7 +1,8 @@
 """When one registry wishes for a new listing, and whether that is a new draw. There is no I/O here.
 
-A draw lasts for `epoch_s`. Whoever could end it sooner would go on until it liked the pairs. So it
-ends early only for a committee that nothing else can give, or for a cause that no one group can
+A draw lasts for `epoch_s`, or less if the last one wore away quickly. That is settled before anyone
+can see its pairs. Whoever could end it sooner would go on until it liked them. So it ends
+early only for a committee that nothing else can give, or for a cause that no one group can
 bring about.
 
 For a lesser cause there is a *renewal*: a listing with the same draw, which takes in the services
@@ -17,12 +18,13 @@ from blindpair.protocol.assignment import MEMBERS, has_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS
 from blindpair.protocol.draw import BROKEN_SHARE
-from blindpair.protocol.roster import Removal, Roster, is_thin
+from blindpair.protocol.roster import UNLIMITED, Removal, Roster, is_thin
 from blindpair.protocol.routes import CLOSED, OPEN, Reach, Route, Spot, route
 from blindpair.registry.attendance import Presence
 from blindpair.registry.votes import Renewal
 
 UPHEAVAL_SHARE = 0.25
+WORN_SHARE = 0.04  # of the volunteers. A draw that loses fewer is not worth a new listing.
 _STRAGGLERS_SHARE = 0.005  # Among thousands, a few newcomers are always waiting.
 # The ledger carries each vote, so the larger a listing is, the longer it must stand.
 LISTED_PER_SECOND = 500
@@ -117,6 +119,25 @@ class Timetable:
             tuple(bound),
         )
 
+    def time_to_wear_s(self) -> int:
+        """How long the next draw will take to lose `WORN_SHARE`, if it wears as this one has.
+
+        The group that has lost most does not count, so that no one group can hurry the draws. A
+        draw that has ended within a deadline met an accident, which says nothing of the next.
+        """
+        drawn, lost = self._of_draw[0], Counter(self._gone().values())
+        worn = lost.total() - max(lost.values(), default=0)
+        age_s = self._now_s - drawn.listing.starts_at_s
+        if not worn or age_s < self._rules.deadline_s:
+            return UNLIMITED
+        return int(min(age_s * WORN_SHARE * len(drawn.seated) / worn, UNLIMITED))
+
+    def _gone(self) -> dict[bytes, str]:
+        """The groups of those that the draw seated, and that neither serve nor have come back."""
+        drawn, newest, back = self._of_draw[0], self._newest, {it.key for it in self._waiting}
+        lost = (key for key in drawn.seated if not (newest.is_serving(key) or key in back))
+        return {key: drawn[key].group for key in lost}
+
     def _is_draw_due(self) -> bool:
         are_many_waiting = len(self._waiting) > _STRAGGLERS_SHARE * len(self._fit)
         if has_run_out(self._newest, self._now_s) or (self._is_starting and are_many_waiting):
@@ -169,12 +190,7 @@ class Timetable:
     def _is_upheaval(self) -> bool:
         """Whether a quarter of the draw's volunteers or pairs have changed. A group can make up any
         number of machines, so its own count for half of that at most."""
-        drawn, newest = self._of_draw[0], self._newest
-        back = {each.key for each in self._waiting}
-        seated = [each for each in drawn.listed(Role.VOLUNTEER) if drawn.is_seated(each.key)]
-        gone = {
-            it.key: it.group for it in seated if not (newest.is_serving(it.key) or it.key in back)
-        }
+        drawn, gone = self._of_draw[0], self._gone()
         new = (
             it
             for presence, it in zip(self._unlisted, self._waiting, strict=True)
@@ -185,7 +201,7 @@ class Timetable:
         # Among four machines, a single one is a quarter.
         has_one_group_left = len(changed) == 1 and changed.total() == len(gone)
         return (
-            (_is_widespread(changed, len(seated)) and not has_one_group_left)
+            (_is_widespread(changed, len(drawn.seated)) and not has_one_group_left)
             or (len(idle) > 1 and _is_widespread(idle, len(drawn.pairs)))
             or self._are_many_parted()
         )

@@ -70,6 +70,7 @@ class Vote(Message):
     outside: _Addresses = ()  # of those that can be punched through
     load: Annotated[tuple[Count, ...], _AT_MOST_ONE] = ()  # as in a listing
     lent_gb: Annotated[tuple[Count, ...], _AT_MOST_ONE] = (UNLIMITED,)  # likewise
+    lasts_s: Annotated[tuple[Count, ...], _AT_MOST_ONE] = (UNLIMITED,)  # a new draw, if it wears
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -126,7 +127,9 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
         former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
         places = draw(rules, machines, randomness, former, past, outside)
         cap = group_cap(rules, machines, past)
-        expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
+        voted_s = sorted(sum(vote.lasts_s) for vote in votes)[-needed]
+        lasts_s = min(rules.epoch_s, max(rules.deadline_s, voted_s))
+        expires_at_s = int(opening.at_s + lasts_s + rules.roster_grace_s)
     dates = opening.at_s, expires_at_s
     return Listing(
         opening.epoch,

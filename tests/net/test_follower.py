@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -67,6 +68,34 @@ def offering(roster: SignedRoster, asked: asyncio.Event, delivers: bool = True) 
                     link.post(encode(heartbeat.Fetched(roster)))
 
     return handle
+
+
+async def test_a_registry_that_shows_a_large_listing_waits_for_the_one_that_was_asked_first(
+    federation: Federation,
+) -> None:
+    """The machine has no earlier listing by which to judge its size."""
+    roster, follower, asked = federation.roster().signed, follower_of(federation), list[int]()
+    all_linked = asyncio.Event()
+
+    async def handle(index: int, link: Link) -> None:
+        await link.receive()
+        link.post(encode(heartbeat.Ruling()))
+        await all_linked.wait()
+        link.post(encode(heartbeat.Update((roster.certificate,))))
+        link.post(encode(heartbeat.Weight(2**21)))
+        while True:
+            if isinstance(heartbeat.decode_request(await link.receive()), heartbeat.Fetch):
+                asked.append(index)
+
+    async with contextlib.AsyncExitStack() as stack:
+        for index in range(3):
+            await stack.enter_async_context(registry(federation, index, partial(handle, index)))
+        await stack.enter_async_context(background(follower.run()))
+        await eventually(lambda: follower.registries_linked == 3, PATIENCE_S)
+        all_linked.set()
+        await eventually(lambda: asked, PATIENCE_S)
+        await asyncio.sleep(3 * following.TURN_S)
+        assert len(asked) == 1
 
 
 def telling(update: heartbeat.Update) -> Handler:

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable
 from functools import cache, partial
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -95,6 +96,44 @@ class Town:
 
 def four(volunteers: int) -> Federation:
     return Federation([""] * 4).populate(volunteers)
+
+
+def wear(town: Town, seconds: int, every_s: float):
+    """So often a volunteer leaves for good, and its operator starts another. Gives when each
+    listing came, and how many pairs were whole in each second."""
+    draws, starts_s, whole = Random(0), [], []
+    for at_s in range(seconds):
+        for _ in range(int((at_s + 1) / every_s) - int(at_s / every_s)):
+            serving = sorted(town.roster.serving(Role.VOLUNTEER), key=lambda it: it.operator)
+            dead = draws.choice(serving)
+            town.remove([dead.key], for_good=True)
+            town.join(town.federation.add(Role.VOLUNTEER, dead.operator))
+        starts_s += [at_s] * len(town.run(1))
+        whole.append(len(town.roster.working_pairs()))
+    return starts_s, whole
+
+
+def test_a_draw_that_wore_away_is_followed_by_shorter_ones_until_that_stops() -> None:
+    town = Town(four(100))
+    (first, second, *_), _ = wear(town, 520, every_s=30)
+    assert first == 300
+    assert 120 <= second - first <= 200, "ten were lost, of which one to four do not count"
+    *_, last_but_one, last = town.run(900)
+    assert last - last_but_one == 300
+
+
+def test_no_one_group_and_no_one_registry_can_shorten_a_draw() -> None:
+    town = Town(four(100))
+    group = town.roster[town.roster.pairs[0][0]].group
+    town.remove(
+        [it.key for it in town.roster.listed(Role.VOLUNTEER) if it.group == group], for_good=True
+    )
+    town.wait(300)
+    for lie in ((), (0,), (100,)):
+        town.sign_listing(lambda vote, lie=lie: replace(vote, lasts_s=lie))
+        listing = town.roster.listing
+        assert listing.expires_at_s - listing.starts_at_s == 300 + 600
+        town.wait(300)
 
 
 def test_the_only_gateway_cannot_have_the_draw_repeated_at_will() -> None:
