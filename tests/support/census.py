@@ -22,6 +22,7 @@ NOT_FUZZED = {
     "never leaves the processes or the disk of one machine": (
         "client",
         "gateway.messages",
+        "issuer.lists",
         "ledger.agreement.messages.Certified",
         "ledger.agreement.messages.Saved",
         "ledger.books",
@@ -48,6 +49,8 @@ NOT_FUZZED = {
         "protocol.roster.Listing",
     ),
     "is read only by a client or a browser": (
+        "protocol.affairs.Credit",
+        "protocol.affairs.Standing",
         "protocol.bhttp.Response",
         "protocol.launching.Federation",
         "protocol.polls.Offer",
@@ -67,6 +70,7 @@ NOT_FUZZED = {
         "volunteer.openings",
     ),
     "is read only for a vote that was taken back; test_shelf.py fuzzes it": ("registry.shelf",),
+    "is for a partner on a lossy line; tests/net/test_bypass.py fuzzes it": ("net.bypass",),
     "is asked for only after an amendment": ("ledger.calls.Versions",),
     FOR_SEATS: (
         *(f"ledger.agreement.messages.{each}" for each in ("Certificate", "Packet", "Progress")),
