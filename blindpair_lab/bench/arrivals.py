@@ -41,6 +41,7 @@ STAGE_S, _COUNTED_S = 15, 10
 _MOST_GENERATORS = 7
 _MOST_PER_S = 400  # that a whole core takes in. Keys are made beforehand, since that is slow.
 _STAY_S = 2.0
+_EPOCH_S = 300.0  # The door is held during a draw, which would spoil one stage and no other.
 _IN_FULL = 0.95  # of what is offered
 
 
@@ -55,7 +56,7 @@ async def measure(folder: Path, rates: Sequence[int], stolen: float) -> list[Row
     context, count = multiprocessing.get_context("spawn"), min(_MOST_GENERATORS, cores() - 1)
     keys = STAGE_S * sum(min(rate, _MOST_PER_S * (1 - stolen)) for rate in rates)
     with contextlib.ExitStack() as stack:
-        bench, loop = Bench(folder, stack), asyncio.get_running_loop()
+        bench, loop = Bench(folder, stack, _EPOCH_S), asyncio.get_running_loop()
         invited = [bench.invite(f"{it}/{at}", 100) for it in LENDING_GROUPS for at in range(20)]
         async with belong(bench.watcher):
             await bench.seat_judges()

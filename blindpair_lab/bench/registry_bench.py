@@ -65,7 +65,7 @@ Report = dict[str, float]
 
 async def measure(folder: Path, machines: int, operators: int, *, is_brief: bool = False) -> Report:
     with contextlib.ExitStack() as stack:
-        bench = Bench(folder, stack)
+        bench = Bench(folder, stack, epoch_s=2.25 * STEADY_S)
         async with belong(bench.watcher):
             await bench.gather(machines, operators)
             async with background(bench.watch_rosters()):
@@ -82,12 +82,12 @@ async def measure(folder: Path, machines: int, operators: int, *, is_brief: bool
 
 
 class Bench:
-    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+    def __init__(self, folder: Path, stack: contextlib.ExitStack, epoch_s: float) -> None:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
         self._groups = {name: Signer.generate() for name in (*LENDING_GROUPS, *_JUDGING, *_KEEPERS)}
-        self.config = self._write_config()
+        self.config = self._write_config(epoch_s)
         self._start_ledger()
         self._settings = [self._equip_registry(at) for at in range(len(self.config.registries))]
         self.registries = [self._start(registry.run, each) for each in self._settings]
@@ -214,7 +214,7 @@ class Bench:
     def invite(self, operator: str, machine_limit: int) -> Credential:
         return invite(self._groups[operator.partition("/")[0]], operator, machine_limit)
 
-    def _write_config(self) -> Config:
+    def _write_config(self, epoch_s: float) -> Config:
         keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(4)]
         roles = (Role.GATEWAY,), (Role.JUDGE,)
         config = Config(
@@ -224,7 +224,7 @@ class Bench:
                 Group(name, key.public, roles[name in _JUDGING])
                 for name, key in self._groups.items()
             ),
-            with_model(Rules("", bytes(32), epoch_s=2.25 * STEADY_S), catalogue.load("tiny")),
+            with_model(Rules("", bytes(32), epoch_s=epoch_s), catalogue.load("tiny")),
             tuple(Replica(it, self._address(), key=seat_key(self._folder / it)) for it in _KEEPERS),
         )
         (self._folder / "config").write_bytes(encode(config))

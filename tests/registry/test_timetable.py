@@ -130,7 +130,7 @@ def test_no_one_group_and_no_one_registry_can_shorten_a_draw() -> None:
     )
     town.wait(300)
     for lie in ((), (0,), (100,)):
-        town.sign_listing(lambda vote, lie=lie: replace(vote, lasts_s=lie))
+        town.sign_listing(partial(replace, lasts_s=lie))
         listing = town.roster.listing
         assert listing.expires_at_s - listing.starts_at_s == 300 + 600
         town.wait(300)
