@@ -39,6 +39,7 @@ _RETRY_S = 0.01  # kept for one retry, for each output token: a retry reads all 
 # A long answer is often hit twice. Usual ones cannot be given this much, or homes could serve none.
 _FURTHER_RETRY_S = 0.05  # for each output token beyond those
 _LONG_SHARE = 0.85  # of the deadline
+_CROWDED = 1.5  # times as long as alone
 _FASTEST_LINE = 2 / 3  # of the time that a job is reckoned to need of it
 _LEAST_JOB = Job(PROMPT_LENGTHS[0], 1)
 _LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
@@ -68,13 +69,15 @@ def objection_to_newcomer(
     trial = _Trial.of(members, ask, rules, is_new=True)
     if not all(map(Volunteer.has_room, members, Seat)) or not trial.spares_the_others(ask.job):
         return NO_ROOM
+    given, usual = ask.input_length, min(ask.answer_length, trial.whole)
     if any(_is_pressed(host, now_s) for host in members[:2]):
+        return NO_ROOM
+    if trial.is_crowded(Job(given, usual), rules.aim_s):
         return NO_ROOM
     if trial.fits_now(ask.job):
         return None
     if not trial.has_model:
         return NO_ROOM
-    given, usual = ask.input_length, min(ask.answer_length, trial.whole)
     fits = _longest(ask.answer_length, lambda length: trial.fits_now(Job(given, length)))
     if fits < round_down(_longest(usual, lambda length: trial.fits_alone(Job(given, length)))):
         return NO_ROOM
@@ -141,6 +144,15 @@ class _Trial(NamedTuple):
 
     def fits_alone(self, job: Job) -> bool:
         return self._takes_s(job, alone) <= self.span_s
+
+    def is_crowded(self, job: Job, aim_s: float) -> bool:
+        """Whether the pair's load would make it miss the aim, and not only a slow line or machine.
+
+        A longer batch then gives few more answers, and takes the time that all need for retries
+        (journal/admitting-once.md).
+        """
+        shared_s = self._takes_s(job, one_more)
+        return shared_s > aim_s and shared_s > _CROWDED * self._takes_s(job, alone)
 
     def fits_now(self, job: Job) -> bool:
         hosted, left_s = one_more, self.left_s

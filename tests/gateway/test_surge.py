@@ -442,6 +442,22 @@ class OwnProcessors(Rehearsal):
         super()._step()
 
 
+@pytest.mark.parametrize(("line_s", "within_s"), [(0, 60), (0.2, 90)])
+def test_load_may_delay_answers_until_the_aim_and_only_a_slow_line_beyond_it(
+    line_s: float, within_s: float
+) -> None:
+    world = Rehearsal(volunteers=4, seats=99)
+    for host in world.volunteers.values():
+        host.promise = Promise(line_s, 0.01)
+    world.run(1)
+    people = [world.ask() for _ in range(50)]
+    world.run(4)
+    batches = [len(each.hosting) for each in world.core.health.volunteers.values()]
+    takes_s = [300 * (line_s + 0.01 * batch) for batch in batches]
+    assert any(person.is_refused for person in people)
+    assert within_s - 25 < min(takes_s) <= max(takes_s) < within_s - 7
+
+
 def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answers() -> None:
     world = OwnProcessors(volunteers=4, seats=32)
     accepted = [world.ask() for _ in range(8)]
