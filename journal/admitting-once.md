@@ -22,3 +22,37 @@ A try now has 88 s from its first poll, and tells gateways truly what is left. A
 Counted from the call itself, two tests of answers at the margin each lost their last poll. A first poll is due half a period later on average, so the count starts then, and a try ends at 89.5 s.
 
 Restarts that wait for a place now leave by the nearest deadline, in steps of 10 s. A finer order would show a host who had asked first within a batch.
+
+## How full a pair may get
+
+On 32 cores at 22 asks a second, 7 to 42% were refused. To see why, we logged each objection of a real gateway in `bench federation --real --volunteers 12 --seconds 100 --cheaters 0 --churn 0`, on four cores, offered 3 and then 3.3 a second.
+
+**The refusals were not needless: the cores were 91 to 98% busy.** But the rule that refused was an accident. It allowed each hosted answer 120 tokens' work for its prompt, or 15 to 25 s in all, where the engine needs 0.7.
+
+| A pair takes newcomers until it promises | Refused, of 300 and 330 | Answers a second | Median, s | p99, s | Volunteers' core-seconds an answer |
+|---|---|---|---|---|---|
+| 88 s, with the prompts' true cost | 1, 159 | 3.34, 1.09 | 42, 75 | 55, **84** | 0.65, 1.44 |
+| About 72 s, as before | 86, 83 | 1.85, 1.99 | 51, 47 | 60, 60 | 0.94, 0.88 |
+| **60 s, the aim** | 89, 54 | 1.94, 2.63 | 43, 43 | **49, 51** | 0.92, 0.74 |
+
+None that was accepted failed. The rules took turns on a shared machine whose speed varied twofold, as the last column shows, so the counts of refusals tell little. Only the first runs of the last two rows met the same speed. A third turn was spoilt by other programs on those cores.
+
+- **A wrong guess,** after the first row's first run: that the accident was costing a third of the answers. In the second the machine slowed, first tokens took 27 s, and the ledger missed its 2 s.
+- "The network is busy" came only in that run, 30 times, when no core was ever idle and the gateway's own process had to wait for one.
+- The rule that landed applies the aim only where the load makes an answer half as slow again as it would be alone. Otherwise a slow line, or an imported model, would get one answer to a pair. The trials' version lacked that clause; a lone answer was promised 35 to 49 s there.
+- That leaves 28 s for further retries. By arithmetic, a pair with processors of its own stops at 44 answers and not at its 54 seats, and gives nine tenths as many a second. Pairs that boast get that much more of an overload.
+- Other gateways' answers count as a pair's own slowness. So where several are open, the seats bind first.
+
+In a rehearsal with a tenth of 20 volunteers killed every 20 s, none of 240 failed at half of the capacity. At twice the capacity **53 of 478 failed, and 79 of 457 with the aim.** That was before answers outlived their gateway or a retry was sealed early, and the dead stayed on the roster.
+Hosts share their time equally, so an answer that has lost 40 s cannot catch up. Only they could serve the nearest deadline first.
+
+## One group's flood (K-32): not mended
+
+If all that a gateway sees is independent of the group, so is its decision. So a flood must be stopped before it, or a question must show something of its group.
+
+| Option | Why not |
+|---|---|
+| The issuer paces each group's draws while the network is full | Tokens last a month. A crowd has two in each wallet, and a changed client draws its flood beforehand |
+| A refused asker fetches a pass from an issuer | That marks the asker |
+| A refused token waits for its turn | Each group's share is then its number of tokens |
+| Passes that last an hour, drawn by the clock, a few for each group | It would work, and shows a gateway one bit: that the group had some left. It needs a second blind key, and a second wallet in both clients. Not built |

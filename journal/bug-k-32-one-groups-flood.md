@@ -9,3 +9,5 @@
 **Open.** No fix has been run.
 
 **Its expected failure** is in `tests/bugs/test_open_asks.py`.
+
+[Four fixes were weighed,](admitting-once.md#one-groups-flood-k-32-not-mended) and only a second, short-lived credential would work.
