@@ -1,4 +1,4 @@
-"""Linking and the wait for a start, with fewer or smaller polls. Run it as `python - < FILE`."""
+"""Linking and the wait for a start, with fewer polls. Run it as `python - < FILE`."""
 
 from statistics import fmean
 

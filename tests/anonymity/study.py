@@ -53,7 +53,6 @@ STUDIES = {  # with the number of runs
     "tenth": (TENTH, 2),
     "tenth-slower-polls": (replace(TENTH, poll_period_s=1.5), 2),
     "tenth-half-the-polls": (replace(TENTH, poll_period_s=2.0), 2),
-    "tenth-smaller-polls": (replace(TENTH, poll_request_bytes=1408), 2),
     "quiet": (QUIET, 3),
     "quiet-typed": (replace(QUIET, is_typed=True), 3),
     "quiet-cover-unknown": (replace(QUIET, knows_cover=False, cover_floor=12.0), 3),

@@ -68,7 +68,6 @@ class Scenario:
     gateways: int = 3
     batch_s: float = _RULES.batch_s
     poll_period_s: float = _RULES.poll_period_s
-    poll_request_bytes: int = _RULES.poll_request_bytes
     strike_every_s: float = 0.0  # for each pair; half of the strikes pause it, and half cut it
     slow_share: float = 0.0  # of the pairs
     is_typed: bool = False  # the client polls for a while before it asks, as a page does
@@ -145,7 +144,6 @@ class Town:
                 scenario.gateways,
                 batch_s=scenario.batch_s,
                 poll_period_s=scenario.poll_period_s,
-                poll_request_bytes=scenario.poll_request_bytes,
                 max_pairs=scenario.pairs,
                 cover_floor=scenario.cover_floor,
             )
