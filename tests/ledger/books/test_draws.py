@@ -19,7 +19,7 @@ async def ledger(tmp_path):
 async def prepared(ledger, name, count):
     key, transfer = records.draw_key("group", name, 0), records.Transfer("group", count)
     transaction = Transaction(ledger.issuer.store)
-    await accounts._draw_all([accounts._Draw(key, transfer, 0, True)], transaction)
+    await accounts._draw_all([accounts._Draw(key, transfer, 0, True, bool)], transaction)
     return transaction.change()
 
 
@@ -45,3 +45,19 @@ async def test_a_late_debit_undoes_no_grant(ledger):
     await Accounts(ledger.office.store).grant("group", 7, b"more")
     assert await ledger.issuer.store.commit(late)
     assert await Accounts(ledger.issuer.store).balance("group") == 102
+
+
+@pytest.mark.parametrize(("change", "left"), [(7, 102), (-7, 88), (-100, 0)])
+async def test_the_office_needs_no_lull_in_a_groups_draws(ledger, monkeypatch, change, left):
+    store, tries = ledger.office.store, []
+    commit, office = store.commit, Accounts(store)
+
+    async def overtaken(write):
+        tries.append(write)
+        await Accounts(ledger.issuer.store).draw("group", 5, b"meanwhile", 0)
+        return await commit(write)
+
+    monkeypatch.setattr(store, "commit", overtaken)
+    await (office.grant if change > 0 else office.take_back)("group", abs(change), b"late")
+    assert (await office.balance("group"), len(tries)) == (left, 1 if left else 2)
+    assert not (await take_audit(store)).violations()
