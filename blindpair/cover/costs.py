@@ -21,7 +21,7 @@ from blindpair.protocol.roster import UNLIMITED, Roster
 from blindpair.volunteer.capacity import dearness
 
 USUAL_CAP_GB = 300
-_COVER_SHARE = 0.5  # of the cap. The rest is for people's questions, and for idle links.
+COVER_SHARE = 0.5  # of the cap. The rest is for people's questions, and for idle links.
 _ANSWER_GB = 2 * 0.0155  # on `tiny`. Each byte leaves one volunteer and reaches another.
 MONTH_S = 31 * 86400
 
@@ -59,7 +59,7 @@ class Costs(NamedTuple):
         """Likewise, by what is lent."""
         if self.lent_gb >= UNLIMITED:
             return math.inf
-        return _COVER_SHARE * max(1, self.lent_gb) / self._monthly_gb(1)
+        return COVER_SHARE * max(1, self.lent_gb) / self._monthly_gb(1)
 
     @property
     def sent(self) -> float:
@@ -73,7 +73,7 @@ class Costs(NamedTuple):
     @property
     def default_cap_gb(self) -> int:
         """It never thins the cover, since that links more askers."""
-        hundreds = math.ceil(self._monthly_gb(self.wanted) / _COVER_SHARE / 100)
+        hundreds = math.ceil(self._monthly_gb(self.wanted) / COVER_SHARE / 100)
         return max(USUAL_CAP_GB, 100 * hundreds)
 
     def _monthly_gb(self, in_each_batch: float) -> float:

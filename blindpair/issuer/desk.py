@@ -66,11 +66,12 @@ class Desk:
         good = (
             it for it in self._folder.codes_of(group) if takes_short or not is_of_short_code(it)
         )
+        tally = self._folder.tallies.of(group, config.rules, time.time())
         standing = Standing(
             self._folder.lists.of(group).signed,
             half.value if half else b"",
             frozenset(good),
-            self._folder.tallies.of(group, config.rules, time.time()).view(),
+            tally.view() if affairs.counts_by_code(config, group) else {},
             takes_short,
         )
         return Reply(encode(standing), CONTENT_TYPE)

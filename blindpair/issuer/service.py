@@ -18,6 +18,7 @@ from blindpair.ledger.calls import Full
 from blindpair.ledger.records import NoConsent, NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import privacy_pass
+from blindpair.protocol.affairs import counts_by_code
 from blindpair.protocol.config import Role
 from blindpair.protocol.drawing import read_authorization
 from blindpair.protocol.privacy_pass import IssuerKey, Keyring, keyring
@@ -159,8 +160,12 @@ class Issuer:
         finally:
             self._in_flight[group] -= len(messages)
 
-    def _is_capped(self, code: str, group: str, count: int, draw_id: bytes) -> bool:
+    def _cap_of(self, code: str, group: str) -> int | None:
         cap = self._folder.lists.of(group).caps.get(shown_hash(code))
+        return cap if cap is None or counts_by_code(self._roster().config, group) else None
+
+    def _is_capped(self, code: str, group: str, count: int, draw_id: bytes) -> bool:
+        cap = self._cap_of(code, group)
         if cap is None or (tally := self._tally(group)).has(code, draw_id):
             return False
         return tally.drawn_by(code) + count > part_of_cap(cap, self._roster(), self._key)
@@ -173,7 +178,7 @@ class Issuer:
         Call what this yields if the ledger lacks it. One whose outcome is unknown stays counted."""
         if self._is_capped(code, group, count, draw_id):
             raise _Capped
-        has_cap, is_new = shown_hash(code) in self._folder.lists.of(group).caps, asyncio.Event()
+        has_cap, is_new = self._cap_of(code, group) is not None, asyncio.Event()
         if has_cap and draw_id in self._paying:  # Or one try could take back what the other used.
             raise Refused("that draw is under way", _BUSY_RETRY_S)
         if is_added := not (tally := self._tally(group)).has(code, draw_id):

@@ -69,10 +69,20 @@ class Treasurer:
 
     async def grant_each(self, count: int, reference: str) -> int:
         """To every group but cover. Returns how many they are."""
-        names = sorted((await self.balances()).keys() - {COVER_ACCOUNT})
-        for name in names:
+        for name in (names := await self._each()):
             await self.grant(name, count, reference)
         return len(names)
+
+    async def take_back_each(self, most: int, reference: str) -> tuple[int, int]:
+        """Likewise. Returns how many credits it took, and from how many groups."""
+        taken = []
+        for name in await self._each():
+            with contextlib.suppress(records.NoCredit):
+                taken.append((await self.take_back(name, most, reference))[0])
+        return sum(taken), len(taken)
+
+    async def _each(self) -> list[str]:
+        return sorted((await self.balances()).keys() - {COVER_ACCOUNT})
 
     async def take_back(self, group: str, most: int, reference: str) -> tuple[int, int]:
         """Returns how many it took, and the new balance."""

@@ -91,12 +91,12 @@ def _advice(costs: Costs) -> Iterator[str]:
 
 def for_status(costs: Costs) -> str:
     an_hour, covered = _cover(costs)
-    why = f" It is thinned to fit {costs.lent_gb:,} GB, the usual cap." * (
-        costs.sent < costs.wanted
-    )
+    why = f" It is thinned to fit {costs.lent_gb:,} GB: the usual cap, or twice a default one."
     return (
         f"Cover is up to {an_hour} questions an hour, in {covered} of batches. With it, "
-        f"a volunteer moves up to {monthly_gb(costs):,} GB a month.{why}"
+        f"a volunteer moves up to {monthly_gb(costs):,} GB a month."
+        + why
+        * (costs.sent < costs.wanted)
     )
 
 

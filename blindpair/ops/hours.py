@@ -61,6 +61,17 @@ class Hours:
         return f"{_DAYS[day].title()} at {_clock(start)}"
 
 
+def check_typed(text: str) -> None:
+    """`9-5` would be twenty hours, where most mean eight. Saved hours keep their meaning."""
+    for word in _WORD.finditer(" ".join(text.lower().replace(";", ",").split())):
+        is_bare = word["span"] and not (word[4] or word[7]) and "0" not in (word[2][0], word[5][0])
+        if is_bare and int(word[5]) < int(word[2]) <= 12:
+            raise BadInput(
+                f"the hours are not clear: {word[0]!r} may be a day or a night. Give am and pm, "
+                "or go by the 24-hour clock, as in 9am-5pm or 23-07"
+            )
+
+
 def _rules(part: str) -> Iterator[tuple[list[int], list[_Span]]]:
     """Days and their spans. If it is unclear which go together, the reading that lends less."""
     found = _WORD.finditer(" ".join(part.split()))

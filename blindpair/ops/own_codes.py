@@ -27,11 +27,15 @@ from blindpair.protocol.drawing import HASHED
 from blindpair.protocol.roster import Machine, Roster
 
 LABELS_FILE = "code-labels.json"
-_LIST_FILE = "code-list"  # A restore that no issuer outlives gets the list back from this copy.
+LIST_FILE = "code-list"  # A restore that no issuer outlives gets the list back from this copy.
 _TIMEOUT_S = 14.0
 _MOST_REPLY_BYTES = 16 << 20
 _ID_DIGITS = 8
 _LONGEST_LABEL = 60
+NO_COUNTS = (
+    "A group that runs a gateway has no caps, and sees no code's draws, since it could tell from "
+    "them which question is a member's"
+)
 
 
 class Line(NamedTuple):
@@ -52,12 +56,13 @@ class OwnCodes:
         self._signer, self._folder, self._office_key = signer, folder, office_key
         self._issuers = roster.listed(Role.ISSUER)
         self._list, self._labels = CodeList(group, signer.public), _read_labels(folder)
+        self.has_counts = affairs.counts_by_code(roster.config, group)
         self._standings: list[Standing] = []
         self.unheard: list[str] = []  # the groups whose issuers did not answer
 
     async def refresh(self) -> None:
         with contextlib.suppress(OSError):
-            self._join((self._folder / _LIST_FILE).read_bytes())
+            self._join((self._folder / LIST_FILE).read_bytes())
         await self._visit(b"")
         if self._list.serial and not self._is_held(self._list):
             await self._enter(self._list)
@@ -75,7 +80,7 @@ class OwnCodes:
                 self._labels.get(code, ""),
                 code not in good,
                 is_of_short_code(code),
-                self._list.caps.get(code),
+                self._list.caps.get(code) if self.has_counts else None,
                 drawn[code],
             )
             for code in self._known
@@ -85,6 +90,7 @@ class OwnCodes:
     async def make(self, labels: Sequence[str], cap: int | None = None) -> list[str]:
         """One for each label, which may be empty. Only their hashes are kept."""
         self._require_free(labels)
+        self._require_counts(cap)
         halves = (open_half(self._office_key, self._signer, s.sealed_half) for s in self._standings)
         if not (half := next(filter(None, halves), None)):
             raise BadInput(
@@ -102,10 +108,11 @@ class OwnCodes:
 
     def label(self, name: str, label: str) -> None:
         code = self._find(name)
-        self._require_free([label] * (self._labels.get(code) != label))
+        self._require_free([label] * (self._labels.get(code, "").casefold() != label.casefold()))
         self._save_labels({code: label})
 
     async def cap(self, name: str, credits_a_month: int | None) -> None:
+        self._require_counts(credits_a_month)
         if (code := self._find(name)) not in self._good:
             raise BadInput("that code is revoked")
         caps = {other: cap for other, cap in self._list.caps.items() if other != code}
@@ -127,8 +134,8 @@ class OwnCodes:
 
     @property
     def _good(self) -> set[str]:
-        """A code works while any one issuer takes it."""
-        return set[str]().union(*(each.codes for each in self._standings))
+        """A code works while any one issuer takes it. Only a liar takes one that we revoked."""
+        return set[str]().union(*(each.codes for each in self._standings)) - self._list.revoked
 
     @property
     def _known(self) -> set[str]:
@@ -137,7 +144,7 @@ class OwnCodes:
     def _find(self, name: str) -> str:
         """A label that was used again names the good code."""
         known, name = self._known, name.strip()
-        labelled = {code for code, label in self._labels.items() if label == name != ""}
+        labelled = {code for code, it in self._labels.items() if it.casefold() == name.casefold()}
         found = (
             labelled & self._good
             or set(sorted(labelled)[:1])
@@ -152,13 +159,18 @@ class OwnCodes:
         return found.pop()
 
     def _require_free(self, labels: Sequence[str]) -> None:
-        taken = {self._labels.get(code) for code in self._good} | set(map(_id_of, self._known))
+        taken = {self._labels.get(code, "").casefold() for code in self._good}
+        taken |= set(map(_id_of, self._known))
         for label in filter(None, labels):
             if label != label.strip() or not label.isprintable() or len(label) > _LONGEST_LABEL:
                 raise BadInput(f"a label is one line of up to {_LONGEST_LABEL} letters")
-            if label in taken:
+            if label.casefold() in taken:
                 raise BadInput(f"the label {label} is taken; revoke that code, or choose another")
-            taken.add(label)
+            taken.add(label.casefold())
+
+    def _require_counts(self, cap: int | None) -> None:
+        if cap is not None and not self.has_counts:
+            raise BadInput(f"{NO_COUNTS[0].lower()}{NO_COUNTS[1:]}; nothing was changed")
 
     def _save_labels(self, new: dict[str, str]) -> None:
         self._labels = {code: label for code, label in (self._labels | new).items() if label}
@@ -172,7 +184,7 @@ class OwnCodes:
         if not self._is_held(new):
             raise Unavailable("the issuers did not confirm that, though it may be saved; try again")
         self._list = new
-        write_if_room(self._folder / _LIST_FILE, signed)
+        write_if_room(self._folder / LIST_FILE, signed)
 
     def _is_held(self, wanted: CodeList) -> bool:
         return self._most_say(lambda standing: list_in(standing.signed_list) == wanted)
@@ -220,7 +232,7 @@ async def own_codes(ours: GroupFolder) -> AsyncIterator[OwnCodes]:
     roster, name = await ours.roster(), ours.application.name
     if not (entry := roster.config.group(name)) or entry.key != ours.application.key:
         raise BadInput("this group can keep its own codes once an amendment has made it a member")
-    with (ours.path / f"{_LIST_FILE}.lock").open("a") as lock:
+    with (ours.path / f"{LIST_FILE}.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)  # Two commands may run at once.
         signer = Folder(ours.path).signer()
         await (

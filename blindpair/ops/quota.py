@@ -9,7 +9,7 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import replace
 
-from blindpair.cover.costs import USUAL_CAP_GB, Costs
+from blindpair.cover.costs import COVER_SHARE, USUAL_CAP_GB, Costs
 from blindpair.net.folder import write_if_room
 from blindpair.ops.hours import Hours
 from blindpair.protocol.roster import UNLIMITED
@@ -50,6 +50,9 @@ class Quota(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # was set before 0.7.0, so that an upgrade thins no cover. Giving `--monthly-gb` turns it on.
     # See journal/what-a-volunteer-gives.md.
     tells_cap: bool = False
+    # Cover may take all of a cap that nobody chose, and not just half. Otherwise a few departures
+    # would thin it, and so link more askers, by default.
+    is_default_cap: bool = False
 
     def __post_init__(self) -> None:
         Hours.parse(self.hours)
@@ -60,13 +63,14 @@ class Quota(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def told_gb(self) -> int:
-        return math.ceil(self.monthly_gb) if self.monthly_gb and self.tells_cap else UNLIMITED
+        told_gb = self.monthly_gb / (COVER_SHARE if self.is_default_cap else 1)
+        return math.ceil(told_gb) if told_gb and self.tells_cap else UNLIMITED
 
     def fitted_to(self, costs: Costs) -> "Quota":
         """For a machine that has never joined. A cap that its owner has chosen stays."""
         if self.tells_cap or self.monthly_gb != USUAL_CAP_GB:
             return self
-        return replace(self, monthly_gb=costs.default_cap_gb, tells_cap=True)
+        return replace(self, monthly_gb=costs.default_cap_gb, tells_cap=True, is_default_cap=True)
 
     def pause(self, usage: Usage, now: time.struct_time, in_hand_bytes: float = 0.0) -> str:
         """Why the machine may take no work now, or nothing if it may.

@@ -15,7 +15,7 @@ from blindpair.protocol.amendments import signers
 from blindpair.protocol.config import Config
 
 SUFFIX = ".signature"
-_LINE = re.compile(r"\b([0-9a-f]{64}):([0-9a-f]{128})\b")
+_LINE = re.compile(r"([0-9a-f]{64}):([0-9a-f]{128})")
 
 
 def write(amendment_file: Path, group: str, key: bytes, signed: Amendment) -> Path:
@@ -57,7 +57,8 @@ def describe(present: Config, amendment: Amendment) -> Iterator[str]:
 
 
 def _lines_in(file: Path) -> list[tuple[str, str]]:
-    return _LINE.findall(read_file(file).decode(errors="replace"))
+    """A mail program may have wrapped them, and quoted each piece."""
+    return _LINE.findall(re.sub(r"[\s>]", "", read_file(file).decode(errors="replace")))
 
 
 def _genuine(amendment: Amendment, offered: list[tuple[str, str]]) -> dict[str, str]:

@@ -50,6 +50,7 @@ from blindpair.ops import (
     lenders,
     odds,
     office,
+    own_codes,
     page,
     probes,
     review,
@@ -212,7 +213,11 @@ async def _assess_affairs(status: Status, ours: group.GroupFolder, roster: Roste
     if not credit:
         status.warnings["credit"] = "No issuer answers, so this group's credit is not known."
     elif not credit.granted:
-        status.notes.append("The office has granted this group no credit, so no member can ask.")
+        said = "The office has granted this group no credit, so no member can ask."
+        if (ours.path / own_codes.LIST_FILE).exists():  # It has members. A group need not.
+            status.problems["credit"] = said
+        else:
+            status.notes.append(said)
     else:
         assess_credit(status, {name: credit})
         status.figures["credit_drawn_a_day"] = credit.drawn_a_day

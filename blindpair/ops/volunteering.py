@@ -17,7 +17,7 @@ from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.links import split_address
 from blindpair.net.member import read_config
 from blindpair.ops import sites
-from blindpair.ops.hours import Hours
+from blindpair.ops.hours import Hours, check_typed
 from blindpair.ops.quota import QUOTA_FILE as QUOTA_FILE
 from blindpair.ops.quota import USAGE_FILE, Quota, is_usage_lost
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
@@ -84,7 +84,9 @@ def set_up(
 
 
 def changed_quota(folder: Path, limits: Mapping[str, object]) -> Quota:
-    changes = {**limits, "tells_cap": True} if "monthly_gb" in limits else limits
+    check_typed(str(limits.get("hours", "")))
+    chosen = {"tells_cap": True, "is_default_cap": False}
+    changes = {**limits, **chosen} if "monthly_gb" in limits else limits
     return _checked(Quota, _read(folder / QUOTA_FILE), changes)
 
 

@@ -12,7 +12,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, enco
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.code_lists import CodeHash
-from blindpair.protocol.config import Config, Name, Rules
+from blindpair.protocol.config import Config, Name, Role, Rules
 
 CODES_PATH, CREDIT_PATH, PAY_PATH = "/codes", "/credit", "/pay"
 CONTENT_TYPE = "application/x-blindpair-affairs"
@@ -30,6 +30,12 @@ _Amount = Annotated[int, Meta(ge=0, le=2**62)]
 def period_s(rules: Rules) -> float:
     """An issuer's readings stand for so long."""
     return _EPOCHS_IN_A_PERIOD * rules.epoch_s
+
+
+def counts_by_code(config: Config, group: str) -> bool:
+    """Whether that group may cap its codes, and see their draws. With a copy of a member's code it
+    could probe either to learn when she draws, and a gateway sees whose polls begin just then."""
+    return not ((entry := config.group(group)) and Role.GATEWAY in entry.roles)
 
 
 class Visit(Message):

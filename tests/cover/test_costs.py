@@ -77,3 +77,12 @@ def test_an_upgraded_volunteer_keeps_its_cap_and_thins_no_cover(gb: float) -> No
 def test_founders_are_told_the_true_share_of_batches_with_cover(floor: float) -> None:
     share = sum(map(bool, counts(floor, floor))) / BATCHES
     assert share_with_cover(floor) == pytest.approx(share, abs=0.005)
+
+
+@pytest.mark.parametrize("volunteers", [8, 30, 100])
+def test_nor_does_the_default_cap_thin_it_once_some_have_left_or_a_gateway_has_come(volunteers):
+    cap = quota.Quota().fitted_to(joined := Costs(RULES, 1, volunteers))
+    for later in (joined._replace(volunteers=volunteers // 2), joined._replace(open_gateways=2)):
+        assert later._replace(lent_gb=cap.told_gb).sent == later.wanted
+    few = joined._replace(dearer=10, lent_gb=cap.told_gb)
+    assert few.cover_gb == pytest.approx(cap.monthly_gb)

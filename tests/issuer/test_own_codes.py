@@ -16,12 +16,12 @@ from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.client.wallet import OutOfCredit, Wallet
 from blindpair.issuer.copier import CodeCopier
 from blindpair.issuer.desk import Desk
-from blindpair.issuer.folder import add_key, forget_good_codes
+from blindpair.issuer.folder import IssuerFolder, add_key, forget_good_codes
 from blindpair.issuer.members import code_hash, new_code, open_half, seal_half
 from blindpair.issuer.service import Issuer
-from blindpair.issuer.tallies import Tallies, part_of_cap
+from blindpair.issuer.tallies import Tallies, Tally, part_of_cap
 from blindpair.ledger import backup, codes, layout, records, usage
-from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.calls import Denied
 from blindpair.ledger.codes import REVOKED, Codes
@@ -43,6 +43,7 @@ from tests.ledger.test_gate import is_allowed, step
 from tests.support.books import BareLedger
 from tests.support.federation import Federation
 from tests.support.issuers import issuer_key
+from tests.support.known_bugs import known_bug
 from tests.support.waiting import PATIENCE_S, eventually
 
 OURS, THEIRS = "keeper-1", "keeper-2"
@@ -437,3 +438,86 @@ async def test_the_pay_sheet_is_coarse_and_reaches_anyone(world, monkeypatch):
         sheet = await asking.pay_sheet(world.roster)
     assert [sheet.of(bytes([at]) * 32) for at in range(3)] == [0, 2000, 0]
     assert layout.PAY in world.copy()
+
+
+async def test_no_list_bars_a_cover_nodes_code_before_the_office_has_entered_it(world):
+    """Its hash is in the bundle that every group gets."""
+    covers = code_hash(new_code())
+    assert await world.offer(world.list_of(THEIRS, 1, revoked=[covers]), THEIRS) == {}
+
+
+async def test_a_lying_issuer_cannot_stop_a_label_from_naming_its_code(world):
+    async with world.issuers():
+        (old,) = await (own := await world.codes()).make(["ana"])
+        await own.revoke(["ana"])
+        (leaked,) = await own.make(["ana"])
+        with mock.patch.object(
+            IssuerFolder, "codes_of", return_value={*map(code_hash, (old, leaked))}
+        ):
+            assert await (await world.codes()).revoke(["ana"]) == 1
+        with pytest.raises(BadInput, match="not known"):
+            await world.draw(leaked)
+
+
+async def test_a_label_is_the_same_in_any_case(world):
+    async with world.issuers():
+        await (own := await world.codes()).make(["Rosa"])
+        with pytest.raises(BadInput, match="taken"):
+            await own.make(["rosa"])
+        own.label("ROSA", "rosa")
+        assert await own.revoke(["Rosa"]) == 1
+
+
+async def sees_her_draw(world, role: Role) -> bool:
+    """The group has kept a copy of her code. Its tries bear no signature, and so cost nothing."""
+    config, key = world.federation.config, issuer_key(0).public
+    groups = (replace(it, roles=(role,)) if it.name == OURS else it for it in config.groups)
+    world.federation.config = replace(config, groups=tuple(groups))
+
+    async def probe(issuer) -> str:
+        with pytest.raises(Rejected) as refusal:
+            await world.caller.post(
+                issuer.url + privacy_pass.BATCH_PREFIX + key.id.hex(),
+                privacy_pass.BATCH_REQUEST_TYPE,
+                privacy_pass.Draw(key.encoded, bytes(32), 2).requests(),
+                timeout_s=PATIENCE_S,
+                max_bytes=9999,
+                authorization=f"Bearer {drawing.shown_of(hers)}",
+            )
+        return str(refusal.value)
+
+    async with world.issuers():
+        (hers,) = await (await world.codes()).make(["ana"])
+        made = [hashed := code_hash(hers)]
+        await world.offer(world.list_of(OURS, 2, made=made, caps={hashed: 4}), OURS)
+        await world.codes()
+        before = [await probe(it) for it in world.roster.listed(Role.ISSUER)]
+        await world.draw(hers)
+        return before != [await probe(it) for it in world.roster.listed(Role.ISSUER)]
+
+
+async def test_a_group_with_a_gateway_cannot_time_a_members_draw_by_her_cap(world):
+    assert not await sees_her_draw(world, Role.GATEWAY)
+    async with world.issuers():
+        (code,) = await (own := await world.codes()).make(["ben"])
+        for capping in (partial(own.cap, "ben"), partial(own.make, ["cy"])):
+            with pytest.raises(BadInput, match="gateway"):
+                await capping(5)
+        await world.draw(code)
+        with mock.patch.object(Tally, "view", return_value={code_hash(code): DRAWS_STEP}):
+            lines = (await world.codes()).lines()
+    assert [(it.label, it.cap, it.drawn) for it in lines] == [("ana", None, 0), ("ben", None, 0)]
+
+
+@known_bug("U-affairs-1", "its probe shows her draw")
+async def test_no_other_group_can_either(world):
+    assert not await sees_her_draw(world, Role.JUDGE), "its probe shows her draw"
+
+
+async def test_the_office_takes_back_a_grant_to_each(world):
+    await world.treasurer.take_back(THEIRS, 1000, "all")
+    await world.treasurer.grant(COVER_ACCOUNT, 7, "cover")
+    for _ in range(2):
+        assert await world.treasurer.take_back_each(600, "a slip") == (600, 1)
+    left = {name: it.balance for name, it in (await world.treasurer.balances()).items()}
+    assert (left[OURS], left[THEIRS], left[COVER_ACCOUNT]) == (400, 0, 7)

@@ -102,6 +102,7 @@ def test_groups_sign_side_by_side_and_see_who_has(founded: Apart, tmp_path: Path
         assert f"Signed (2): alder, {name}\n" in amendment(name, "sign", copy, "--yes")
         lines.append((tmp_path / name / f"v2.{name}.signature").read_text())
     forged = lines[0][:-9] + "00000000\n"
+    lines[0] = f"{lines[0][:72]}\r\n> {lines[0][72:]}"  # wrapped
     (desk / "v2.from-mail.signature").write_text("> ".join([*lines[:-1], forged]))
     said = amendment("alder", "show", file)
     assert f"Not signed (6): {', '.join(names[-6:])}\nIt needs 1 more." in said

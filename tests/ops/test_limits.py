@@ -13,6 +13,7 @@ from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.ops import roles
 from blindpair.ops.hours import Hours
 from blindpair.ops.quota import QUOTA_FILE, Quota, Usage
+from blindpair.ops.sites import write_settings
 from blindpair.ops.volunteering import changed_quota
 from tests.support.apart import Apart
 
@@ -136,3 +137,18 @@ def test_a_full_disk_is_named_in_the_log_the_last_words_and_the_status(
     assert "the disk is full" in capsys.readouterr().err
     (tmp_path / QUOTA_FILE).touch()
     assert "disk is full" in Apart(tmp_path).status(".").problems["disk"]
+
+
+@pytest.mark.parametrize("typed", ["9-5", "mon-fri 8:30 to 4:30", "sat 1-3;sun 11-7"])
+def test_hours_that_may_be_a_day_or_a_night_are_asked_for_again(tmp_path, typed):
+    with pytest.raises(BadInput, match="a day or a night"):
+        changed_quota(tmp_path, {"hours": typed})
+    assert Hours.parse(typed).minutes, "an earlier release may have saved them"
+    for clear in ("9am-5pm", "22-7", "09:00-05:00", "9-12", "11pm-7am"):
+        assert changed_quota(tmp_path, {"hours": clear}).hours == clear
+
+
+def test_a_cap_that_its_owner_gives_is_told_as_it_is(tmp_path):
+    write_settings(tmp_path / QUOTA_FILE, Quota(700, tells_cap=True, is_default_cap=True))
+    assert changed_quota(tmp_path, {"hours": "0-24"}).told_gb == 1400
+    assert changed_quota(tmp_path, {"monthly_gb": 700}).told_gb == 700

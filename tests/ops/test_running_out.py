@@ -4,6 +4,7 @@ import datetime
 import ipaddress
 import ssl
 import time
+from unittest import mock
 
 import pytest
 from cryptography import x509
@@ -16,8 +17,8 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller, CertificateExpired
 from blindpair.net.http import serve, server_tls
-from blindpair.ops import certificates, group, lenders
-from blindpair.ops.status import Status, assess_certificates, assess_credit
+from blindpair.ops import certificates, group, lenders, own_codes
+from blindpair.ops.status import Status, _assess_affairs, assess_certificates, assess_credit
 from blindpair.protocol.affairs import Credit, PaySheet
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Publication, Removal, Roster
@@ -137,3 +138,13 @@ def test_a_group_sees_each_of_its_volunteers_and_no_page_shows_them(tmp_path):
     ]
     assert "7,000" in (status := Status("", volunteers=found)).as_text()
     assert "7,000" not in status.as_html()
+
+
+@pytest.mark.parametrize("has_made_codes", [False, True])
+async def test_a_group_with_members_is_not_well_once_all_is_taken_back(tmp_path, has_made_codes):
+    ours = mock.Mock(path=tmp_path, invited=dict)
+    if has_made_codes:
+        (tmp_path / own_codes.LIST_FILE).touch()
+    with mock.patch("blindpair.ops.affairs.credit", return_value=Credit(0, 0, 0, 0)):
+        await _assess_affairs(status := Status(""), ours, Federation().roster())
+    assert ("Everything is working" in status.as_text()) != has_made_codes

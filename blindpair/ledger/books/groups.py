@@ -15,6 +15,7 @@ from blindpair.ledger.books import members
 from blindpair.ledger.books.table import Draft
 from blindpair.ledger.calls import Part, payload
 from blindpair.protocol.code_lists import CodeList
+from blindpair.protocol.drawing import HASHED
 
 
 def vet(draft: Draft, part: Part) -> None:
@@ -53,7 +54,9 @@ def _enter(draft: Draft, new: CodeList, old: CodeList) -> None:
         if draft.row(key) is None:
             draft.put({key: ours})
     for key in (layout.CODE_HASHES + each for each in sorted(new.revoked - old.revoked)):
-        if draft.value(key) in (ours, None):
+        # A restore may have lost its row. But a short one with no row may be a new cover node's.
+        is_lost = draft.row(key) is None and key.startswith(layout.CODE_HASHES + HASHED)
+        if is_lost or draft.value(key) == ours:
             draft.put({key: codes.REVOKED.encode()})
     if new.ends_short_codes:
         mandate = records.joined_mandate(draft.value(key := records.MANDATES + new.group))

@@ -46,6 +46,7 @@ def make(
 @app.command("list")
 def list_codes(folder: Folder) -> None:
     """List the group's codes, with those that draw heavily first."""
+    from blindpair.ops.own_codes import NO_COUNTS
     from blindpair.protocol.affairs import DRAWS_STEP
 
     codes = _with_codes(folder, lambda codes: asyncio.sleep(0, codes))
@@ -62,7 +63,9 @@ def list_codes(folder: Folder) -> None:
     typer.echo(table(("id", "label", "state", "cap a month", "drawn this month"), rows))
     typer.echo(
         "So that nobody can time a member's questions, each issuer tells only whole "
-        f"{DRAWS_STEP}s, and up to an hour late (12 epochs).",
+        f"{DRAWS_STEP}s, and up to an hour late (12 epochs)."
+        if codes.has_counts
+        else f"{NO_COUNTS}.",
         err=True,
     )
     if codes.takes_short_codes:
@@ -90,7 +93,9 @@ def cap(
     folder: Folder,
 ) -> None:
     """Limit what a code draws in each calendar month, this one included."""
-    if most != "none" and not (most.isdecimal() and len(most) < len(str(_MOST_CAP))):
+    if (most := most.lower()) != "none" and not (
+        most.isdecimal() and len(most) < len(str(_MOST_CAP))
+    ):
         raise BadInput("a cap is a whole number of credits a month, or none")
     name, limit = _typed(code), None if most == "none" else int(most)
     _with_codes(folder, lambda codes: codes.cap(name, limit))

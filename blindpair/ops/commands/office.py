@@ -28,6 +28,7 @@ app = typer.Typer(no_args_is_help=True, help="For whoever keeps the federation's
 Folder = Annotated[Path, typer.Option("--dir", help="The office's folder.")]
 _EACH = "federation/each"
 GroupName = Annotated[str, typer.Argument(help="A group's name.")]
+GroupOrEach = Annotated[str, typer.Argument(help=f"A group's name, or {_EACH} for them all.")]
 
 
 @app.command()
@@ -105,7 +106,7 @@ def add_group(group: GroupName, folder: Folder) -> None:
 
 @app.command()
 def grant(
-    group: Annotated[str, typer.Argument(help=f"A group's name, or {_EACH} for them all.")],
+    group: GroupOrEach,
     count: Annotated[int, typer.Argument(metavar="CREDITS", help="One credit buys one answer.")],
     folder: Folder,
     # Your own reference makes a repeated grant count once, even after a kill; there is no gain to
@@ -127,13 +128,17 @@ def grant(
 
 @app.command()
 def take_back(
-    group: GroupName,
+    group: GroupOrEach,
     most: Annotated[int, typer.Argument(metavar="CREDITS", help="Or all that is left, if less.")],
     folder: Folder,
     reference: Annotated[str, typer.Option(help="As for `grant`.")] = "",
 ) -> None:
     """Take back what is left of a mistaken grant. Tokens that were drawn stay good."""
     with _counting_once(reference, "It") as ours:
+        if group == _EACH:
+            taken, groups = _in_ledger(folder, lambda it: it.take_back_each(most, ours))
+            typer.echo(f"Took back {taken} in all, from {groups} groups.")
+            return
         taken, left = _in_ledger(folder, lambda treasurer: treasurer.take_back(group, most, ours))
     typer.echo(f"Took back {taken}. {group} has {left} credits.")
 
