@@ -12,7 +12,7 @@
 | From which token? | From 0, as one message, about 50 kB for a whole answer | From the asker's index. That is a few kilobytes, but shows a host when the client last polled, and leaves a canary's judges no transcript. To do otherwise for canaries would mark them |
 | When? | On a batch boundary | At once, which would give a host the client's fraction of the second. Or with the probe, half a second sooner, by which one lying relay could mark an attempt |
 | How many gateways hear it? | One. Each move has a higher `turn` | All that ever asked. Then a gateway that was left could still cancel |
-| What if the client never heard that it began? | It claims the attempt and submits the same ticket again, and the ledger decides | Waiting for the claim first. That costs 3 s to the three in four of those whose tickets were never saved |
+| What if the client never heard that it began? | It claims the attempt and submits the same ticket again, and the ledger decides | Waiting for the claim first. That costs 3 s to all whose tickets were never saved |
 
 A client that comes back to its first gateway has it adopt the attempt again. Otherwise the other could keep its claim, and use it later.
 
