@@ -220,6 +220,10 @@ class Core:
     def _cannot_serve(self) -> bool:
         return self._hears_no_pair or self.writer.lacks_ledger
 
+    def _hears_nobody(self, now_s: float) -> bool:
+        """Then our own links have failed, and committees that seem silent may well be at work."""
+        return now_s - self.health.last_heard_at_s > self._rules.batch_s
+
     def _saved_attempt(self, holder: bytes, manifest: bytes) -> Attempt | None:
         attempt = self.attempts.get(manifest)
         return attempt if attempt and attempt.holder == holder else None
@@ -277,7 +281,7 @@ class Core:
         return not can_tell or self.adoptions.holds_up(holder, now_s)
 
     def _ask_for_adoptions(self, now_s: float) -> None:
-        is_deaf = self._hears_no_pair or now_s - self.health.last_heard_at_s > self._rules.batch_s
+        is_deaf = self._hears_no_pair or self._hears_nobody(now_s)
         for adoption in self.adoptions.overdue(now_s, is_deaf=is_deaf):
             self._give_up(adoption, now_s)
         for member, adopt in self.adoptions.asks(self.health.volunteers):
@@ -818,7 +822,7 @@ class Core:
             # A stalled attempt is not given up until there is a better committee. If all have
             # stalled, the machines are short of time, and to start again would only add to that.
             was_stalled = attempt.is_stalled
-            attempt.wait(self._rules.batch_s)
+            attempt.wait(0 if self._hears_nobody(now_s) else self._rules.batch_s)
             if attempt.is_stalled and not was_stalled and blame.is_pairs_fault(attempt, now_s):
                 blame.note_silence(self.health, attempt, attempt.committee.hosts, now_s)
 

@@ -162,6 +162,22 @@ def test_a_gateway_that_lost_all_its_links_adopts_its_own_attempts_when_they_are
     assert (person.is_answered, world.ledger.writes) == (True, 1)
 
 
+def test_a_gateway_that_heard_nobody_does_not_take_its_attempts_for_stalled() -> None:
+    """When its links are back, other volunteers' adverts may come before the output."""
+    world = slow_world(1)
+    person = midway(world)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(19)
+    for volunteer in set(world.volunteers.values()).difference(world.committee_of(person)):
+        volunteer.is_awake = True
+    world.run(3)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = True
+    world.finish()
+    assert (person.is_answered, len(person.attempts)) == (True, 1)
+
+
 @pytest.mark.parametrize("seat", Seat)
 @pytest.mark.parametrize("moment", [kill, claimed, adopted])
 def test_a_member_that_is_lost_too_costs_an_ordinary_retry(

@@ -272,7 +272,7 @@ def test_friends_that_are_late_on_purpose_cannot_let_a_slow_host_keep_its_work()
     host.is_awake = True
     world.finish()
     assert person.is_answered
-    assert len(person.attempts) == 2
+    assert world.ledger.writes == 2
 
 
 @pytest.mark.parametrize("silent_s", [10, 14])

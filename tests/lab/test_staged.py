@@ -71,12 +71,12 @@ def test_a_wrong_token_convicts_though_its_asker_has_hung_up() -> None:
 
 
 def test_no_answer_is_free_for_want_of_a_ledger() -> None:
-    """A paid attempt needs no ledger. If its gateway dies, the next waits for its ticket."""
+    """A paid attempt needs no ledger. Nor does its adoption, if its gateway dies."""
     stage = staged.the_ledger_goes_as_the_charge_is_saved
     waited, restarted = play(stage, 2, first=2, step=2), play(stage, 2, first=1, step=2)
     assert (waited["finished"], waited["retries"]) == (2, 0)
-    assert restarted["finished"] == 2 <= restarted["retries"] <= 4
-    assert (waited["ledger writes"], restarted["attempts started"]) == (2, 4)
+    assert (restarted["finished"], restarted["retries"], restarted["adoptions"]) == (2, 0, 2)
+    assert (waited["ledger writes"], restarted["attempts started"]) == (2, 2)
 
 
 def test_a_short_outage_of_the_ledger_fails_nothing() -> None:
@@ -89,13 +89,14 @@ def test_a_standby_that_has_just_been_out_can_still_take_over() -> None:
     tally = play(staged.the_standby_suffers_first, 8)
     assert sum(count for name, count in tally.items() if name.startswith("fault")) == 16
     assert tally["finished"] == 8
-    assert tally["retries"] >= 8
+    assert (tally["adoptions"], tally["ledger writes"]) == (8, 8)
 
 
 def test_clients_leave_a_gateway_without_the_ledger_only_for_one_that_has_it() -> None:
     """On even seeds all three finish, one after it moves. On odd ones the first is left alone."""
     tally = play(staged.the_open_gateway_loses_the_ledger, 20)
-    assert (tally["finished"], tally["retries"], tally["refused"]) == (10 * 3 + 10, 10, 10 * 2)
+    assert (tally["finished"], tally["retries"], tally["refused"]) == (10 * 3 + 10, 0, 10 * 2)
+    assert tally["adoptions"] == 10
 
 
 def test_answers_go_on_after_everything_has_lost_power() -> None:
