@@ -33,6 +33,7 @@ The cap on simultaneous restarts stays, for power cuts. So does a client's growi
 - **A counter named each `Adopt`,** and so told members in which order clients had polled. It is now random.
 - **Two hosts could confirm an attempt that never was,** with any spent token, and fill the gateway's table for nothing. The first host now shows the ledger's receipt.
 - **A gateway that was cut off just after a claim** gave it up after three batches, and cancelled a sound attempt. `simulate --gateways` found that in its 26th seed. It now waits while it hears nobody.
+- **A gateway whose links had all died unseen** took its attempts for stalled, or for lost when their volunteers called again (seed 407). It now counts no stall while it hears nobody, and adopts such attempts again.
 - **Counts that were filed in some orders made a write that the ledger refused,** and the gateway sent it again with every batch. That was older, and a shifted schedule showed it. The lowest now goes first.
 
 ## A dead host
@@ -54,5 +55,8 @@ A killed host costs two polls, a batch and a second reading of the input. The re
 | In `gateway/`: `test_deaths`, `test_one_token`, `test_stranded_answers`, three of `test_surge`, and N-check-11's | They used a gateway's death to cost a ticket. The committee now loses its work too, and their assertions stand. Three run both ways |
 | `gateway/test_left.py`, and the standby's in `test_surge` | They expect one ticket where they expected two. One waits for the claim, where it waited for the retry |
 | `gateway/test_killed_gateways.py` | An answer now ends while its gateways are away, so the five deaths fall in several answers. It requires fewer tickets than before, and one final count, after a host's death, where it required five |
+| `gateway/test_lost_gateways.py` | Volunteers that were cut off no longer drop their work |
+| `gateway/test_surge.py`, on friends that are late | It counts two saved tickets, where it counted two sealed attempts. A third is now sealed during the silence, and never starts |
+| Three of `lab/test_staged.py` | They required a retry after a gateway's loss. They now require an adoption, and no further ticket |
 | `volunteer/test_core.py` | Losing the gateway no longer frees the seats. `test_custody.py` has what happens instead |
 | `volunteer/test_trust.py` | It patches a function in its new place |

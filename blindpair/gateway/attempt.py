@@ -66,6 +66,7 @@ class Ending(enum.Enum):
     OBJECTED = enum.auto()  # the client disputed a tag, or exposed a canary
     REPLACED = enum.auto()  # by a later ticket of its token, saved here
     LATE = enum.auto()
+    CUT_OFF = enum.auto()  # We lost a link after we had heard nobody, so it may well be running.
     ADOPTED = enum.auto()  # by another gateway, or again by us
 
 
@@ -139,6 +140,7 @@ class Attempt:
         self.earlier_paces_s: list[float] = []  # of the committees that this part left as slow
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0
+        self.was_unheard = False  # Since then, there was a batch in which we heard no volunteer.
         self._delivered_at_s = [now_s, now_s]
         self._alarmed_at_s: float | None = None
         self._had_false_alarm = False
@@ -195,7 +197,8 @@ class Attempt:
 
     def end(self, ending: Ending, now_s: float) -> list[bytes]:
         """Returns the members who must be told to stop."""
-        is_cut_short = self.is_sent and ending not in (Ending.FINISHED, Ending.ADOPTED)
+        may_stop = ending not in (Ending.FINISHED, Ending.ADOPTED, Ending.CUT_OFF)
+        is_cut_short = self.is_sent and may_stop
         self._move(_Event.END)
         self.ending, self.ended_at_s = ending, now_s
         seated = [key for key, seat in self.seats.items() if self.vacate(seat)]
@@ -215,7 +218,7 @@ class Attempt:
             # The hosts report out of step, and the count is only as fresh as the one behind.
             behind = side if self.output.sent_by(side) == self.output.count else 1 - side
             self.progress.note(self.output.count, self._delivered_at_s[behind])
-            self.idle_s = 0.0
+            self.idle_s, self.was_unheard = 0.0, False
 
     def take_alarm(self, at_s: float, now_s: float) -> bool:
         """A member fell silent. One false alarm is all, or it could keep our client sealing."""
@@ -241,8 +244,9 @@ class Attempt:
         earlier._alarmed_at_s, earlier._had_false_alarm = None, True
         return earlier.state is State.RUNNING or not earlier.tokens_left
 
-    def wait(self, batch_s: float) -> None:
-        self.idle_s += batch_s
+    def wait(self, batch_s: float, *, is_deaf: bool) -> None:
+        self.idle_s += 0 if is_deaf else batch_s
+        self.was_unheard |= is_deaf
 
     def vacate(self, seat: Seat) -> bool:
         """Whether that member still had its seat."""

@@ -191,7 +191,7 @@ class Core:
             last = self._latest.get(holder)
             stream = last.fetch(step.have, now_s) if last and step.have is not None else None
             return Reply(stream, self._submit(holder, step, now_s))
-        attempt = self._saved_attempt(holder, fetch.manifest) if fetch else None
+        attempt = self._fetched_attempt(holder, fetch) if fetch else None
         stream = attempt.fetch(fetch.index, now_s) if fetch and attempt else None
         if step and poll.claim:
             self._take_claim(holder, poll.claim, step, now_s)
@@ -228,6 +228,13 @@ class Core:
         attempt = self.attempts.get(manifest)
         return attempt if attempt and attempt.holder == holder else None
 
+    def _fetched_attempt(self, holder: bytes, fetch: polls.Fetch) -> Attempt | None:
+        """One from which we were cut off is as good as unknown, so that its client claims it."""
+        attempt = self._saved_attempt(holder, fetch.manifest)
+        if attempt and attempt.ending is Ending.CUT_OFF and fetch.index >= attempt.output.count:
+            return None
+        return attempt
+
     def _should_move(self, attempt: Attempt, index: int, now_s: float) -> bool:
         if attempt.state is State.RUNNING:
             return self._is_too_slow(attempt, now_s) and attempt.tickets_open(now_s) > 0
@@ -260,7 +267,7 @@ class Core:
             return  # If that claim failed, our `Cancel` would stop what we are starting.
         if last and last.manifest == manifest:
             # If its client has been away, that gateway's claim must be outbid, used or not.
-            was_cut_off = last.ending is Ending.MEMBER_LOST and self._hears_no_pair
+            was_cut_off = last.ending is Ending.CUT_OFF
             is_wanted = (claim.turn > last.turn or was_cut_off) and not last.is_objected_to
             is_wanted &= last.tokens_left > 0
         else:  # A late poll must not bring an earlier attempt back.
@@ -759,7 +766,8 @@ class Core:
         self._suspects.alarm(now_s)
         if lost := self.health.volunteers.pop(volunteer, None):
             for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
-                self._fail(attempt, Ending.MEMBER_LOST, now_s)
+                ending = Ending.CUT_OFF if attempt.was_unheard else Ending.MEMBER_LOST
+                self._fail(attempt, ending, now_s)
 
     def read_directory(self, now_s: float) -> None:
         """A rest does not wait for the boundary: until then, a host would have no voice."""
@@ -822,7 +830,7 @@ class Core:
             # A stalled attempt is not given up until there is a better committee. If all have
             # stalled, the machines are short of time, and to start again would only add to that.
             was_stalled = attempt.is_stalled
-            attempt.wait(0 if self._hears_nobody(now_s) else self._rules.batch_s)
+            attempt.wait(self._rules.batch_s, is_deaf=self._hears_nobody(now_s))
             if attempt.is_stalled and not was_stalled and blame.is_pairs_fault(attempt, now_s):
                 blame.note_silence(self.health, attempt, attempt.committee.hosts, now_s)
 

@@ -148,14 +148,19 @@ def test_a_client_that_comes_back_outbids_the_claim_that_it_left_behind() -> Non
     assert {it.message.turn for _, it in world.sent if isinstance(it.message, Adopt)} == {2}
 
 
-def test_a_gateway_that_lost_all_its_links_adopts_its_own_attempts_when_they_are_back() -> None:
+@pytest.mark.parametrize("unlinked_s", [0, 10])
+def test_a_gateway_that_lost_all_its_links_adopts_its_own_attempts_when_they_are_back(
+    unlinked_s: float,
+) -> None:
+    """It may learn that a link is dead only when its volunteer calls again."""
     world = slow_world(1)
     person = midway(world)
-    world.deliver, deliver = lambda *_: None, world.deliver
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(19)
     for volunteer in world.volunteers.values():
         world.kill(volunteer)
-    world.run(10)
-    world.deliver = deliver
+    world.run(unlinked_s)
     for volunteer in world.volunteers.values():
         volunteer.is_awake = True
     world.finish()

@@ -109,7 +109,7 @@ def test_a_gateway_that_was_frozen_blames_nobody(after_s: float) -> None:
 
 
 def test_a_gateway_that_was_cut_off_from_all_its_volunteers_blames_none() -> None:
-    """They drop its attempts when their links break. It must be free to start them again."""
+    """It must be free to adopt its attempts again."""
     world = Rehearsal(seats=20)
     world.set_pace(0.15)
     people = [world.ask() for _ in range(30)]
@@ -120,7 +120,6 @@ def test_a_gateway_that_was_cut_off_from_all_its_volunteers_blames_none() -> Non
     for volunteer in world.volunteers.values():
         world.kill(volunteer)
         volunteer.is_awake = True
-    world.work.clear()
     had = [len(person.text) for person in people]
     world.run(6)
     assert all(len(person.text) > before for person, before in zip(people, had, strict=True))
