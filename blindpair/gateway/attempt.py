@@ -315,7 +315,7 @@ class Attempt:
     def has_failed(self, index: int) -> bool:
         """For a client that has just been sent the output from `index`: there will be no more."""
         is_drained = index + TOKENS_PER_REPLY >= self.output.count
-        is_cut_short = self.state is State.ENDED and self.tokens_left > 0
+        is_cut_short = self.ending not in (None, Ending.CUT_OFF) and self.tokens_left > 0
         return self.is_objected_to or (is_cut_short and is_drained)
 
     def couple(self, seat: Seat, suspect: Seat | None) -> tuple[bytes, bytes]:
