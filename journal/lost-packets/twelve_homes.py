@@ -48,8 +48,6 @@ if "measure" in without:
 for each in without:
     if "=" in each:
         exec(each)
-if extra := os.environ.get("EXTRA"):
-    exec(open(extra).read())
 draw = random.Random(1)
 
 
