@@ -77,6 +77,7 @@ class Answer:
         first, wish = self.order, order.wish
         return (
             wish.question == first.wish.question
+            and wish.length(self.rules) == first.wish.length(self.rules)
             and (not any(self.last_words) if wish.seed is None else wish.seed == self.seed)
             and not self.has_failed
             and order.model in (None, self.rules.model_digest)
@@ -216,13 +217,15 @@ def offer_again(order: Order, client: Client, unread: Collection[Answer]) -> eve
     wish = order.wish
     if wish.in_parts or order.in_place_of or order.request:
         return None
-    paid = client.unanswered.paid(order.sent, wish.seed)
-    chosen = [paid.query.max_tokens] if paid else []
+    paid, rules = client.unanswered.paid(order.sent, wish.seed), client.mirror.config.rules
+    # Another model's usual length was nobody's choice.
+    is_comparable = paid and (wish.max_tokens or paid.query.model.digest == rules.model_digest)
+    chosen = [paid.query.max_tokens] if paid and is_comparable else []
     for answer in (it for it in unread if it.order.sent == order.sent):
         shorter = replace(wish, max_tokens=answer.order.wish.max_tokens)
         if answer.serves(replace(order, wish=shorter)):
-            chosen.append(shorter.max_tokens)
-    if not chosen or max(chosen) >= wish.max_tokens:
+            chosen.append(shorter.length(rules))
+    if not chosen or max(chosen) >= (length := wish.length(rules)):
         return None
-    parts = lengths.count_parts(lengths.round_up(wish.max_tokens), lengths.round_up(chosen[0]))
+    parts = lengths.count_parts(lengths.round_up(length), lengths.round_up(chosen[0]))
     return events.TooLong(chosen[0], 1, parts)

@@ -109,7 +109,7 @@ class Client:
         prompt: str,
         *,
         seed: int | None,
-        max_tokens: int,
+        max_tokens: int | None,
         on_progress: Listener = lambda _: None,
         temperature: float = 1,
         in_parts: bool = True,

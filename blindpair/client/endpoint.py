@@ -223,7 +223,8 @@ class Endpoint:
             elif name_of_sent(name) in ready.inherited:
                 # The agent will refuse it too. But it must see the words, to know them once cut.
                 rules = ready.rules
-                inquiry = read(replace(rules, longest_prompt=MOST_PROMPT_BYTES), time.time())
+                widest = replace(rules, longest_prompt=MOST_PROMPT_BYTES, imported=None)
+                inquiry = read(widest, time.time())
             else:
                 raise
         order = Order(inquiry.wish(self._now), model=rules.model_digest, request=name)

@@ -12,13 +12,11 @@ from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any, Self
 
-from msgspec.structs import replace
-
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client.agent_socket import open_line, stop
 from blindpair.client.events import Paused, TooLong
 from blindpair.client.line import Line
-from blindpair.client.messages import ENOUGH, RECEIPT, Hearing, Note, Order, Ready, Wish, as_line
+from blindpair.client.messages import ENOUGH, RECEIPT, Hearing, Note, Order, Wish, as_line
 from blindpair.client.notes import PILOT
 
 __all__ = [
@@ -53,7 +51,6 @@ class Connection:
         self._under_way: dict[Line, bool] = {}  # and whether the program has had any of its text
         self._is_closed = self._knows_of_pilot = False
         self._standing, ready = open_line(folder)  # While it is open, the agent stays online.
-        self.usual_max_tokens = ready.rules.usual_max_tokens  # of the model in force just now
         if ready.rules.is_pilot:
             self._tell(PILOT)
 
@@ -92,7 +89,7 @@ class Connection:
 
     def stream(self, prompt: str, *, seed: int | None = None, **options: Any) -> Iterator[str]:
         """As `ask`, in pieces as they come. It raises unless they were the whole answer."""
-        return _Stream(self._pieces(prompt, seed, options, is_streamed=True))
+        return _Stream(self._pieces(_wish(prompt, seed, options), is_streamed=True))
 
     def deliver(
         self,
@@ -107,7 +104,7 @@ class Connection:
 
         `in_place_of` is the length that was `TooLong`, if this asks for the one that `fits`.
         """
-        pieces = self._pieces(prompt, seed, options, False, in_place_of)
+        pieces = self._pieces(_wish(prompt, seed, options), False, in_place_of)
         try:
             for text in filter(None, pieces):
                 write(text)
@@ -115,22 +112,13 @@ class Connection:
             pieces.close()
 
     def _pieces(
-        self,
-        prompt: str,
-        seed: int | None,
-        options: dict[str, Any],
-        is_streamed: bool,
-        in_place_of: int = 0,
+        self, wish: Wish, is_streamed: bool, in_place_of: int = 0
     ) -> Generator[str, None, bool]:
         """The first is empty, and comes once the agent has been sent the question. Returns True."""
         caller = f"{self._name} {(pid := os.getpid())} {threading.get_native_id()}"
-        wish = _wish(prompt, seed, options)
-        line, ready = self._new_line()
-        if "max_tokens" not in options:
-            wish = replace(wish, max_tokens=ready.rules.usual_max_tokens)
         order = Order(wish, caller, in_place_of=in_place_of)
         hearing = Hearing(order)
-        with line:
+        with self._new_line() as line:
             try:
                 self._under_way[line] = False
                 self._require_open()  # Another thread's `close` may have missed this line.
@@ -150,11 +138,11 @@ class Connection:
             finally:
                 self._under_way.pop(line, None)
 
-    def _new_line(self) -> tuple[Line, Ready]:
+    def _new_line(self) -> Line:
         self._require_open()
         if self._standing.has_ended:  # The agent has, or we are a child of the one that connected.
             self._standing, _ = open_line(self._folder)
-        return open_line(self._folder)
+        return open_line(self._folder)[0]
 
     def _require_open(self) -> None:
         if self._is_closed:

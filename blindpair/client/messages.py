@@ -39,7 +39,7 @@ class Wish(Message):
     # It makes an answer repeatable. A dealer can rehearse a guessed prompt with a guessable seed,
     # so give one for tests, and not for a real question.
     seed: int | None
-    max_tokens: int = USUAL_MAX_TOKENS
+    max_tokens: int | None = None  # By default, the usual length of whichever model answers.
     temperature: float = 1  # A lower one makes the answer more predictable, if the model has one.
     min_crowd: int = 0  # Ask only once so many questions set off together.
     patience_s: float = 300  # for them
@@ -52,7 +52,7 @@ class Wish(Message):
         if not isinstance(self.prompt, str):  # JSON would make other text of it, such as base64.
             raise BadInput(f"the prompt must be a str, and not {type(self.prompt).__name__}")
         try:
-            tokenizer.encode(self.prompt, self.max_tokens, tokenizer.MOST_PROMPT_BYTES)
+            tokenizer.encode(self.prompt, self._named_length, tokenizer.MOST_PROMPT_BYTES)
             check_temperature(self.temperature, is_on_offer=True)
             carried = msgspec.json.decode(msgspec.json.encode(self), type=Wish)
         except (TypeError, ValueError, msgspec.MsgspecError) as error:
@@ -60,10 +60,17 @@ class Wish(Message):
         if carried != self:
             raise BadInput("an option is of the wrong kind: use plain numbers and booleans")
 
+    def length(self, rules: Rules) -> int:
+        return rules.usual_max_tokens if self.max_tokens is None else self.max_tokens
+
     @property
-    def question(self) -> tuple[object, ...]:
-        """With a seed and a model, these decide the answer."""
-        return self.prompt, self.max_tokens, float(self.temperature)
+    def _named_length(self) -> int:
+        return USUAL_MAX_TOKENS if self.max_tokens is None else self.max_tokens
+
+    @property
+    def question(self) -> tuple[str, int, float]:
+        """No amendment changes these, or the same command would pay again after one."""
+        return self.prompt, self._named_length, float(self.temperature)
 
     def seal(self, text: str) -> bytes:
         return digest("an answer for a caller", as_line(self.question), text.encode())
@@ -81,12 +88,8 @@ class Order(Message):
     @property
     def sent(self) -> object:
         """The same for the same request or command, whatever the model and the volunteers' pace."""
-        wish = self.wish
-        return self.request or (
-            wish.prompt,
-            self.in_place_of or wish.max_tokens,
-            float(wish.temperature),
-        )
+        prompt, length, temperature = self.wish.question
+        return self.request or (prompt, self.in_place_of or length, temperature)
 
 
 class Ready(Message, tag="ready"):

@@ -16,7 +16,7 @@ PILOT = Note(
 
 def before_asking(wish: Wish, rules: Rules) -> list[Note]:
     """Raises `BadInput` if it is too long, or we would say that it is cut and then refuse it."""
-    tokenizer.encode(wish.prompt, wish.max_tokens, rules.longest_prompt)
+    tokenizer.encode(wish.prompt, wish.length(rules), rules.longest_prompt)
     notes = [PILOT] if rules.is_pilot else []
     if rules.imported:  # It reads the whole of any prompt that it takes.
         return notes

@@ -25,7 +25,7 @@ class Asked:
 
     prompt: str
     seed: int
-    max_tokens: int
+    max_tokens: int | None
     temperature: float
     is_canary: bool
     on_rules: Callable[[Rules], None]
@@ -39,7 +39,7 @@ class Asked:
             model_card(rules, self.folder),
             self.prompt,
             self.seed,
-            self.max_tokens,
+            rules.usual_max_tokens if self.max_tokens is None else self.max_tokens,
             self.temperature,
             self.is_canary,
         )

@@ -70,7 +70,8 @@ class Session:
         self._rules = roster.config.rules
         self._is_early, self._slow_relays = is_early, set[bytes]()
         self._is_quiet_day, self._linger_s = None if is_early else False, 0.0
-        self._full: set[bytes] | None = None if gateway else set()  # while it looks for room
+        # Those that were full, while it looks for room.
+        self._full: set[bytes] | None = None if gateway and not is_early else set()
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.
         self._random = random
         self._moved_at_s: list[float] = []  # within the last deadline

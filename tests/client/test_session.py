@@ -233,6 +233,12 @@ def test_no_later_word_moves_a_session_nor_any_on_a_quiet_day(wide: Roster) -> N
         assert session.route == route
 
 
+def test_an_early_session_is_placed_though_it_was_given_a_gateway(wide: Roster) -> None:
+    session = Session(wide, Random(1), 0, in_order(wide)[1].key, is_early=True)
+    session.place(wide, 0)
+    assert session.is_placed
+
+
 def test_a_session_leaves_a_relay_that_the_roster_no_longer_lists() -> None:
     """One that lasts an hour would otherwise go on showing its address to an expelled group."""
     federation = Federation()

@@ -38,6 +38,7 @@ class Oracle:
         if seed is None:
             on_seed(seed := next(self._seeds))
         self.charged.append(prompt)
+        max_tokens = max_tokens or self.mirror.config.rules.usual_max_tokens
         tokens = "".join(reference.generate(self._model, prompt, seed, max_tokens))
         speller = tokenizer.Speller(self._model.alphabet)
         for start in range(0, max_tokens, 10):
