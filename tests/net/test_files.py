@@ -33,14 +33,15 @@ def test_a_registry_needs_room_only_for_a_new_page_and_waits_for_that(tmp_path: 
     """Its watcher reads the pages from disk, and would call one that it lacks a mirror's lie."""
     node, files = mock.Mock(), mock.AsyncMock()
     node._folder.path = tmp_path
+    config = mock.Mock(rules=mock.Mock(imported=None))
     add_page(tmp_path, b"old")
 
     async def fetch() -> None:
         with full_disk():
             files.page.return_value = b"old"
-            await registry.Node._fetch_files(node, mock.Mock())
+            await registry.Node._fetch_files(node, config)
             files.page.return_value = b"new"
-            fetching = asyncio.create_task(registry.Node._fetch_files(node, mock.Mock()))
+            fetching = asyncio.create_task(registry.Node._fetch_files(node, config))
             await asyncio.sleep(10)
             assert not fetching.done()
         assert await fetching == hashlib.sha256(b"new").digest()
