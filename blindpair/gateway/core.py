@@ -35,6 +35,7 @@ from blindpair.gateway.suspects import Suspects
 from blindpair.gateway.waiting import Waiting
 from blindpair.ledger.charging import Found, Void
 from blindpair.ledger.records import TokenId
+from blindpair.model.checkpoint.text import TOKEN_BYTES
 from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
@@ -231,8 +232,8 @@ class Core:
     def _fetched_attempt(self, holder: bytes, fetch: polls.Fetch) -> Attempt | None:
         """One from which we were cut off is as good as unknown, so that its client claims it."""
         attempt = self._saved_attempt(holder, fetch.manifest)
-        if attempt and attempt.ending is Ending.CUT_OFF and fetch.index >= attempt.output.count:
-            return None
+        if attempt and attempt.ending is Ending.CUT_OFF:  # A client takes no half of a token.
+            return attempt if fetch.index + TOKEN_BYTES <= attempt.output.count else None
         return attempt
 
     def _should_move(self, attempt: Attempt, index: int, now_s: float) -> bool:

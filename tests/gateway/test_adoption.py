@@ -167,6 +167,26 @@ def test_a_gateway_that_lost_all_its_links_adopts_its_own_attempts_when_they_are
     assert (person.is_answered, world.ledger.writes) == (True, 1)
 
 
+def test_so_does_one_that_was_cut_off_inside_a_token_of_two_bytes() -> None:
+    """A host sends its very first byte alone, and a client fetches from a whole token."""
+    world = slow_world(1)
+    person = midway(world)
+    person.request._attempt._token_bytes = 2  # type: ignore[union-attr]
+    [attempt] = world.core.in_flight
+    world.run_until(lambda: (attempt.output.count - len(person.text)) % 2)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(10)
+    assert attempt.output.count == len(person.text) + 1
+    for volunteer in world.volunteers.values():
+        world.kill(volunteer)
+        volunteer.is_awake = True
+    world.work[world.new_core(world.gateways[0].key)] = world.work.pop(world.core)  # orphans
+    world.run(15)
+    assert len(person.text) > attempt.output.count
+    assert world.ledger.writes == 1
+
+
 def test_a_gateway_that_heard_nobody_does_not_take_its_attempts_for_stalled() -> None:
     """When its links are back, other volunteers' adverts may come before the output."""
     world = slow_world(1)
