@@ -8,9 +8,8 @@ import sys
 
 sys.path.insert(0, os.getcwd())
 from blindpair.model import catalogue
-from blindpair.mpc.engines import engine_for
 from blindpair.mpc.kernel.native import NativeKernel
-from blindpair_lab.bench.engine_bench import measure
+from blindpair_lab.bench.engine_bench import engine_for, measure
 
 suffix = "".join(sys.argv[1:])
 for label, name, batch, lengths, path in [
