@@ -55,6 +55,7 @@ _WRAPPING_BYTES = 22  # the least that TLS adds to a record
 _PACKET_BYTES = 1200  # nearly any path carries this much in one
 _RECORDS_A_TURN = 128  # then other links get theirs
 _FRAMES_A_TURN = 8
+_MOST_ANSWERED_BYTES = 4 * _RECORD_BYTES  # so that little is ever unaccounted for
 _TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
 _BEHIND_BYTES = 2**16
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
@@ -189,7 +190,7 @@ class Link:
         """Calls `take` with each frame, until that asks for a pause or other links are owed a turn.
         Returns the pause. The caller must judge silence.
 
-        The calls come straight from the socket's reader. A frame that is one whole record is first
+        The calls come straight from the socket's reader. A frame of a few records at most is first
         offered to `answer`. Between two exchanges a host's caches go cold, and each Python call
         then costs it microseconds (journal/a-short-path-for-exchanges.md).
         """
@@ -198,7 +199,7 @@ class Link:
         def take_frames(whole: bytes | None = None) -> None:
             try:
                 for _ in range(_FRAMES_A_TURN):  # After a `whole` one, nothing is held.
-                    if pause_s := take(self._take_frame() if whole is None else whole):
+                    if pause_s := self._take_held(take, answer) if whole is None else take(whole):
                         break
                     if not self._held or self._missing_bytes() > 0:
                         return
@@ -310,6 +311,16 @@ class Link:
         self.reading_s += time.monotonic() - started_s
         traffic.count(len(frame))
         return frame
+
+    def _take_held(self, take: Taker, answer: Answerer | None) -> float:
+        frame = self._take_frame()
+        if not answer or len(frame) > _MOST_ANSWERED_BYTES or (reply := answer(frame)) is None:
+            return take(frame)
+        self.answered_bytes += len(frame)
+        self.answers_bytes += len(reply)
+        with contextlib.suppress(Unavailable):  # we will meet the end as we read on
+            self.post(reply)
+        return 0.0
 
     async def _listen(
         self,

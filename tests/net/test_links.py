@@ -74,7 +74,7 @@ async def test_frames_keep_their_order_past_a_slow_reader_and_a_cancelled_receiv
 async def test_each_frame_is_answered_or_taken_once_and_in_order() -> None:
     sizes = random.Random(1).choices([0, 2, 3, 2**14 - 4, 2**14 - 2, 70_000], k=200)
     frames, seen, replies = [os.urandom(size) for size in sizes], list[bytes](), list[bytes]()
-    due = [frame[::-1] for frame in frames if len(frame) in (0, 2, 2**14 - 4)]
+    due = [frame[::-1] for frame in frames if len(frame) in (0, 2, 2**14 - 4, 2**14 - 2)]
 
     async def pour(link: Link) -> None:
         for frame in frames:
