@@ -43,8 +43,16 @@ None that was accepted failed. The rules took turns on a shared machine whose sp
 - That leaves 28 s for further retries. By arithmetic, a pair with processors of its own stops at 44 answers and not at its 54 seats, and gives nine tenths as many a second. Pairs that boast get that much more of an overload.
 - Other gateways' answers count as a pair's own slowness. So where several are open, the seats bind first.
 
-In a rehearsal with a tenth of 20 volunteers killed every 20 s, none of 240 failed at half of the capacity. At twice the capacity **53 of 478 failed, and 79 of 457 with the aim.** That was before answers outlived their gateway or a retry was sealed early, and the dead stayed on the roster.
-Hosts share their time equally, so an answer that has lost 40 s cannot catch up. Only they could serve the nearest deadline first.
+We also rehearsed 20 volunteers on one processor, at twice its capacity, with two killed every 20 s. Of 960 asks, with two seeds:
+
+| | Answered | Accepted, and failed | Median, s | p99, s |
+|---|---|---|---|---|
+| Before | 541, 543 | 0, 0 | 50, 48 | 68, 64 |
+| With the aim | 533, 532 | 0, 0 | 45, 44 | 62, 61 |
+| Before, if a prompt costs 120 tokens, as it once did | 426, 365 | **47, 82** | 55, 55 | 89, 88 |
+| The same, with the aim | 385, 369 | **77, 90** | 59, 56 | 89, 87 |
+
+So the aim costs 2% of the answers there, and it is no help where each retry takes 16 s. Hosts share their time equally, so an answer that has lost 40 s cannot catch up. Only they could serve the nearest deadline first.
 
 ## One group's flood (K-32): not mended
 

@@ -24,3 +24,5 @@ Keeping all pairs at work for an hour cuts those to 1.014 and 1.019. It does not
 
 One trial of each, with 38 volunteers of 48 seats, 20 ms and 120 answers at 3 a second, on nine cores beside another benchmark: 3.73 core-seconds an answer when starting with 10 pairs, and 3.95 with 19. Nothing failed or was refused.
 That is 6%, from single runs. The gain in capacity has not been measured, nor has the time to grow under a burst.
+
+**Undone in 0.7.0.** The reserve came in too late at the peak, so [every pair now works](every-pair-works.md).
