@@ -485,8 +485,9 @@ class _Server:
         line = _TURNS_IN_LINE * max(len(callers), addresses) if is_narrow else BACKLOG
         listener.listen(min(line, BACKLOG))
         callers.sort(key=lambda each: self._connections_of(each[1]))
-        if len(callers) > let_in:
-            self._pace.note_turned_away(self._connections_of(callers[let_in][1]), now_s)
+        if len(callers) > let_in or len(keys) == addresses:  # Then more are waiting.
+            first_left_out = callers[min(let_in, len(callers) - 1)]
+            self._pace.note_turned_away(self._connections_of(first_left_out[1]), now_s)
         for place, (caller, key) in enumerate(callers):
             if place < let_in and self._make_room(key):
                 self._admit(caller, key)

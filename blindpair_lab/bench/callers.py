@@ -19,6 +19,7 @@ from typing import NamedTuple
 from blindpair.ops.roles import allow_many_files
 
 _PATIENCE_S = 5.0  # a client's
+_STEPS_A_TURN = 12  # of handshakes
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)  # so that no port is left waiting
 _LENGTH, _HINT = re.compile(rb"Content-Length: *(\d+)"), re.compile(rb"Retry-After: *(\d+)")
 
@@ -77,7 +78,11 @@ class Callers:
         self._callers = [_Caller(*each) for each in enumerate(addresses)]
         self._tls = ssl._create_unverified_context()
         self._linked: dict[int, _Caller] = {}
-        self._events, self._buffer = select.epoll(), bytearray(2**20)
+        self._events, self._dialling, self._buffer = (
+            select.epoll(),
+            select.epoll(),
+            bytearray(2**20),
+        )
         self._tally, self._served, self._began_s = Tally(), Counter[int](), 0.0
 
     def run(self, start_s: float, stages: Sequence[Stage]) -> Iterator[Tally]:
@@ -95,6 +100,7 @@ class Callers:
         for caller in self._callers:
             self._hang_up(caller)
         self._events.close()
+        self._dialling.close()
 
     def _run(self, count: int, start_s: float, end_s: float) -> None:
         """A caller keeps its fraction of the second from stage to stage."""
@@ -105,7 +111,8 @@ class Callers:
                 self._call(self._callers[order[turns % count]], now_s)
                 turns += 1
             time.sleep(0.002)
-            for descriptor, _ in self._events.poll(0):
+            # Real callers have a processor each, so one's handshake holds up no other's call.
+            for descriptor, _ in self._events.poll(0) + self._dialling.poll(0, _STEPS_A_TURN):
                 self._try(self._attend, self._linked[descriptor])
 
     def _try(self, step: Callable[[_Caller], None], caller: _Caller) -> None:
@@ -133,7 +140,7 @@ class Callers:
         link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._linked[link.fileno()] = caller
-        self._events.register(link, select.EPOLLOUT)
+        self._dialling.register(link, select.EPOLLOUT)
         if caller.address:
             link.bind((caller.address, 0))
         link.connect_ex(caller.call.server)
@@ -147,12 +154,14 @@ class Callers:
         if caller.is_ready:
             self._read(caller, caller.link.recv_into(self._buffer))
             return
-        self._events.modify(caller.link, select.EPOLLIN)
+        self._dialling.modify(caller.link, select.EPOLLIN)
         if caller.call.has_tls and not isinstance(caller.link, ssl.SSLSocket):
             caller.link.getpeername()  # If it has been reset, wrapping it would lose the socket.
             caller.link = self._tls.wrap_socket(caller.link, do_handshake_on_connect=False)
         if isinstance(caller.link, ssl.SSLSocket):
             caller.link.do_handshake()
+        self._dialling.unregister(caller.link)
+        self._events.register(caller.link, select.EPOLLIN)
         caller.is_ready = True
         self._send(caller)
 
