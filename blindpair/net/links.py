@@ -190,7 +190,7 @@ class Link:
         """Calls `take` with each frame, until that asks for a pause or other links are owed a turn.
         Returns the pause. The caller must judge silence.
 
-        The calls come straight from the socket's reader. A frame of a few records at most is first
+        The calls come straight from the socket's reader. A frame that has up to four records is first
         offered to `answer`. Between two exchanges a host's caches go cold, and each Python call
         then costs it microseconds (journal/a-short-path-for-exchanges.md).
         """
@@ -314,7 +314,8 @@ class Link:
 
     def _take_held(self, take: Taker, answer: Answerer | None) -> float:
         frame = self._take_frame()
-        if not answer or len(frame) > _MOST_ANSWERED_BYTES or (reply := answer(frame)) is None:
+        has_own_records = _RECORD_BYTES - _HEADER_BYTES < len(frame) <= _MOST_ANSWERED_BYTES
+        if not (answer and has_own_records) or (reply := answer(frame)) is None:
             return take(frame)
         self.answered_bytes += len(frame)
         self.answers_bytes += len(reply)
