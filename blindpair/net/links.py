@@ -190,7 +190,7 @@ class Link:
         """Calls `take` with each frame, until that asks for a pause or other links are owed a turn.
         Returns the pause. The caller must judge silence.
 
-        The calls come straight from the socket's reader. A frame that has up to four records is first
+        The calls come straight from the socket's reader. A frame of one to four records is first
         offered to `answer`. Between two exchanges a host's caches go cold, and each Python call
         then costs it microseconds (journal/a-short-path-for-exchanges.md).
         """
