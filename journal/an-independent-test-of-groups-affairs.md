@@ -4,7 +4,7 @@ It followed the guides as a newcomer, and only then read [a group's own codes](a
 
 ## By the guides
 
-A pilot of twelve groups and four volunteers was founded on one machine at the first try. A code was revoked by its label and then refused. Six groups signed side by side. A lender took up new hours while it served, in nine spellings. `apply` refused four bad certificates, and `status` warned of a fifth and then named it as expired.
+A pilot of twelve groups and four volunteers was founded on one machine at the first try. A group's status and the office's warned when it had two days of credit left. A code was revoked by its label and then refused. Six groups signed side by side. A lender took up new hours while it served, in nine spellings. `apply` refused four bad certificates, and `status` warned of a fifth and then named it as expired.
 
 The counts for 60 groups with 8 servers hold, by the guide and not run at that size: 191 commands and 120 files to found, and 32 commands for an amendment. They leave out `phrases`, `status`, the backup and the invitations. An amendment moves 89 files or lines if it is sent to all, and 60 if only to those who sign.
 
@@ -27,3 +27,12 @@ The counts for 60 groups with 8 servers hold, by the guide and not run at that s
 **A volunteer's `status`** shows the issuers its address, which the roster of 0.6.0 showed anyone if it could be reached. It fetches the whole sheet, so it names no machine, and tells nothing of a question. We left it.
 
 We read, and found no way through: a debit that applies to the account as it stands, another group's entered codes, a revocation across a restore, and one registry's or one group's `lent_gb`. By reading only, a restore with no salvage drops a whole `take-back` that took credit which had come back since the backup. `office restore` shows the balance, and the runbook says to repeat it.
+
+## Why a volunteer's count is under the ledger's
+
+The ledger pays each ticket's whole length until two members' final counts come, 120 s later. A volunteer counts only what it has done. In the pilot, the first of an answer's two parts had a ticket for 900 and ran for 450. The ledger showed 900, and then 450. An interrupted answer is counted by the same rule, which would explain a reading of half, though we did not repeat that run.
+Another such part stayed at 900, for we had stopped the gateway and the volunteers together, apparently before its counts were due. That was the whole gap: 15,150 shares against 14,700. Members keep no count across a restart, so a loss of power overpays the work of its last two minutes. No asker pays more.
+
+## Changed tests
+
+`test_limits_change_while_it_lends_and_the_roster_hears_of_its_cap` now expects 600 for the default cap of 300, and still 120 for a chosen one. The test of signatures sent by mail now wraps one of its lines.

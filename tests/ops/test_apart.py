@@ -307,7 +307,7 @@ def test_limits_change_while_it_lends_and_the_roster_hears_of_its_cap(apart: Apa
     def lent_gb() -> int:
         return asyncio.run(Office(apart.root / "office").roster()).listing.lent_gb
 
-    assert lent_gb() == 300
+    assert lent_gb() == 2 * 300, "a default cap is told double"
     for person in PEOPLE[:3]:
         assert "120 GB a month" in change(person, "--monthly-gb", 120)
     wait_until(lambda: lent_gb() == 120)
