@@ -43,9 +43,9 @@ Each figure is one run's ratio of the volunteers' core-seconds, with the change 
 | A busy volunteer joins its pages into huge ones | 1.01, 0.93, 1.00, 0.95, 0.93 |
 | Frames of up to four records take the short path, at batch 18 | 0.98, 1.00, 0.99 |
 
-The whole federation then ran once on 32 cores, without the bytes and the larger frames. Its volunteers took 0.95 core-seconds, where they had taken 1.12 and 1.14 on another day. The ledger had meanwhile gone from 0.12 to 0.05. [RESULTS](../docs/RESULTS.md#the-main-job) has the rest.
+The whole federation then ran once on 32 cores, without the bytes and the larger frames. Its volunteers took 0.95 core-seconds, where they had taken 1.12 and 1.14 in earlier runs. The ledger had meanwhile gone from 0.12 to 0.05. [RESULTS](../docs/RESULTS.md#the-main-job) has the rest.
 
-**By ticks.** With some thirty dealers' links, nearly every instant of the slot scheduler was in use, for one ping or one request. Each takes three wake-ups, so they outnumbered the exchanges. But a host holds three lots in hand, and can wait a quarter of a second.
+**By ticks.** By count, with some thirty dealers' links nearly every instant of the slot scheduler was in use, for one ping or one request. Each takes three wake-ups, so they outnumbered the exchanges. But a host holds three lots in hand, and can wait a quarter of a second.
 A longer period for all would have added most of a second to each start, which takes a dozen instants. So only a request that begins, falls behind or runs fast is served at once. The price is that a host hears of its dealer's end up to 0.25 s later.
 
 **Checks together.** At batch 14 more than half of the passes had a check, and so four exchanges on the long path and a signature each way. A check may now wait for a third of its lot, and for half as many passes as there are requests. So a lone answer never waits.
@@ -59,7 +59,7 @@ Advice on the heap would let the system fill what we have trimmed, behind our ba
 | Idea | Result |
 |---|---|
 | Fetching the next row's lines while one runs | 388 ms of the kernel against 387. The fetches cost what they saved |
-| Four twins in the PCG, also with the base in parts | 0.75 to 1.08 of the old time for an output, where two twins in parts gave 0.80 to 0.93. It follows the bytes, and not the lines |
+| Four twins in the PCG, also with the base in parts | At best 0.80 to 0.94 of the old time for an output, where two twins in parts gave 0.81 to 0.93. It seems to follow the bytes, and not the lines |
 | The PCG's outputs bypass the cache | 0.96 of its time in a volunteer, against 0.90 for three parts |
 | Four parts; reading two taps in one load | The same as three |
 | The PCG's trees from level 3 | 0.99, 0.99, 0.99, for 0.3 MB by count, and a quarter more targets for a search of the offset |
