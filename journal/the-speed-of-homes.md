@@ -28,7 +28,7 @@ Our first run had 24 homes on six cores. Volunteers waited for a core a third of
 
 ## What stands in the way
 
-- **The p99 is a retried answer.** 11% of attempts were cut short or moved. A retry takes about 3 s to be sent, and 3 to 6 s more to start. Eight of the twelve slowest answers were on one pair, which stalled for about 13 s shortly before a cheater was put out. We did not trace that stall.
+- **The p99 is a retried answer.** 11% of attempts were cut short or moved. A retry takes about 3 s to be sent, and 3 to 6 s more to start. Nine of the twelve slowest answers had been on one pair, which seems to have stalled for about 13 s shortly before a cheater was put out. We did not trace that stall.
 - **One TCP connection carries about 4 Mbit/s at this loss,** once its slow start is over. Host B's first chunk has 781 kB, which takes 2 s on a used link and 1.1 s on a new one. Three deals on one link barely keep up, so some answers are moved. BBR would cure that, but Linux by default allows it only to root.
 - **Refusals came while machines were out.** All but one came when only 58 to 62 of the 64 were serving. At 0.08 a home already carries 85% of its most. In an overloaded run of 13 homes, 64 committees were turned down for want of a seat to host, 66 for a seat to deal, and 13 for a forwarder. Commit 0da165fa offers 17 seats to host and not 15. It was left out unmeasured, since it may trade refusals for a longer p99. That run had three lies at 0.095 asks a second for each home, on a busy machine, and 4 of its 117 answers failed.
 - **The prompt takes 36 exchanges,** since each of its four steps waits for a whole pass of the pair's other answers.
