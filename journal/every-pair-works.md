@@ -18,7 +18,7 @@ Groups that would rather save that can lower `max_pairs`.
 ## Gateways
 
 - **The load is the paid answers under way,** by each pair's lower word. Before, work that a gateway had sent on trust counted too.
-- **One opens for each 3,000, and not 2,500.** The run's gateways were at about 70% of a core with so many. So 300 a second need three.
+- **One opens for each 3,000, and not 2,500.** By our fit to the run's busiest gateways, so many take 80% of a core. So 300 a second need three.
 - **The peak is remembered for 90 s, and registries renew the listing to close one too.** A session that is already at a closed gateway stays there, in ever smaller batches. That was so before, but it now happens more often.
 - **A new session passes over a full gateway.** The client draws the next, and takes a standby only once all open ones have said that they are full. It does so only on a busy day, or it would be alone there.
 
