@@ -12,6 +12,9 @@ Gateways had two faults too. A newcomer that one refused tried no other, and one
 | Bring it in by steps | Each step is another choice for whoever can make load |
 | **No reserve, below `max_pairs`** | Chosen. Nothing can come in late, the odds of a quiet day fall, and U-eased-3 cannot arise |
 
+**A trap.** We took the odds for unchanged, since the reserve was a fair sample. But the caps also held within the first 250 pairs, which cut off a capped group's lucky draws. So two such groups read 2.36 and 2.39% with the reserve, and 2.56 and 2.67% without, in two counts of 40,000 questions.
+A group may now have only nine tenths of its share of the hosts, which gives 2.23 and 2.21%. That also holds at the peak, where it used to have the whole.
+
 **It costs processor time at a light load.** With 12 real volunteers and 1.4 asks a second, they spent 0.75 core-seconds on an answer as three pairs, and 1.05 as six. That is one run each, and the other roles were a quarter dearer in the second too, so the machine explains some of it.
 Groups that would rather save that can lower `max_pairs`.
 

@@ -7,6 +7,8 @@ from collections.abc import Collection, Mapping, Sequence
 from functools import cache
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from blindpair.base.hashing import digest
 from blindpair.protocol.assignment import MEMBERS, may_lend
 from blindpair.protocol.config import Role, Rules, group_of
@@ -20,6 +22,7 @@ Places = tuple[tuple[tuple[int, int], ...], tuple[int, ...]]  # pairs and dealer
 
 # A host has the work of two dealers, so hosts are spared dealing when the others can carry it.
 DEALERS_PER_HOST = 2
+HOSTS_CAP = 0.9  # of `operator_share`. A coalition reads nothing without a host.
 BROKEN_SHARE = 0.25  # of the pairs. It calls for a renewal that makes new ones.
 
 
@@ -51,7 +54,7 @@ def draw(
     volunteers = _volunteers(machines)
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
     seated = _seated(rules, volunteers, past)
-    caps = _Caps(rules, past.resting, len(seated))
+    caps = _Caps(_for_hosts(rules), past.resting, len(seated))
     spots, willing = spots_of(seated, outside), caps.within(_eligible(seated))
     while True:
         regions = _by_region(rules, seated, willing, randomness)
@@ -66,7 +69,7 @@ def draw(
     pairs.sort(key=lambda pair: digest("reserve", randomness, pair[0].key))
     most, pairs = rules.max_pairs, _surplus_last(caps, pairs, rules.max_pairs)
     hosts = {host.key for pair in pairs[:most] for host in pair}
-    return _places(machines, pairs, _draw_dealers(caps, seated, hosts))
+    return _places(machines, pairs, _draw_dealers(caps._replace(rules=rules), seated, hosts))
 
 
 def group_cap(rules: Rules, machines: Sequence[Machine], past: Past = NO_PAST) -> int:
@@ -99,7 +102,7 @@ def renew(
     pairs = [pair for pair in pairs if _can_pair(*pair, spots)]
     are_many_broken = len(pairs) <= (1 - BROKEN_SHARE) * len(seats[0])
     free = [machine for key, machine in single.items() if are_many_broken and key not in bound]
-    hosts = _Caps(rules).within([*(host for pair in pairs for host in pair), *free])
+    hosts = _Caps(_for_hosts(rules)).within([*(host for pair in pairs for host in pair), *free])
     unpaired = [host for host in hosts if host.key in single]
     pairs += _draw_pairs(_by_region(rules, seated, unpaired, randomness), seated, spots)
     return _places(machines, pairs, [present[key] for key in seats[1] if key in present])
@@ -128,6 +131,10 @@ class _Caps(NamedTuple):
 
     def surplus(self, shuffled: list[Machine], room: int = sys.maxsize) -> set[bytes]:
         return {each.key for each in shuffled} - {each.key for each in self.within(shuffled, room)}
+
+
+def _for_hosts(rules: Rules) -> Rules:
+    return replace(rules, operator_share=HOSTS_CAP * rules.operator_share)
 
 
 def _eligible(seated: list[Machine]) -> list[Machine]:
