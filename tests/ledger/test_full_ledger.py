@@ -95,16 +95,18 @@ async def test_a_full_ledger_takes_what_was_paid_for_and_refuses_the_rest_as_ful
 async def test_a_crowded_ledger_makes_room_by_itself_and_voids_no_token(tmp_path):
     # The sweep goes by the order of the ids, and has made enough room before the last seventh.
     paused, unspent = next(it for it in iter(issued, None) if it.id.digest[0] < 128), issued()
+    unswept = next(it for it in iter(issued, None) if it.id.digest[0] >= 240)
     async with stores(tmp_path) as (keeper, gateway, issuer, office):
-        await Accounts(office).grant("alder", 2, b"")
-        await Accounts(issuer).draw("alder", 2, b"", 0)
-        charge = await charge_long_ago(keeper, paused)
+        await Accounts(office).grant("alder", 3, b"")
+        await Accounts(issuer).draw("alder", 3, b"", 0)
+        charge, whole = [await charge_long_ago(keeper, each) for each in (paused, unswept)]
         await fill(keeper, count := QUOTA_BYTES * 5 // 4 // 1000)
 
         await enter_until(gateway, paused, lambda found: found == charge.stub)
         await enter_until(gateway, unspent, lambda found: isinstance(found, Record))
-        resumed, charged = await enter(gateway, paused, unspent, number=1)
+        resumed, charged, kept = await enter(gateway, paused, unspent, unswept, number=1)
         assert resumed.stub == Stub(2, charge.stub.mark, charge.charged_at_s)
+        assert kept.stub == Stub(2, whole.stub.mark, whole.charged_at_s)
         assert len(charged.entries) == 2
         assert await keeper.get(records.FLOOR) is None
         assert 0 < records.totals((await keeper.get(records.TOTALS)).value).charged <= count + 1
