@@ -74,7 +74,8 @@ class Switchboard:
         self.slots = SlotScheduler()
         self._caller = Caller(member, whereabouts, self.slots)
         directory = member.follower.directory
-        self._uplink = uplink = Uplink(throttle, time.monotonic, partial(when_allowed, self.slots))
+        defer = partial(when_allowed, self.slots)
+        self._uplink = uplink = Uplink(throttle, time.monotonic, defer, self._group_of)
         self.forwarding = Forwarding(member.signer.public, directory, throttle, uplink, self.slots)
         self._links: dict[Channel, Link] = {}
         self._detours: dict[Channel, Detour] = {}  # one for each partner's link
@@ -290,18 +291,21 @@ class Switchboard:
         is_urgent = order.deal.sent < _URGENT_CHUNKS
         await self._threads.deal(order.compute, is_urgent=is_urgent)
         if preprocessing := self.core.deliver(order):
-            await self._send_in_bulk(
-                link, encode(preprocessing), Kind.URGENT if is_urgent else Kind.USUAL
-            )
+            data, kind = encode(preprocessing), Kind.URGENT if is_urgent else Kind.USUAL
+            self._throttle.note_dealt(len(data))
+            self._uplink.note(link, order.deal.host.via or link.peer, kind, len(data))
+            await link.send(data)
 
-    async def _send_in_bulk(self, link: Link, data: bytes, kind: Kind = Kind.USUAL) -> None:
-        self._throttle.note_dealt(len(data))
-        self._uplink.note(link, link.peer, kind, len(data))
-        await link.send(data)
+    def _group_of(self, key: bytes) -> str:
+        machine = self._member.follower.directory.machine(key)
+        return machine.group if machine else ""
 
     async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:
+        """Not by the pacer, or a liar's friends could hold the evidence up by feigning a queue."""
+        judge.pace(self._throttle.upload_bytes_per_s)
         while (exhibit := await self._threads.deal(lambda: next(exhibits, None))) is not None:
-            await self._send_in_bulk(judge, exhibit)
+            self._throttle.note_dealt(len(exhibit))
+            await judge.send(exhibit)
 
 
 def _is_busy(link: Link) -> bool:

@@ -5,7 +5,7 @@ flows in bulk together get only what the frames leave of the line, and the queue
 
 The line is what its owner lends, unless it proves slower. A flow whose round trip has grown has
 met a queue, and what all flows then deliver is the line's rate. A peer can fake that for its own
-flow, so five of the last nine must agree (journal/one-pacer.md).
+flow, so five of the last nine must agree, and not all of one group (journal/one-pacer.md).
 """
 
 import enum
@@ -58,13 +58,15 @@ class Uplink:
         throttle: Throttle,
         monotonic: Callable[[], float],
         defer: Callable[[Callable[[], None]], None],
+        group_of: Callable[[bytes], str],
     ) -> None:
         self._throttle, self._monotonic, self._defer = throttle, monotonic, defer
+        self._group_of = group_of
         self._transfers: dict[Flow, _Transfer] = {}
         self._is_due = False
         # By peer, the latest last: the line's rate, and until when that counts.
         self._verdicts: dict[bytes, tuple[float, float]] = {}
-        self._measured_bytes_per_s, self._promised_bytes_per_s = math.inf, 0.0
+        self._measured_bytes_per_s, self._deals = math.inf, 0
         self._ticked_at_s, self._counted_bytes = monotonic(), 0
         self._bulk_bytes = self._forwarded_bytes = 0  # since then
         self._frames_bytes_per_s = self.forwarded_bytes_per_s = self._peak_bytes_per_s = 0.0
@@ -74,7 +76,10 @@ class Uplink:
         return min(self._throttle.upload_bytes_per_s, self._measured_bytes_per_s)
 
     def note(self, flow: Flow, peer: bytes, kind: Kind, size_bytes: int) -> None:
-        """For bytes that the flow is given now, and that the throttle has been told of."""
+        """For bytes that the flow is given now, and that the throttle has been told of.
+
+        `peer` is whoever acknowledges its packets, which may be a forwarder.
+        """
         if self._throttle.upload_bytes_per_s == math.inf:
             return
         self._bulk_bytes += size_bytes
@@ -94,9 +99,11 @@ class Uplink:
         self.forwarded_bytes_per_s += new * (forwarded - self.forwarded_bytes_per_s)
         self._ticked_at_s, self._counted_bytes = now_s, sent_bytes
         self._bulk_bytes = self._forwarded_bytes = 0
-        self._promised_bytes_per_s = deals * LEAST_BYTES_PER_S
+        self._deals = deals
         self._peak_bytes_per_s *= math.exp(-passed_s / _PEAK_MEMORY_S)
         self._measure(self._look())
+        if self._transfers:
+            self._share_soon()
 
     def _look(self) -> dict[Flow, Sending]:
         """At the flows that are still sending. The others are forgotten."""
@@ -119,7 +126,10 @@ class Uplink:
         lent = self._throttle.upload_bytes_per_s
         counts = Counter(it.kind for it in self._transfers.values())
         left = max(self.bytes_per_s - self._frames_bytes_per_s, DEALING_SHARE * self.bytes_per_s)
-        left = max(left, min(self._promised_bytes_per_s, DEALING_SHARE * lent))
+        # A deal may have begun since the last tick, and forwarding may take its share of `left`.
+        needed = max(self._deals, counts[Kind.USUAL] + counts[Kind.URGENT]) * LEAST_BYTES_PER_S
+        needed /= 1 - FORWARDING_SHARE if counts[Kind.FORWARDED] else 1
+        left = max(left, min(needed, DEALING_SHARE * lent))
         urgent = _URGENT_WEIGHT if counts[Kind.URGENT] else 0
         ours = urgent + counts[Kind.USUAL]
         forwarded = min(
@@ -157,4 +167,8 @@ class Uplink:
 
     def _hear(self, peer: bytes, bytes_per_s: float) -> None:
         self._verdicts.pop(peer, None)
+        group = self._group_of(peer)
+        fellows = [each for each in self._verdicts if self._group_of(each) == group]
+        for each in fellows[: 2 - _MAJORITY]:  # So with this one they are still one short.
+            del self._verdicts[each]
         self._verdicts[peer] = bytes_per_s, self._ticked_at_s + _VERDICT_LASTS_S

@@ -3,15 +3,19 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from unittest import mock
 
 import pytest
 
 from blindpair.net.tcp import Sending
+from blindpair.protocol.committee_messages import Ping
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.needs import LEAST_BYTES_PER_S
 from blindpair.volunteer.capacity import capacity_for, seats_for
+from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.limits import Throttle
+from blindpair.volunteer.switchboard import Switchboard
 from blindpair.volunteer.uplink import Kind, Uplink
 from tests.support.asking import MODEL
 from tests.support.rig import Rig
@@ -36,7 +40,11 @@ class Home:
         self.now_s, self.deals = 0.0, 0
         self.deferred: list[Callable[[], None]] = []
         self.throttle = Throttle(lambda: self.now_s, lambda: 0.0, 1, 500, lent_mbit_s)
-        self.uplink = Uplink(self.throttle, lambda: self.now_s, self.deferred.append)
+        self.groups: dict[bytes, str] = {}  # Any other peer has one to itself.
+        self.uplink = Uplink(self.throttle, lambda: self.now_s, self.deferred.append, self.group_of)
+
+    def group_of(self, peer: bytes) -> str:
+        return self.groups.get(peer, peer.hex())
 
     def start(self, kind: Kind = Kind.USUAL, peer: int = 0) -> Flow:
         self.throttle.note_sent(300_000)
@@ -109,6 +117,65 @@ def test_four_peers_that_feign_a_queue_change_nothing() -> None:
         home.send_over(1, range(4), 400)
         assert home.uplink.bytes_per_s == 18 * MBIT
         home.send_over(20, range(4, 12), 8)
+
+
+def test_nor_do_any_number_of_one_group_which_cannot_hide_a_slow_line_either() -> None:
+    home, liars = Home(18), range(100, 140)
+    home.groups = {bytes([peer]): "liars" for peer in liars}
+    home.send_over(0.1, liars, 400)
+    assert home.uplink.bytes_per_s == 18 * MBIT
+    home.send_over(9, range(12), 12)
+    home.send_over(1000, liars, 40)
+    assert 7 * MBIT < home.uplink.bytes_per_s < 9 * MBIT
+
+
+def switchboard_of(home: Home) -> mock.Mock:
+    board = mock.Mock(_uplink=home.uplink, _throttle=home.throttle)
+    board._threads.deal = mock.AsyncMock(side_effect=lambda compute, **_: compute())
+    board.core.deliver.return_value = Ping(0)
+    return board
+
+
+def link_to(peer: int, flow: Flow) -> mock.Mock:
+    return mock.Mock(peer=bytes([peer]), pace=flow.pace, look=flow.look, send=mock.AsyncMock())
+
+
+async def test_a_forwarder_has_one_voice_however_many_hosts_it_carries() -> None:
+    home = Home(18)
+    for host in range(12):
+        flow, order = Flow(seen=Sending(0, 1, 5000, 0.1, 0.05)), mock.Mock()
+        order.deal.sent, order.deal.host = 9, Channel(Peer.FED_HOST, bytes([host]), b"forwarder")
+        await Switchboard._fill(switchboard_of(home), order, link_to(host, flow))
+        home.wait()
+        flow.seen = Sending()
+    assert home.uplink.bytes_per_s == 18 * MBIT
+
+
+async def test_no_lie_about_the_line_slows_the_evidence_against_a_liar() -> None:
+    home, flow = Home(18), Flow()
+    home.send_over(0.1, range(12), 20)
+    await Switchboard._show(switchboard_of(home), link_to(50, flow), iter([bytes(300_000)]))
+    home.wait()
+    assert flow.rate == 18 * MBIT
+
+
+def test_a_deal_that_began_since_the_last_tick_gets_what_it_needs_too() -> None:
+    home = Home(18)
+    home.send_over(0.1, range(12), 20)
+    flow = home.start(Kind.URGENT)
+    home.deferred.pop()()
+    assert flow.rate >= LEAST_BYTES_PER_S
+    home.deals = 5  # all for one host
+    home.wait()
+    assert flow.rate >= 5 * LEAST_BYTES_PER_S
+
+
+def test_forwarded_flows_take_nothing_of_what_the_deals_need() -> None:
+    home = Home(18)
+    home.send_over(0.1, range(12), 20)
+    home.deals, flow, _ = 1, home.start(), [home.start(Kind.FORWARDED) for _ in range(64)]
+    home.wait()
+    assert flow.rate >= LEAST_BYTES_PER_S
 
 
 def test_however_many_lie_the_deals_that_were_taken_get_what_they_need() -> None:
