@@ -58,6 +58,7 @@ _FRAMES_A_TURN = 8
 _MOST_ANSWERED_BYTES = 4 * _RECORD_BYTES  # so that little is ever unaccounted for
 _TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
 _BEHIND_BYTES = 2**16
+_MOST_UNSENT = 2**16  # frames, since even an empty one takes 400 bytes while it waits
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 
 
@@ -144,7 +145,7 @@ class Link:
             return
         if not self._can_write:
             raise Unavailable("the link is closed")
-        if self._unsent_bytes > backlog_bytes:
+        if self._unsent_bytes > backlog_bytes or len(self._unsent) > _MOST_UNSENT:
             raise self._fail(Unavailable("the peer does not keep up"))
         header, body = len(frame).to_bytes(_HEADER_BYTES), bytes(frame)
         size = _HEADER_BYTES + len(body)

@@ -191,6 +191,16 @@ async def test_a_peer_that_does_not_read_stops_the_sender() -> None:
             await flood(await dial(address), wait=False)
 
 
+async def test_tiny_replies_to_a_peer_that_never_reads_count_for_the_memory_that_they_take():
+    """A partner can call for any number, by pings or by probes."""
+    async with serving(ignore) as address:
+        with await dial(address) as link:
+            link.post(bytes(32 * 2**20), 64 * 2**20)  # more than the kernel takes
+            with pytest.raises(Unavailable, match="does not keep up"):  # noqa: PT012
+                for _ in range(100_000):
+                    link.post(b"pong", 64 * 2**20)
+
+
 async def test_a_silent_handshake_is_cut_off(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(links_module, "HANDSHAKE_TIMEOUT_S", 0.1)
     async with serving(echo) as address:
