@@ -8,7 +8,7 @@
 - **A deal's first two chunks** queue apart from the others, and together weigh as much as three flows, for two seconds.
 - **A chunk is read when it is whole.** Linux holds back its acknowledgements while data lies unread, and under the slots that was up to 24 ms. A low-water mark makes it acknowledge at once. A tick still reads what has come, as a sign of life.
 - **The deals on one link take turns.** A chunk is computed only when the link has nearly sent the last. Before, a new deal could wait behind 2 MB of another's.
-- **The line is measured from what we send anyway.** When a flow's round trip has grown by 30 ms, what all flows deliver is the line's rate. Five of the last nine peers must agree, a figure lasts five minutes, and the deals that were taken keep 160 kB a second each whatever it says.
+- **The line is measured from what we send anyway.** When a flow's round trip has grown by 30 ms, what all flows deliver is the line's rate. Five of the last nine peers must agree, a figure lasts five minutes, and the deals that were taken keep 160 kB a second each whatever it says. [An independent test](a-test-of-the-wire.md) broke all three, and mended them.
 - **The offer follows the line.** Dealing gets what hosting and forwarding leave. A home that lends 18 Mbit/s offers up to 15 seats to host and 17 to deal, where it offered 12. With retries it takes 24, as before.
 
 ## What each gains

@@ -28,6 +28,7 @@ _QUEUE_S = 0.03  # Less may only be acknowledgements that were held back.
 _PEAK_MEMORY_S = 30.0
 _SHARE_OF_MEASURED = 0.85
 _FULL_FROM, _GROWTH = 0.7, 1.01  # A line that is so full and has no queue may be faster.
+_FALL, _FALL_LASTS_S = 0.95, 900.0  # Growth alone would keep a false figure alive for hours.
 
 
 class Flow(Protocol):
@@ -66,7 +67,7 @@ class Uplink:
         self._is_due = False
         # By peer, the latest last: the line's rate, and until when that counts.
         self._verdicts: dict[bytes, tuple[float, float]] = {}
-        self._measured_bytes_per_s, self._deals = math.inf, 0
+        self._measured_bytes_per_s, self._believed_until_s, self._deals = math.inf, math.inf, 0
         self._ticked_at_s, self._counted_bytes = monotonic(), 0
         self._bulk_bytes = self._forwarded_bytes = 0  # since then
         self._frames_bytes_per_s = self.forwarded_bytes_per_s = self._peak_bytes_per_s = 0.0
@@ -160,10 +161,15 @@ class Uplink:
             elif delivered > _FULL_FROM * self.bytes_per_s:
                 self._hear(self._transfers[flow].peer, _GROWTH * self.bytes_per_s)
 
+        if self._ticked_at_s > self._believed_until_s:
+            self._verdicts, self._believed_until_s = {}, math.inf
         recent = [(peer, it) for peer, it in self._verdicts.items() if self._ticked_at_s < it[1]]
         self._verdicts = dict(recent[-_PEERS_KEPT:])
         rates = sorted(rate for rate, _ in self._verdicts.values())
-        self._measured_bytes_per_s = rates[_MAJORITY - 1] if len(rates) >= _MAJORITY else math.inf
+        measured = rates[_MAJORITY - 1] if len(rates) >= _MAJORITY else math.inf
+        if measured < _FALL * self._measured_bytes_per_s:
+            self._believed_until_s = self._ticked_at_s + _FALL_LASTS_S
+        self._measured_bytes_per_s = measured
 
     def _hear(self, peer: bytes, bytes_per_s: float) -> None:
         self._verdicts.pop(peer, None)

@@ -129,6 +129,19 @@ def test_nor_do_any_number_of_one_group_which_cannot_hide_a_slow_line_either() -
     assert 7 * MBIT < home.uplink.bytes_per_s < 9 * MBIT
 
 
+@pytest.mark.parametrize(("line_mbit_s", "least", "most"), [(20, 18, 18), (9, 7, 9.5)])
+def test_a_low_figure_outlasts_a_quarter_of_an_hour_only_if_the_line_is_slow(
+    line_mbit_s: float, least: float, most: float
+) -> None:
+    home = Home(18)
+    home.send_over(min(line_mbit_s, 9), range(200, 205), 5)
+    for peer in range(400):  # a deal every 5 s, each for another host
+        home.send_over(line_mbit_s, range(peer % 100, peer % 100 + 1), 2)
+        home.wait(4)
+        if home.now_s > 910:
+            assert least * MBIT <= home.uplink.bytes_per_s <= most * MBIT
+
+
 def switchboard_of(home: Home) -> mock.Mock:
     board = mock.Mock(_uplink=home.uplink, _throttle=home.throttle)
     board._threads.deal = mock.AsyncMock(side_effect=lambda compute, **_: compute())
