@@ -13,6 +13,8 @@ from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
 from blindpair.protocol.veils import veil_in
 
+_TURN_S_EACH = 0.001  # more for each address, or all four registries would send the first thousands
+
 
 class AddressBook:
     def __init__(self, follower: Follower) -> None:
@@ -39,7 +41,8 @@ class AddressBook:
         while True:
             epoch = directory.newest.epoch
             self._forget()
-            await asyncio.sleep(TURN_S * self._follower.rank(session))
+            rank = self._follower.rank(session)
+            await asyncio.sleep(rank * (TURN_S + len(self._missing()) * _TURN_S_EACH))
             await self._ask_until_next(session, epoch)
 
     async def _ask_until_next(self, session: Session, epoch: int) -> None:
@@ -59,12 +62,7 @@ class AddressBook:
         newest = self._directory.newest
         if not newest.machine(self._follower.enrolment.machine.key):
             return False
-        places = (
-            (at, veil_in(newest.topology.place(each.key)))
-            for at, each in enumerate(newest.listing.machines)
-            if each.role is Role.VOLUNTEER and newest.is_serving(each.key)
-        )
-        missing = {at: veil for at, veil in places if veil and veil not in self._by_veil}
+        missing = self._missing()
         positions, wanted = tuple(missing), set(missing.values())
         for start in range(0, len(positions), heartbeat.MAX_LOCATED):
             request = heartbeat.Locate(newest.epoch, positions[start:][: heartbeat.MAX_LOCATED])
@@ -74,6 +72,16 @@ class AddressBook:
                 self._grown.set()
                 self._grown = asyncio.Event()
         return not wanted <= self._by_veil.keys()
+
+    def _missing(self) -> dict[int, str]:
+        """The veils, by position in the newest listing."""
+        newest = self._directory.newest
+        places = (
+            (at, veil_in(newest.topology.place(each.key)))
+            for at, each in enumerate(newest.listing.machines)
+            if each.role is Role.VOLUNTEER and newest.is_serving(each.key)
+        )
+        return {at: veil for at, veil in places if veil and veil not in self._by_veil}
 
     def _forget(self) -> None:
         """Once it has doubled, since that goes through every roster that we keep."""
