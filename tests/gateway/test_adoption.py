@@ -148,18 +148,59 @@ def test_a_client_that_comes_back_outbids_the_claim_that_it_left_behind() -> Non
     assert {it.message.turn for _, it in world.sent if isinstance(it.message, Adopt)} == {2}
 
 
-def test_a_gateway_that_lost_all_its_links_adopts_its_own_attempts_when_they_are_back() -> None:
+@pytest.mark.parametrize("unlinked_s", [0, 10])
+def test_a_gateway_that_lost_all_its_links_adopts_its_own_attempts_when_they_are_back(
+    unlinked_s: float,
+) -> None:
+    """It may learn that a link is dead only when its volunteer calls again."""
     world = slow_world(1)
     person = midway(world)
-    world.deliver, deliver = lambda *_: None, world.deliver
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(19)
     for volunteer in world.volunteers.values():
         world.kill(volunteer)
-    world.run(10)
-    world.deliver = deliver
+    world.run(unlinked_s)
     for volunteer in world.volunteers.values():
         volunteer.is_awake = True
     world.finish()
     assert (person.is_answered, world.ledger.writes) == (True, 1)
+
+
+def test_so_does_one_that_was_cut_off_inside_a_token_of_two_bytes() -> None:
+    """A host sends its very first byte alone, and a client fetches from a whole token."""
+    world = slow_world(1)
+    person = midway(world)
+    person.request._attempt._token_bytes = 2  # type: ignore[union-attr]
+    [attempt] = world.core.in_flight
+    world.run_until(lambda: (attempt.output.count - len(person.text)) % 2)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(10)
+    assert attempt.output.count == len(person.text) + 1
+    for volunteer in world.volunteers.values():
+        world.kill(volunteer)
+        volunteer.is_awake = True
+    world.work[world.new_core(world.gateways[0].key)] = world.work.pop(world.core)  # orphans
+    world.run(15)
+    assert len(person.text) > attempt.output.count
+    assert world.ledger.writes == 1
+
+
+def test_a_gateway_that_heard_nobody_does_not_take_its_attempts_for_stalled() -> None:
+    """When its links are back, other volunteers' adverts may come before the output."""
+    world = slow_world(1)
+    person = midway(world)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(19)
+    for volunteer in set(world.volunteers.values()).difference(world.committee_of(person)):
+        volunteer.is_awake = True
+    world.run(3)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = True
+    world.finish()
+    assert (person.is_answered, len(person.attempts)) == (True, 1)
 
 
 @pytest.mark.parametrize("seat", Seat)
