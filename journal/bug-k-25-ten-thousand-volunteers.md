@@ -6,7 +6,7 @@
 
 **Cause.** Handshakes cost five times what they need, the door let only 100 a second in, and the silence of those at the door was counted against them. After a restart, a registry waited for arrivals to stop, which under churn they never do.
 
-**Fix.** See [registries for ten thousand](registries-for-ten-thousand.md).
+**Fix.** See [registries for ten thousand](registries-for-ten-thousand.md), and then [a draw before a crowd](a-draw-before-a-crowd.md).
 
 **Still open.** While thousands arrive, agreeing on an epoch takes a minute or more, where it takes about 10 s otherwise. The expected failure in `tests/bugs/test_open_federation.py` stages only one part of that: every vote carries every enrolment through the ledger again.
 
