@@ -40,7 +40,8 @@ None that was accepted failed. The rules took turns on a shared machine whose sp
 - **A wrong guess,** after the first row's first run: that the accident was costing a third of the answers. In the second the machine slowed, first tokens took 27 s, and the ledger missed its 2 s.
 - "The network is busy" came only in that run, 30 times, when no core was ever idle and the gateway's own process had to wait for one.
 - The rule that landed applies the aim only where the load makes an answer half as slow again as it would be alone. Otherwise a slow line, or an imported model, would get one answer to a pair. The trials' version lacked that clause; a lone answer was promised 35 to 49 s there.
-- That leaves 28 s for further retries. By arithmetic, a pair with processors of its own stops at 44 answers and not at its 54 seats, and gives nine tenths as many a second. Pairs that boast get that much more of an overload.
+- That leaves 28 s for further retries.
+- **It first applied to sound pairs too,** and stopped them at 44 of their 54 seats. An independent test found that this refused 5.2% at three and a half times the peak, where 0.1% had been refused, and gave colluders 1.49 times their share. It now applies only to a pair that would miss the aim with half of its seats taken, as those in the trials would. Colluders still get what such a pair refuses.
 - Other gateways' answers count as a pair's own slowness. So where several are open, the seats bind first.
 
 We also rehearsed 20 volunteers on one processor, at twice its capacity, with two killed every 20 s. Of 960 asks, with two seeds:

@@ -146,13 +146,15 @@ class _Trial(NamedTuple):
         return self._takes_s(job, alone) <= self.span_s
 
     def is_crowded(self, job: Job, aim_s: float) -> bool:
-        """Whether the pair's load would make it miss the aim, and not only a slow line or machine.
+        """Whether load would make it miss the aim, at hosts that are short of processor.
 
-        A longer batch then gives few more answers, and takes the time that all need for retries
-        (journal/admitting-once.md).
+        A longer batch there gives no more answers, and takes the time that all need for retries.
+        A sound pair still fills its seats (journal/admitting-once.md).
         """
         shared_s = self._takes_s(job, one_more)
-        return shared_s > aim_s and shared_s > _CROWDED * self._takes_s(job, alone)
+        if shared_s <= aim_s or shared_s <= _CROWDED * self._takes_s(job, alone):
+            return False
+        return self._takes_s(job, lambda host: host.heartbeat.hosting / 2) > aim_s
 
     def fits_now(self, job: Job) -> bool:
         hosted, left_s = one_more, self.left_s

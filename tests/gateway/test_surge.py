@@ -458,6 +458,17 @@ def test_load_may_delay_answers_until_the_aim_and_only_a_slow_line_beyond_it(
     assert within_s - 25 < min(takes_s) <= max(takes_s) < within_s - 7
 
 
+def test_a_sound_pair_fills_its_seats_though_it_then_promises_to_miss_the_aim() -> None:
+    world = Rehearsal(volunteers=4, seats=20)
+    for host in world.volunteers.values():
+        host.promise = Promise(0.075, 0.006)
+    world.run(1)
+    for _ in range(80):
+        world.ask()
+    world.run(4)
+    assert max(len(each.hosting) for each in world.core.health.volunteers.values()) == 20
+
+
 def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answers() -> None:
     world = OwnProcessors(volunteers=4, seats=32)
     accepted = [world.ask() for _ in range(8)]
