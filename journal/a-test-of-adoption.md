@@ -32,6 +32,7 @@ For the third we weighed a proof: a member would show the gateway that it left t
 | Refused, likewise | 0; 0 | 0; 1.1% | 0.1%; 5.2% | 11%; 19% | 34%; 40% |
 
 Both hosts must boast, and such pairs do a fifth of the reading by 3% of machines. The tables count first committees, so they do not show it.
+[The aim now spares sound pairs,](admitting-once.md#how-full-a-pair-may-get) and the queue gives the first figure of each cell.
 
 ## What held
 
