@@ -25,8 +25,8 @@ A client that comes back to its first gateway has it adopt the attempt again. Ot
 
 ## What it deleted
 
-A member no longer ends a token's earlier attempt when another gateway brings a new one, which any gateway with an unsent submission could have abused. A restarted gateway no longer keeps room for retries, since its orphans count in every advert.
-The cap on simultaneous restarts stays, for power cuts. So does a client's growing patience after each move, since each uses a claim and can mark the attempt.
+A member no longer ends a token's earlier attempt when another gateway brings a new one, which any gateway with an unsent submission could have abused.
+Orphans count in every advert, so no gateway takes their seats for free. The cap on simultaneous restarts and a restarted gateway's 10 s for retries stay, for power cuts. So does a client's growing patience after each move, since each uses a claim and can mark the attempt.
 
 ## Faults found on the way
 
@@ -34,6 +34,7 @@ The cap on simultaneous restarts stays, for power cuts. So does a client's growi
 - **Two hosts could confirm an attempt that never was,** with any spent token, and fill the gateway's table for nothing. The first host now shows the ledger's receipt.
 - **A gateway that was cut off just after a claim** gave it up after three batches, and cancelled a sound attempt. `simulate --gateways` found that in its 26th seed. It now waits while it hears nobody.
 - **A gateway whose links had all died unseen** took its attempts for stalled, or for lost when their volunteers called again (seed 407). It now counts no stall while it hears nobody, and adopts such attempts again.
+- **An independent test found three ways for one changed client to have honest members blamed,** by claiming its own running or waiting attempt, or by moving only some of the members. One had the gateway accuse an honest host of bad output. Our simulated liars were gateways and members, and never clients.
 - **Counts that were filed in some orders made a write that the ledger refused,** and the gateway sent it again with every batch. That was older, and a shifted schedule showed it. The lowest now goes first.
 
 ## A dead host
@@ -47,6 +48,27 @@ A killed host costs two polls, a batch and a second reading of the input. The re
 | A shorter silence | Not built. It would move answers for a stall of two seconds, and each move shows the question to another committee |
 | Starting retries at a fixed time after the loss, between boundaries | Not built. It saves 0.7 s on average, or 0.3 s with today's room for a late poll, and needs a start without the ledger's reading |
 | A retry that is sealed in advance | Not built. Its manifest commits to the answer so far, so it would be sealed again at every poll |
+
+## Before and after
+
+`bench failures --rate 3 --volunteers 28 --seconds 45 --seed 1`, with each failure on eight cores of a quiet machine. f061cf8b and 6e9d9712 took three turns each. Two of the old commit's twelve trials were cut off at 130 s. The commits differ in the engine and in admission too.
+
+| Medians of each run | Took another ticket | Longest pause, s | Finished later by, s |
+|---|---|---|---|
+| Killed gateway, before | 199 of 217 | 7.1, 6.1, 6.1 | 8.1, 8.0, 7.3 |
+| after | 0 of 212 | 4.0, 3.0, 4.0 | 0.2, 0.6, 0.6 |
+| Frozen gateway, before | 138 of 146 | 9.8, 10.0 | 7.7, 7.9 |
+| after | 0 of 212 | 7.0, 6.9, 7.0 | none |
+| Killed host, before | 18 of 23 | 4.1, 4.0 | 4.4, 3.3 |
+| after | 30 of 32 | 4.1, 4.1, 4.0 | 5.5, 5.3, 3.8 |
+| Frozen host, before | 40 of 42 | 7.0, 7.0, 6.9 | 7.2, 5.9, 6.2 |
+| after | 31 of 34 | 5.1, 6.0, 5.1 | 4.8, 5.4, 4.4 |
+
+An untouched answer's longest pause is 2.0 s. A killed host's path did not change. Its cost depends on where the death falls in a batch, and each run had one death, so we cannot say whether its higher figures are chance.
+
+**What stands in the way.** After a gateway's death a client needs a poll that fails, one that brings the claim, and one or two until the batch has passed. Its last piece came one or two polls before. A frozen gateway takes three more polls to leave, and less would let a relay mark an attempt sooner.
+
+Adoption has not run at full size. An answer costs the adopter's main process about 1 ms, as a restart did, with stand-ins whose receipts share no signature.
 
 ## Tests that changed
 
