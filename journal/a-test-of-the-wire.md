@@ -27,7 +27,7 @@ The tests are in `volunteer/test_uplink.py` and `net/test_links.py`. Two groups 
 
 ## Only read
 
-- **Native code.** Every size comes from a script, and a frame's length is checked on both paths. We wrote no new fuzzer.
+- **Native code.** Every size comes from a script, and a frame's length is checked on both paths. The kernel's own tests passed, with the sanitisers. We wrote no new fuzzer.
 - **Timing.** Paces change, and patient links are read, only at instants. A pace does follow the sender's frames, averaged over 2 s, whose sizes are public. We timed nothing.
 - **Addresses.** A datagram goes only to its link's far end, and none is answered by one.
 - **Polls** keep their size and their clock, in both clients. A head that is parsed once belongs to one connection. We did not repeat the studies of linking.

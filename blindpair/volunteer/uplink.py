@@ -128,9 +128,9 @@ class Uplink:
         counts = Counter(it.kind for it in self._transfers.values())
         left = max(self.bytes_per_s - self._frames_bytes_per_s, DEALING_SHARE * self.bytes_per_s)
         # A deal may have begun since the last tick, and forwarding may take its share of `left`.
-        needed = max(self._deals, counts[Kind.USUAL] + counts[Kind.URGENT]) * LEAST_BYTES_PER_S
-        needed /= 1 - FORWARDING_SHARE if counts[Kind.FORWARDED] else 1
-        left = max(left, min(needed, DEALING_SHARE * lent))
+        deals = max(self._deals, counts[Kind.USUAL] + counts[Kind.URGENT])
+        kept = 1 - FORWARDING_SHARE if counts[Kind.FORWARDED] else 1
+        left = max(left, min(deals * LEAST_BYTES_PER_S / kept, DEALING_SHARE * lent))
         urgent = _URGENT_WEIGHT if counts[Kind.URGENT] else 0
         ours = urgent + counts[Kind.USUAL]
         forwarded = min(
