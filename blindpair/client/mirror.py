@@ -87,8 +87,6 @@ class Mirror:
         self._epochs = deque[tuple[float, Rules]](maxlen=MAX_EPOCHS)  # each one's start and rules
         self._roster: Roster | None = None
         self._relays: defaultdict[str, _Relay] = defaultdict(_Relay)  # by group
-        self._ranks = defaultdict[str, float](random.random)  # by group: whose relay we call first
-        self.gateway_epoch = 0  # the newest, by a reply to any poll since the last round
         self._downloaded: asyncio.Event | None = None  # set when the latest download ends
         self.folder = Path(config_file).parent  # where an imported model is installed
         self._model_digest, self._model_file = b"", b""
@@ -212,20 +210,13 @@ class Mirror:
         return None
 
     async def _hear_relays(self, with_model: bool = True) -> None:
-        """Those of two groups. A reply may bring an amendment, which names other relays.
-
-        Two new ones cost two handshakes, which is as much as fifteen polls. They are drawn unless a
-        gateway has just vouched for our epoch, so no two can hold us in a past one.
-        """
-        if not (self._roster and self.gateway_epoch == self._roster.epoch):
-            self._ranks.clear()
-        self.gateway_epoch = 0
+        """Those of two groups. A reply may bring an amendment, which names other relays."""
         wanted, tried = _RELAYS_HEARD, set[str]()
         while wanted and len(tried) < _RELAYS_TRIED_MAX:
             untried = [g for g in self.config.groups if g.relay_url and g.name not in tried]
             if not untried:
                 return
-            groups = sorted(untried, key=lambda group: self._ranks[group.name])[:wanted]
+            groups = random.sample(untried, min(wanted, len(untried)))
             tried |= {group.name for group in groups}
             wanted -= sum(await asyncio.gather(*(self._hear(it, with_model) for it in groups)))
 

@@ -242,7 +242,6 @@ class Poller:
             self._session.answered(route)
         if route.gateway.key == self.gateway:
             self._gateway_epoch, self._heard_at_s = status.epoch, clock.now_s()
-            self._mirror.gateway_epoch = status.epoch
             self._session.place(self._mirror.roster, status.size, status.is_full)
 
     async def _send(self, route: Route, request: bytes) -> bytes:

@@ -40,7 +40,7 @@ MOST_IN_A_PROCESS = 4000
 
 _SPELL_S = 5
 _SESSION_S = 150  # the shortest
-_RELAYS_A_ROUND = 2
+_RELAYS_A_ROUND, _KEPT_ALIVE_S = 2, 20
 
 
 @dataclass(frozen=True)
@@ -122,12 +122,14 @@ class _Idlers:
         return Call(*routes.relays[relay], routes.polls[at % len(routes.polls)], is_last)
 
     def _download(self, number: int) -> Call:
+        """A client picks its relays anew for each round, so it may have no connection there."""
         routes, rounds = self._routes, _SESSION_S / self._mirror._period_s
         patches = rounds * (time.monotonic() < routes.news_until_s)
         weights = 1, patches, _RELAYS_A_ROUND * rounds - patches
         (path,) = self._random.choices((MIRROR_PATH, PATCH_PATH, CERTIFICATE_PATH), weights)
         request = f"GET {path} HTTP/1.1\r\nHost: x\r\nAccept-Encoding: gzip\r\n\r\n".encode()
-        is_last = self._random.random() < (1 + patches) / rounds  # A new epoch brings new relays.
+        missed = max(0, 1 - _RELAYS_A_ROUND / len(routes.relays))
+        is_last = self._random.random() < missed ** (_KEPT_ALIVE_S // self._mirror._period_s)
         return Call(*routes.relays[(self._first + number) % len(routes.relays)], request, is_last)
 
 

@@ -1,7 +1,6 @@
 """What one relay can do to a client that can reach an honest one too."""
 
 from typing import Any
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,16 +8,13 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.client.mirror import Mirror
-from blindpair.client.poller import Poller
 from blindpair.net import http
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import check_enrolment
-from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, SignedRoster
 from tests.support.amending import amended, roster_under, with_relays
 from tests.support.front import ANSWER, Front, answer
-from tests.support.waiting import eventually
 
 
 def serving(signed: Any, *prefixes: str) -> Any:
@@ -123,35 +119,3 @@ async def test_a_relay_that_was_amended_away_hears_no_more_of_a_client(
         for _ in range(40):
             await mirror.refresh()
     assert not calls, f"the former relay got {len(calls)} of 40 refreshes"
-
-
-@pytest.mark.parametrize(("vouched", "is_kept"), [(1, True), (0, False), (2, False)])
-async def test_a_client_keeps_its_two_relays_only_while_a_gateway_vouches_for_its_epoch(
-    front: Front, vouched: int, is_kept: bool
-) -> None:
-    roster, called = await Mirror(front.federation.config, front.caller).refresh(), list[str]()
-    front.name_relays(*(f"http://127.0.0.1:{port}" for port in range(1, 21)))
-    mirror = Mirror(front.federation.config, front.caller)
-    mirror._roster = roster
-
-    async def hear(group: Any, _: bool) -> bool:
-        called.append(group.name)
-        return True
-
-    with mock.patch.object(mirror, "_hear", hear):
-        for _ in range(20):
-            mirror.gateway_epoch = vouched
-            await mirror.refresh()
-        assert (len(called), len(set(called)) == 2) == (40, is_kept)
-        for _ in range(20):  # The session has ended.
-            await mirror.refresh()
-    assert len(set(called[40:])) > 2
-
-
-async def test_an_idle_poll_vouches_as_well_as_any(front: Front) -> None:
-    front.status = GatewayStatus(epoch=7)
-    await (mirror := Mirror(front.federation.config, front.caller)).refresh()
-    poller = Poller(mirror, front.caller)
-    await eventually(lambda: poller.status)
-    poller.task.cancel()
-    assert mirror.gateway_epoch == 7

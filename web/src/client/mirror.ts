@@ -34,9 +34,6 @@ const LIMITS = { timeoutS: FETCH_TIMEOUT_S, maxBytes: MAX_ROSTER_BYTES };
 export class Mirror {
   /** The latest that we know of. No roster of an earlier one is taken. */
   config: Config;
-  /** The newest, by a reply to any poll since the last round. */
-  gatewayEpoch = 0;
-  #order: string[] = []; // of groups: whose relay we call first
   #outdated: Outdated | null = null;
   #roster: Roster | null = null;
   #listing: Promise<number> | null = null; // its download, while one is under way
@@ -66,24 +63,13 @@ export class Mirror {
     return agree.length >= RELAYS_HEARD;
   }
 
-  /**
-   * The newest that two groups' relays have. A reply may bring an amendment, which names others.
-   *
-   * Two new ones cost two handshakes, which is as much as fifteen polls. They are drawn unless a
-   * gateway has just vouched for our epoch, so no two can hold us in a past one.
-   */
+  /** The newest that two groups' relays have. A reply may bring an amendment, which names others. */
   async refresh(): Promise<Roster> {
-    if (this.gatewayEpoch !== this.#roster?.epoch)
-      this.#order = shuffled(this.config.groups.map(({ name }) => name));
-    this.gatewayEpoch = 0;
-    const rank = ({ name }: { name: string }) => this.#order.indexOf(name);
     const tried = new Set<string>();
     for (let wanted = RELAYS_HEARD; wanted && tried.size < RELAYS_TRIED_MAX; ) {
       const untried = this.config.groups.filter((each) => each.relayUrl && !tried.has(each.name));
       if (!untried.length) break;
-      const groups = shuffled(untried)
-        .sort((a, b) => rank(a) - rank(b))
-        .slice(0, wanted);
+      const groups = shuffled(untried).slice(0, wanted);
       for (const { name } of groups) tried.add(name);
       const heard = await Promise.all(groups.map((each) => this.#hear(each.name, each.relayUrl)));
       wanted -= heard.filter(Boolean).length;

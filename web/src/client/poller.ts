@@ -224,7 +224,6 @@ export class Poller {
       if (route.gateway.key === this.#session.route.gateway.key) {
         if (this.#isInBreak) this.#onlooker.onBegun();
         this.#heard = { epoch, atS: wallNowS() };
-        this.#mirror.gatewayEpoch = epoch;
         this.#session.place(this.#mirror.roster, anonymitySet, heard.isFull);
         this.#onlooker.onAnonymitySet(anonymitySet);
       }
