@@ -44,6 +44,7 @@ def lose_the_decision(world: Rehearsal, is_charged: bool) -> tuple[Person, Core]
     return person, other
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_ask_that_was_charged_without_hearing_so_has_the_precedence_of_a_retry() -> None:
     world = Rehearsal(gateways=2)
     person, _ = lose_the_decision(world, is_charged=True)
@@ -245,6 +246,7 @@ def test_an_answer_that_is_accepted_late_is_remembered_and_polled_for_to_its_dea
     assert person.asked_at_s + person.took_s < person.session.ends_at_s == idle.ends_at_s
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_leaves_a_gateway_whose_links_are_cut_and_not_closed() -> None:
     world = Rehearsal(gateways=2)
     person = midway(world)
@@ -327,6 +329,7 @@ def retire_the_token_key(world: Rehearsal) -> None:
 
 @pytest.mark.parametrize("client_hears", [False, True])
 @pytest.mark.parametrize("lost", ["nothing", "host", "gateway"])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_paid_answer_outlives_the_retirement_of_its_tokens_key(
     lost: str, client_hears: bool
 ) -> None:
@@ -345,6 +348,7 @@ def test_a_paid_answer_outlives_the_retirement_of_its_tokens_key(
 
 
 @pytest.mark.parametrize("is_retired", [False, True])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_so_does_a_second_try_once_the_earlier_rosters_are_forgotten(is_retired: bool) -> None:
     """A wallet starts no question under a key in its last day, but a key can be retired early."""
     world = Rehearsal()

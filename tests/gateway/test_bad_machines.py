@@ -290,6 +290,7 @@ def test_a_token_outlasts_more_liars_than_a_question_has_committees(
 
 
 @pytest.mark.parametrize("loss", ["a host", "the gateway", "the gateway, unseen"])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_outlives_a_host_that_signs_junk_and_then_an_ordinary_loss(loss: str) -> None:
     world = Rehearsal(volunteers=24)
     world.set_pace(0.05)

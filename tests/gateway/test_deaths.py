@@ -90,6 +90,7 @@ def test_an_answer_outlives_the_worst_death_of_every_attempt_but_its_last(deaths
 
 
 @pytest.mark.parametrize("away_s", [0, 200])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_outlives_a_death_and_then_a_reply_that_a_living_gateway_lost(
     away_s: float,
 ) -> None:
@@ -159,6 +160,7 @@ def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later(
 
 @pytest.mark.parametrize("dies", [False, True])
 @pytest.mark.parametrize("away_s", [20, 60, 95, 110, 3600])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_client_loses_nothing_however_long_it_is_away(away_s: float, dies: bool) -> None:
     world = Rehearsal()
     person = midway(world)
@@ -197,6 +199,7 @@ def test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched(
 
 
 @pytest.mark.parametrize("gateways", [1, 4])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_goes_on_through_a_restart_of_each_gateway_in_turn(gateways: int) -> None:
     """Its client is never away, and needs no second try."""
     world = Rehearsal(gateways=gateways)
@@ -268,6 +271,7 @@ def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths
 
 
 @pytest.mark.parametrize("away_s", [15, 20, 25, 30])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_away(away_s: float) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(0.1)

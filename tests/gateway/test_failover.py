@@ -282,6 +282,7 @@ def test_under_random_faults_all_that_is_accepted_ends_in_time_and_is_charged_on
 
 @pytest.mark.parametrize("lie", ["garbles", "alters_a_token"])
 @pytest.mark.parametrize("seed", range(6))
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_under_repeatable_faults_most_are_answered(seed: int, lie: str) -> None:
     """Here the seed alone decides which pairs break, and when. Keys and lost replies do not."""
     world = Rehearsal(volunteers=16, gateways=3)

@@ -26,6 +26,7 @@ def is_paid_once(world: Rehearsal, tokens: int = 300) -> bool:
 
 @pytest.mark.parametrize("busy_s", [6, 10, 25])
 @pytest.mark.parametrize("pace_s", [0.02, 0.05, 0.15])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_gateway_that_was_left_drains_nothing_while_the_next_is_busy(
     pace_s: float, busy_s: float
 ) -> None:
@@ -43,6 +44,7 @@ def test_a_gateway_that_was_left_drains_nothing_while_the_next_is_busy(
 
 
 @pytest.mark.parametrize("pace_s", [0.005, 0.01, 0.02, 0.03, 0.05])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_fast_committee_drains_nothing_while_its_client_moves(pace_s: float) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(pace_s)
@@ -54,6 +56,7 @@ def test_a_fast_committee_drains_nothing_while_its_client_moves(pace_s: float) -
 
 
 @pytest.mark.parametrize("tokens", [16, 100, 300])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_nor_does_one_whose_client_never_heard_that_it_was_accepted(tokens: int) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(0.005)
@@ -68,7 +71,7 @@ def test_nor_does_one_whose_client_never_heard_that_it_was_accepted(tokens: int)
 @pytest.mark.parametrize("away_s", [10, 20, 60])
 @pytest.mark.parametrize("pace_s", [0.005, 0.03])
 def test_a_client_that_reached_no_gateway_for_a_while_continues_at_another(
-    pace_s: float, away_s: float
+    pace_s: float, away_s: float, adopted_or_retried: bool
 ) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(pace_s)
@@ -80,7 +83,8 @@ def test_a_client_that_reached_no_gateway_for_a_while_continues_at_another(
     world.finish()
     assert person.is_answered
     assert is_paid_once(world)
-    assert [it.ticket.length for it in record_of(world).entries] == [300]
+    rest = [] if adopted_or_retried else [300 - person.attempts[-1].start]
+    assert [it.ticket.length for it in record_of(world).entries] == [300, *rest]
 
 
 def test_so_does_a_second_try_that_follows_the_deadline() -> None:

@@ -64,6 +64,7 @@ def _accepted_after_20_s(world: Rehearsal) -> Person:
     return person
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_request_that_waited_for_its_offer_gets_all_the_rest_of_its_90_seconds() -> None:
     world = Rehearsal()
     world.set_pace(0.05)
@@ -88,6 +89,7 @@ def test_and_is_refused_as_busy_if_that_rest_would_not_do() -> None:
 
 
 @pytest.mark.parametrize("away_s", [6, 9])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away_s: int) -> None:
     """The output that its client never fetched is lost with it."""
     world = Rehearsal(gateways=2)
@@ -101,6 +103,7 @@ def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away
     assert person.is_answered, person.request.error
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_outlives_three_restarts_of_its_gateway() -> None:
     """The client misses no poll, and each death takes a ticket."""
     world = Rehearsal()

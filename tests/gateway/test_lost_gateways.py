@@ -9,6 +9,7 @@ from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
 
 
 @pytest.mark.parametrize("after_s", [0.25, 1, 2, 3, 5, 8])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_another_gateway_carries_on_for_a_dead_one(after_s: float) -> None:
     world = Rehearsal(gateways=3)
     person = world.ask()
@@ -24,6 +25,7 @@ def test_another_gateway_carries_on_for_a_dead_one(after_s: float) -> None:
 
 @pytest.mark.parametrize("pace_s", [0.001, 0.02, 0.15])
 @pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75, 1, 1.25])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_outlives_a_lost_gateway_at_any_pace(pace_s: float, phase_s: float) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(pace_s)
@@ -35,6 +37,7 @@ def test_an_answer_outlives_a_lost_gateway_at_any_pace(pace_s: float, phase_s: f
 
 
 @pytest.mark.parametrize("after_s", [0, 6, 30])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_gateway_that_restarts_is_asked_again(after_s: float) -> None:
     world = Rehearsal()
     person = midway(world)
@@ -79,6 +82,7 @@ def test_a_silent_gateway_costs_a_few_polls(phase_s: float) -> None:
     assert person.took_s - undisturbed_s() <= 8
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_clients_leave_a_gateway_that_alone_lacks_the_ledger() -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(0.15)

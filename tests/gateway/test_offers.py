@@ -42,6 +42,7 @@ def test_a_crowd_gets_no_more_offers_than_there_are_seats_and_each_is_answered()
 
 
 @pytest.mark.parametrize("steps", range(1, 12, 2))
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_a_full_gateway_honours_the_offer_of_one_that_has_died(steps):
     world = Rehearsal(volunteers=40, gateways=2)
     person = begin(world, question_of(world, 16), 0)

@@ -2,9 +2,12 @@
 
 from itertools import chain
 
+import pytest
+
 from tests.support.rehearsal import Rehearsal, midway
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_an_answer_leaves_a_gateway_that_hears_only_half_of_the_pairs():
     world = Rehearsal(volunteers=24, gateways=2)
     person = midway(world)
@@ -35,6 +38,7 @@ def test_or_that_hears_every_working_pair_but_few_dealers():
     assert world.core_of(person) is not sick
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_where_all_gateways_are_so_a_client_stays_at_one_until_that_is_lost():
     world = Rehearsal(volunteers=24, gateways=2)
     world.set_pace(0.15)

@@ -1,17 +1,28 @@
 """Accepted answers that had a way, and failed. Real cores, a made-up clock."""
 
+import pytest
+
+from tests.support.known_bugs import known_bug
 from tests.support.mishaps import cut_the_power, restart
 from tests.support.rehearsal import Rehearsal, midway
 
 
-def test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_cut() -> None:
+@pytest.mark.parametrize(
+    "first_loses_work",
+    [False, pytest.param(True, marks=known_bug("N-check-11", "did not finish within"))],
+)
+def test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_cut(
+    first_loses_work: bool,
+) -> None:
     """The answer takes 53 s, and no gateway serves for 28 s. Its 90 s would hold both."""
     world = Rehearsal()
     world.set_pace(0.175)
     person = world.ask()
-    for had, down_s in ((120, 8), (160, 20)):
+    for had, down_s, loses_work in ((120, 8, first_loses_work), (160, 20, True)):
         world.run_until(lambda had=had: len(person.text) > had)  # type: ignore[misc]
         world.down.add(world.core)
+        if loses_work:
+            world.lose_work()
         world.run(down_s)
         restart(world)
     world.finish()

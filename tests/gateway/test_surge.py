@@ -272,10 +272,11 @@ def test_friends_that_are_late_on_purpose_cannot_let_a_slow_host_keep_its_work()
     host.is_awake = True
     world.finish()
     assert person.is_answered
-    assert world.ledger.writes == 2
+    assert world.ledger.writes == len({each.committee for each in person.attempts}) == 2
 
 
 @pytest.mark.parametrize("silent_s", [10, 14])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_answers_outlive_a_gateway_that_is_cut_off_and_then_loses_the_ledger(silent_s: int) -> None:
     """On 16 machines, the cut was taken for overload, and the retries were let in six at a time."""
     world = Rehearsal(volunteers=48, seats=20)
@@ -350,6 +351,7 @@ def test_nor_for_a_slow_prompt_when_the_load_makes_all_prompts_slow() -> None:
         assert all(health.members(each, world.now_s, epoch) for each in committees)
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_no_newcomer_takes_the_seat_of_a_retry_that_waited_for_its_gateway_to_return() -> None:
     world = Rehearsal(volunteers=4, seats=1)
     [first] = crowd(world, count=1, tokens=300, pace_s=0.1)
@@ -469,6 +471,7 @@ def test_a_sound_pair_fills_its_seats_though_it_then_promises_to_miss_the_aim() 
     assert max(len(each.hosting) for each in world.core.health.volunteers.values()) == 20
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answers() -> None:
     world = OwnProcessors(volunteers=4, seats=32)
     accepted = [world.ask() for _ in range(8)]
@@ -486,6 +489,7 @@ def test_newcomers_do_not_take_the_time_that_an_outage_has_left_to_accepted_answ
     assert later.is_answered
 
 
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries() -> None:
     world = OwnProcessors(volunteers=4, seats=32)
     accepted = [world.ask() for _ in range(8)]
@@ -505,6 +509,7 @@ def test_nor_do_those_that_reach_a_restarted_gateway_before_the_retries() -> Non
 
 
 @pytest.mark.parametrize("without_ledger_s", [0, 12])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_nor_while_the_retries_come_from_a_gateway_that_is_still_dead(
     without_ledger_s: int,
 ) -> None:
@@ -542,13 +547,19 @@ def test_a_few_need_not_wait_for_retries_nor_anybody_at_a_new_gateway(
     assert all(person.is_accepted for person in people)
 
 
-def test_nor_do_those_that_reach_a_standby_before_the_retries() -> None:
+@pytest.mark.parametrize(
+    "loses_work",
+    [False, pytest.param(True, marks=known_bug("N-pace-8", "newcomers took their time"))],
+)
+def test_nor_do_those_that_reach_a_standby_before_the_retries(loses_work: bool) -> None:
     world = OwnProcessors(volunteers=4, seats=32, gateways=2)
     accepted = [world.ask() for _ in range(8)]
     world.run(4)
     for person in accepted:
         person.is_cut_off = True
     world.down.add(world.core_of(accepted[0]))
+    if loses_work:
+        world.lose_work()
     world.run(45)
     for _ in range(30):
         world.ask(200)

@@ -154,6 +154,7 @@ def test_only_a_prompt_that_needs_the_time_excuses_a_slow_start(prompt_bytes, is
 
 
 @pytest.mark.parametrize("lost", ["host", "gateway"])
+@pytest.mark.usefixtures("adopted_or_retried")
 def test_newcomers_leave_a_long_questions_retry_its_memory(lost):
     world = lending(**MIDDLING)
     for volunteer in world.volunteers.values():

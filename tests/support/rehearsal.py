@@ -154,6 +154,8 @@ class Person:
 
 
 class Rehearsal:
+    hands_over = True  # Otherwise committees deny every adoption, and an answer must be retried.
+
     def __init__(self, volunteers: int = 12, seats: int = 4, gateways: int = 1, **rules: Any):
         self.random, self.now_s = Random(1), 0.0
         self.model = catalogue.load("tiny")
@@ -356,6 +358,8 @@ class Rehearsal:
     def _step(self) -> None:
         self.now_s += STEP_S
         for core in self._lost():
+            if not self.hands_over:
+                self.work[core].clear()
             self._unread[core] += self._compute(core)
         for core in self._live():
             self._step_core(core)
@@ -406,7 +410,8 @@ class Rehearsal:
             work and work.sealed and (not former or all(it.is_awake for it in work.committee))
         )
         is_due = work and self.now_s < work.began_at_s + self.rules.deadline_s
-        if not (work and is_alive and is_due and adopt.is_for(core._signer.public)):
+        is_asked = self.hands_over and adopt.is_for(core._signer.public)
+        if not (work and is_alive and is_due and is_asked):
             self.tell(core, member, Adopted(adopt.manifest, adopt.name, None))
             return
         seat = Seat([each.key for each in work.committee].index(member.key))
