@@ -2,7 +2,7 @@
 
 **The problem.** A gateway's admission asked whether the volunteers had time, and never whether the gateway had. A relay closed each connection that it refused, and each return cost a handshake.
 
-**The method** is `bench gateway` and `bench front`, once each, on a machine whose load was between 40 and 140 for 32 cores. One load differs by a fifth between runs, and by half in the worst minutes. Old and new did not take three turns. [RESULTS](../docs/RESULTS.md#the-http-servers) has the last runs.
+**The method** is `bench gateway` and `bench front`, once each, on a machine whose load was between 40 and 140 for 32 cores. One load differs by a fifth between runs, and by half in the worst minutes. Old and new did not take three turns. [A later entry](cheaper-polls.md) goes on from here.
 
 ## A gateway pays for newcomers with idle time
 
