@@ -2,7 +2,7 @@
 
 **The problem.** The peak means about 45,000 idle askers, and no run had counted them. A gateway's main process filled at 100 to 140 questions a second. An overloaded relay missed 90% of its best. The seats took 75% of a core.
 
-**The method.** Three virtual cores of a machine whose load was between 50 and 95 for 32 cores. One cost differs by a fifth between runs. Only the relay's cost took three turns. [RESULTS](../docs/RESULTS.md#the-http-servers) has the ceilings.
+**The method.** Three virtual cores of a machine whose load was between 50 and 95 for 32 cores. One cost differs by a fifth between runs. Only the relay's cost took three turns, by [a script](cheaper-polls/relay.py) with a stand-in for the gateway. [RESULTS](../docs/RESULTS.md#the-http-servers) has the ceilings.
 
 ## An idle asker: 40% less time, but the same polls
 
