@@ -4,17 +4,19 @@
 
 **The method.** Three virtual cores of a machine whose load was between 50 and 95 for 32 cores. One cost differs by a fifth between runs. Only the relay's cost took three turns, by [a script](cheaper-polls/relay.py) with a stand-in for the gateway. [RESULTS](../docs/RESULTS.md#the-http-servers) has the ceilings.
 
-## An idle asker: 40% less time, but the same polls
+## An idle asker: a tenth less time, and the same polls
 
 | Microseconds a second, with TLS and 20 relays | Before | Now |
 |---|---|---|
 | Its poll, at the relay | 135, 117, 121 | 90, 89, 87 |
 | Its poll, at a gateway's worker | about 125 | about 120 |
-| Confirming the roster: a handshake takes 1.0 to 1.5 ms. The rate is arithmetic | about 140 | about 20 |
+| Confirming the roster: a handshake takes 1.0 to 1.5 ms. The rate is arithmetic | about 140 | about 140; 20 with kept relays |
 
 **The third line had never been counted.** Every 15 s a client asked two relays, drawn anew, for the roster's certificate. So it shook hands about as often, which by arithmetic is also 1.7 MB an hour. We found that only when the fleet had to play idle askers.
 
-The fresh draw keeps two relays from holding a client in a past epoch. But each reply names the gateway's epoch, where no relay can change it. So a client keeps its two while that equals its own, and otherwise draws as before.
+The fresh draw keeps two relays from holding a client in a past epoch. But each reply names the gateway's epoch, where no relay can change it. So in 65988776 a client kept its two while that equalled its own, and otherwise drew as before.
+**We took that out again.** An independent test saw that two kept relays learn when a session starts and ends, to 15 s, so one colluding relay would time about three times as many askers. That was by reading, and not measured.
+A client could instead always ask its session's own relay, which knows those times already, and draw only the second anew. That would save half of the handshakes, and is not built.
 Two simpler rules would have raised the odds. A pair that is kept until one fails lets a colluder fail until its accomplice is drawn. A pair that is kept until a gateway objects holds a client that has no session.
 
 At the relay, a session's head is parsed once, and a batched poll has no task. Against the gateway's cost in the same runs, those two took the relay from 1.08 to 0.73. Letting OpenSSL use the socket itself took it to 0.69, but a handshake then cost 1.4 ms where it had cost 1.2.
@@ -30,7 +32,7 @@ At the worker, X25519 takes 41 µs, the ten steps of HKDF 25, and the two cipher
 | 1.5 | 8.7 | 8.0%, 7.5% | 2.20 s | 0, 0 |
 | 2 | 6.5 | 7.7%, 7.5% | 2.71 s | **7, 12,** not traced |
 
-So 1.5 s links no more, and with it the time is down by 60% and the polls' bytes by a third. It costs about 0.8 s for each first token, and each death's pause is a few polls long. The peak's p99 and those pauses already sit at their goals, so **the default stays at 1 s.** Groups can amend it.
+So 1.5 s links no more, and with it the polls' time and bytes are down by a third. It costs about 0.8 s for each first token, and each death's pause is a few polls long. The peak's p99 and those pauses already sit at their goals, so **the default stays at 1 s.** Groups can amend it.
 
 | Set aside, on paper | Why |
 |---|---|
