@@ -31,5 +31,5 @@ The tests are in `volunteer/test_uplink.py` and `net/test_links.py`. Two groups 
 - **Timing.** Paces change, and patient links are read, only at instants. A pace does follow the sender's frames, averaged over 2 s, whose sizes are public. The existing test of a dealer's clock passed, but it does not watch the pacer.
 - **Addresses.** A datagram goes only to its link's far end, and none is answered by one.
 - **Polls** keep their size and their clock, in both clients. A head that is parsed once belongs to one connection. The existing test of a relay's view passed. We did not repeat the studies of linking.
-- **Two kept relays see more.** They now see a session start and end, to 15 s, where they had seen a call now and then. The odds assume that the attacker has the asker's relay, so none moves. But one relay of N now times about 3 in N of the askers. Were the session's own relay one of the two, it would be 2 in N.
-  A gateway can also signal to them, by naming a false epoch to one asker. It could already send her from relay to relay, by answering late.
+- **Two kept relays saw more, so clients no longer keep them** (65988776). Those two saw a session start and end, to 15 s, where they had seen a call now and then. So one relay of N could time about 3 in N of the askers.
+  A gateway could also have signalled to them, by naming a false epoch to one asker.
