@@ -23,3 +23,5 @@
 **Cost.** In those rehearsals 5% fewer were answered at their first try. The deadline is the client's word, so a changed one can close its own pair to newcomers while its answer runs. By reading, a very long retry could do that before.
 
 **What is left.** Newcomers that reach a gateway before the retries do are still admitted, [unless it has just restarted](bug-n-pace-9-newcomers-fill-a-restarted-gateway.md). A standby cannot tell that another has died, and `test_nor_do_those_that_reach_a_standby_before_the_retries` is expected to fail. And hosts share their time equally, so a retry with a minute left slows one with ten seconds.
+
+**Narrowed in 0.7.0.** Committees work on for a dead gateway, and every advert counts that work, so a standby sees it. The gap stays if [they lose their work too](tests-that-adoption-made-easier.md).
