@@ -24,6 +24,11 @@ Two smaller faults went too. Strangers that came and went counted as waiting at 
 We took the first two rows, and the last two, for the whole cure: 1,200 stand-ins were listed in 30 s, and had an epoch 19 s after a restart. On 32 cores, 10,000 then took **116, 128 and 51 s,** and the one restart **68 s.** The old registries took over 150 s twice, and 60 s, in the same turns.
 Every slow draw there came after the first large listing, or among 10,000 links. Small models have neither. That led to the third and fourth rows.
 
+## What stands in the way
+
+With all of that, 10,000 were listed in 108, 54 and 53 s, and had an epoch 18, 63 and 65 s after a restart. The one quick restart came 20 s after a listing that went out as a patch. The two slow ones came 20 s after the first large listing, and so did the wait in the slow start.
+So the likely cause is still that first listing: 14 GB, and 4 GB of addresses. Either links drop meanwhile, and the saved findings then lack over 1% of the listed, or volunteers are still fetching it as they come back. We have no trace of those runs. To try next: log how many links drop, limit the listings' bytes a second, and keep a finding for as long as its machine is listed.
+
 ## Not done
 
 - **Links in workers.** A newcomer costs a registry about 5 ms, of which 40% is its two TLS handshakes. So one core takes in 200 a second, and 10,000 in 50 s. Threads or workers could cut that, but the waiting was the larger part.

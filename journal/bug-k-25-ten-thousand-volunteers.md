@@ -8,6 +8,6 @@
 
 **Fix.** See [registries for ten thousand](registries-for-ten-thousand.md), and then [a draw before a crowd](a-draw-before-a-crowd.md).
 
-**Still open.** While thousands arrive, agreeing on an epoch takes a minute or more, where it takes about 10 s otherwise. The expected failure in `tests/bugs/test_open_federation.py` stages only one part of that: every vote carries every enrolment through the ledger again.
+**Still open.** Just after thousands have first been listed, the next epoch can be a minute late. The expected failure in `tests/bugs/test_open_federation.py` stages only one part of that: every vote carries every enrolment through the ledger again.
 
 **Tests.** `tests/registry/test_crowds.py`. Its first test was the expected failure. The door now tells the attendance of those that it turns away, so the test joins the two as a registry does. It runs until all 1,000 are back, where it ran for 6 s, and looks every second.
