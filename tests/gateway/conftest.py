@@ -7,4 +7,4 @@ from tests.support.rehearsal import Rehearsal
 def adopted_or_retried(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> bool:
     """For a test that loses a gateway, where adoption alone would hide a fault of the retry."""
     monkeypatch.setattr(Rehearsal, "hands_over", request.param)
-    return request.param
+    return Rehearsal.hands_over
