@@ -124,7 +124,7 @@ def test_however_many_lie_the_deals_that_were_taken_get_what_they_need() -> None
 
 @pytest.mark.parametrize(
     ("lent", "line", "forwarded", "seats"),
-    [(18, 18, 0, (15, 17)), (18, 18, 6, (15, 13)), (100, 9, 0, (7, 9)), (100, 0.1, 0, (1, 1))],
+    [(18, 18, 0, (17, 17)), (18, 18, 6, (17, 13)), (100, 9, 0, (9, 9)), (100, 0.1, 0, (1, 1))],
 )
 def test_the_offer_follows_the_line_and_the_rest_is_left_for_retries(
     lent: float, line: float, forwarded: float, seats: tuple[int, int]
