@@ -179,7 +179,9 @@ class Attendance:
         after a restart, so meanwhile we speak for them by what we knew before."""
         if self.has_heard_all or self.knows(roster):
             return True
-        if not (self.recalled and self.clock_s > QUIET_S):
+        # Without a crowd we wait for them, or one that has moved would be listed where it was.
+        has_met_crowd = self._turned_away_s > -math.inf
+        if not (has_met_crowd and self.recalled and self.clock_s > QUIET_S):
             return False
         serving = [each.key for role in Role for each in roster.serving(role)]
         known = sum(key in self.presences or key in self.recalled for key in serving)

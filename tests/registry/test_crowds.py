@@ -237,3 +237,18 @@ def test_thousands_hear_of_an_epoch_within_a_second_and_none_falls_quiet() -> No
         running.cancel()
 
     on_paper(play())
+
+
+def test_without_a_crowd_it_waits_for_them_since_one_may_have_moved() -> None:
+    hall = Hall(8)
+    roster = hall.attendance.directory.newest
+    for machine in hall.federation.machines:
+        hall.join(machine).reachable = True
+    saved = hall.attendance.findings()
+    hall.attendance = attendance = Attendance(hall.attendance.directory, 0)
+    attendance.recalled = saved
+    for second in range(int(QUIET_S) + 2):
+        if second == int(QUIET_S) // 2:
+            hall.join(hall.machines[0])
+        hall.pass_second()
+    assert not attendance.can_speak_for(roster)
