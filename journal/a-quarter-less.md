@@ -43,7 +43,7 @@ Each figure is one run's ratio of the volunteers' core-seconds, with the change 
 | A busy volunteer joins its pages into huge ones | 1.01, 0.93, 1.00, 0.95, 0.93 |
 | Frames of up to four records take the short path, at batch 18 | 0.98, 1.00, 0.99 |
 
-The whole federation then ran once on 32 cores, without the bytes and the larger frames. Its volunteers took 0.95 core-seconds, where they had taken 1.12 and 1.14 in earlier runs. The ledger had meanwhile gone from 0.12 to 0.05. [RESULTS](../docs/RESULTS.md#the-main-job) has the rest.
+The whole federation then ran once on 32 cores, without the bytes and the larger frames. Its volunteers took 0.95 core-seconds, where they had taken 1.12 and 1.14 in earlier runs. The ledger had meanwhile gone from 0.12 to 0.05. [The final runs](#the-final-runs) gave 0.92 to 1.01.
 
 **By ticks.** By count, with some thirty dealers' links nearly every instant of the slot scheduler was in use, for one ping or one request. Each takes three wake-ups, so they outnumbered the exchanges. But a host holds three lots in hand, and can wait a quarter of a second.
 A longer period for all would have added most of a second to each start, which takes a dozen instants. So only a request that begins, falls behind or runs fast is served at once. The price is that a host hears of its dealer's end up to 0.25 s later.
@@ -53,6 +53,40 @@ It also waits for no more than a third of the next step, or one request could ha
 
 **Huge pages** had been tried, and had shown nothing. Over a whole answer they again showed nothing, probably since new pages must be cleared. They gain in a volunteer that stays busy, and more if the interpreter's own memory is joined too.
 Advice on the heap would let the system fill what we have trimmed, behind our back. So pages are joined once, as the load grows, and only up to 42% of the memory that is lent. That needs Linux 6.1.
+
+## The runs before
+
+Commit ff28fe64 and 0.6.0 took three turns at [the main job](../docs/RESULTS.md#the-main-job), with new data for each run. Only ff28fe64 timed its own steps. In its first turn the machine's host withheld 390 core-seconds, against 46 and 89 in the others.
+
+| | 0.6.0, offered 11 a second | ff28fe64, offered 11 | ff28fe64, offered 22 | `tiny-0.6`, offered 22 |
+|---|---|---|---|---|
+| Answers a second | 9.0, 10.1, 9.5 | 11.3, 10.7, 11.1 | 10.7, 17.1, 15.7 (**1.65**) | 11.3, 11.4, 8.0 (1.19) |
+| Core-seconds for an answer | 2.57, 2.23, 2.36 | 1.17, 1.36, 1.25 (0.53) | 1.71, 1.32, 1.36 (**0.58**) | 1.97, 1.94, 2.80 (**0.83**) |
+| The volunteers' part | 2.22, 1.92, 2.01 | 0.95, 1.09, 1.01 | 1.41, 1.12, 1.14 | 1.67, 1.62, 2.39 |
+| The ledger's part | 0.22, 0.20, 0.21 | 0.14, 0.18, 0.15 | 0.16, 0.12, 0.13 | 0.16, 0.18, 0.23 |
+| Refused | 56, 0, 0 of 990 | 0, 0, 0 of 990 | **823, 133, 380 of 1,980** | **963, 990, 1,067 of 1,980** |
+| Accepted, and failed | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, **8** |
+| Time to finish, median | 46, 37, 39 s | **26.1**, 25.9, **26.1** s | 64, 43, 49 s | 65, 66, 74 s |
+| Time to finish, p99 | 64, 52, 52 s | 30, 33, 32 s | **81, 60, 71 s** | **81, 80, 88 s** |
+| First token, p99 (goal: 10 s) | 8.4, 6.2, 6.4 s | 4.4, 5.3, 5.3 s | **20.7**, 7.5, **10.4** s | **11.5, 10.1, 11.4 s** |
+| MB for an answer | 24.3, 24.3, 24.3 | 16.2, 16.6, 16.3 | 18.6, 16.6, 17.0 | 25.7, 26.5, 29.8 |
+| A wait that broke the promise of 2 s ([G9](../docs/KNOWN-ISSUES.md)) | **3.06 s**, none, **2.06 s** | None | **2.05 s**, none, none | None, **2.00 s**, none |
+
+With `tiny` at 22 a second, refusals began after 28 to 47 s. The commonest reason was that no committee was free in the first and third runs (466 and 320 times), and that the network was busy in the second.
+
+## The final runs
+
+One run of 387d7401 at 22 a second gave 20.4 answers a second, for 1.07 core-seconds. It refused 2 of 1,980, with a p99 of 48 s. In that turn 0.6.0 gave 7.7, for 2.75, while the host withheld 167 core-seconds.
+Against 0.6.0's runs above, that looked like 2.15 times the answers for 0.45 of the cost. **Three turns did not bear it out.** Commit 842d4e25 gave 1.99 times and 0.50, and 0.74 with `tiny-0.6`, so all three goals are missed. [RESULTS](../docs/RESULTS.md#the-main-job) has every run.
+
+The new model accounts for 0.55 of the 1.13 core-seconds saved. The ledger's part fell to about a quarter, but the volunteers' only to 0.52, and they are now nine tenths of the cost.
+The first run of `tiny-0.6` cost 2.30 core-seconds, where the others cost 1.66 and 1.68, and 19 accepted asks passed their 90 s. The host withheld only 3 core-seconds of it, and we did not find the cause. So a lost pace may not be all that lay behind [the eight failures](#had-the-engine-become-slower).
+
+| Each run's `--seed` | First turn | Second | Third |
+|---|---|---|---|
+| 0.6.0 | 3146557749 | 3513173625 | 3475770611 |
+| `tiny-0.6` | 442646913 | 2911220257 | 3838419265 |
+| `tiny` | 2312333132 | 1850696811 | 2211030584 |
 
 ## Tried, and left out
 
