@@ -153,3 +153,15 @@ Its last three minutes were one piece of `anonymity/test_linking.py`, which bega
 **Fifteen minutes is out of reach by scheduling.** The tests take 28,300 core-seconds, which is 14.7 minutes of all 32 cores: 14,700 in federations, 6,500 that only compute, 3,600 in ledgers and 3,500 in others. At the timed share of 0.65, the timed ones alone need 17.5 minutes. That share may now be too careful, since no test failed for want of a core at a load of 110. We have not tried a higher one.
 
 The run after it, of 43283401, we stopped after 15 minutes, for the mended commit. It had failed `test_a_hidden_pair_meets_…` by a race in the test. It summoned a dealer within milliseconds of the epoch, when only two of the three registries had taken that roster. It now waits for all three, as other tests do. We also gave `test_linking.py` the simulator's limit for a hang, since one of its tests had taken half of the default. Nobody independent has checked these two changes, or the page's seed.
+
+## With adoption, datagrams and groups' codes
+
+A profile showed that each simulated seed spent half of its time counting the model's sizes, in every fork. The simulator and the fork server now count once, and the count itself is five times faster. That took the suite from 28,300 core-seconds to 23,600. About 600 new tests have since taken back half of the gain. The rest of the profile is flat: imports, handshakes, and the odds that each founding counts.
+
+| Commit | Machine | Minutes | Outcome |
+|---|---|---|---|
+| ee4d0464 | Crowded | 20.7 | 12 failed. All were tests that unfinished changes had outdated or broken, and one an expected failure that passed |
+| 73a87d60 | Nearly quiet | 18.6 | 7,085 passed |
+| d8c67732, a fresh clone | Quiet | 19.2, with the install | 7,199 passed, and one failed by chance |
+
+That one was `test_a_stopped_network_starts_again_…`, and **a fault of the product.** Restarted registries had begun to vote by what they knew after 8 s, with or without a crowd. The volunteers were slow to start, so the next listing had one of them at its former port. It was removed 3 s later, just after `up` had said that all was ready. A registry now votes so only if it has met a crowd. The test is unchanged.
