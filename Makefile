@@ -52,7 +52,7 @@ bytecode: develop
 test:
 	@$(MAKE) --no-print-directory --keep-going --jobs quiet-lint suite
 
-# The order of a set is a draw too (journal/the-same-draws-in-every-run.md).
+# The order of a set is a draw too (journal/decisions/the-same-draws-in-every-run.md).
 suite: peers bytecode
 	PYTHONHASHSEED=0 $(PYTEST) $(TESTS)
 
@@ -66,7 +66,7 @@ quick: peers bytecode
 
 # The same tests with new draws, and the statistical ones at full counts: about an hour of one core.
 # That time is why `test` runs fewer. What more it catches was not measured. Run it after a change to what
-# those tests measure, such as the timing of journal/a-dealers-clock.md.
+# those tests measure, such as the timing of journal/decisions/a-dealers-clock.md.
 thorough: lint peers bytecode
 	$(PYTEST) --thorough --new-draws $(TESTS)
 

@@ -8,17 +8,20 @@ import pytest
 
 ROOT = Path(__file__).parent.parent
 DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("deploy/*.md")]
-ENTRIES = sorted(ROOT.glob("journal/*.md"))
+JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
+ENTRIES = [page for page in ROOT.glob("journal/*/*.md") if page.name != "README.md"]
+BUGS = ROOT / "journal/bugs"
 
 _FENCED = re.compile(r"^```.*?^```", re.MULTILINE | re.DOTALL)
 _LINK = re.compile(r"\]\((?!\w+://)([^)#\s]*)(?:#([^)]+))?\)")
 _HEADING = re.compile(r"^#+ (.+)", re.MULTILINE)
 _NAMED_FILE = re.compile(r"`([\w.-]+/[\w./-]+\.(?:py|ts|h|c|md))(?:::(\w+))?`")
-_NAMED_PAGE = re.compile(r"\bdocs/[\w/-]+\.(?:md|txt)")
+_NAMED_PAGE = re.compile(r"\b(?:docs|journal)/[\w/-]+\.(?:md|txt)")
 _KNOWN_BUG = re.compile(r'known_bug\(\s*"([^"]+)"')
 _LISTED_BUG = re.compile(r"^- \[(.+?)\]\((bug-.+?)\): (.+)", re.MULTILINE)
 _STATE = re.compile(r" (Fixed\.|Fixed, but for a gap\.|\*\*Partly fixed\.\*\*|\*\*Open\.\*\*)(.*)")
-_FINDER = re.compile(r"# .+\n\n\*\*Found by\*\* \S")
+_STATUS = re.compile(r"# .+\n\n\*\*Status: (.+?)\*\*.*\n")
+_FINDER = re.compile(_STATUS.pattern + r"\n\*\*Found by\*\* \S")
 _MARKS = ("Unfixable", "Tried and failed", "Not reached")
 _OLD_BUGS = {"C": 17, "D": 14, "E": 4, "F": 17, "G": 11, "H": 7, "L": 16, "O": 9, "S": 5, "X": 7}
 
@@ -58,7 +61,7 @@ def known_issues() -> str:
 
 def listed_bugs() -> list[tuple[str, str, str]]:
     """The names, the entry and the rest of each line in the journal's list."""
-    return _LISTED_BUG.findall(prose(ROOT / "journal/README.md"))
+    return _LISTED_BUG.findall(prose(BUGS / "README.md"))
 
 
 def outcome(line: str) -> str:
@@ -72,7 +75,7 @@ def outcome(line: str) -> str:
 
 
 def test_every_link_leads_to_a_file_and_a_heading() -> None:
-    assert [link for page in DOCUMENTS + ENTRIES for link in dead_links(page)] == []
+    assert [link for page in DOCUMENTS + JOURNAL for link in dead_links(page)] == []
 
 
 def test_every_file_and_test_that_a_document_names_exists() -> None:
@@ -80,9 +83,20 @@ def test_every_file_and_test_that_a_document_names_exists() -> None:
     assert [name for page in DOCUMENTS for name in missing_files(page)] == []
 
 
-def test_the_index_lists_every_entry_of_the_journal() -> None:
-    listed = {name for name, _ in _LINK.findall(prose(ROOT / "journal/README.md"))}
-    assert {entry.name for entry in ENTRIES} - listed == {"README.md"}
+def test_the_indexes_list_every_entry_of_the_journal() -> None:
+    assert [page.name for page in ROOT.glob("journal/*.md")] == ["README.md"]
+    for folder in {entry.parent for entry in ENTRIES}:
+        listed = {name for name, _ in _LINK.findall(prose(folder / "README.md"))}
+        assert {entry.name for entry in folder.glob("*.md")} - listed == {"README.md"}
+
+
+def test_every_entry_begins_with_whether_it_still_holds() -> None:
+    assert [entry.name for entry in ENTRIES if not _STATUS.match(entry.read_text())] == []
+    for names, entry, line in listed_bugs():
+        state, status = _STATE.search(line), _STATUS.match((BUGS / entry).read_text())
+        assert state
+        assert status
+        assert status[1] == state[1].strip("*").lower(), names
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail() -> None:
@@ -106,7 +120,7 @@ def test_the_journal_lists_every_bug_once() -> None:
 
 
 def test_every_bugs_entry_says_under_its_title_who_found_it() -> None:
-    entries = ROOT.glob("journal/bug-*.md")
+    entries = BUGS.glob("bug-*.md")
     assert [entry.name for entry in entries if not _FINDER.match(entry.read_text())] == []
 
 
@@ -117,6 +131,14 @@ def test_a_bug_is_listed_as_fixed_unless_it_is_a_known_issue() -> None:
         assert (outcome(line) == "Fixed") == known.isdisjoint(names.split(", ")), names
 
 
+def test_the_limits_are_just_the_issues_that_have_a_proof() -> None:
+    limits = known_issues().split("## Limits that have a proof")[1]
+    rows = re.findall(r"(?m)^\| (?!Bug )(.+?) \|", limits)
+    listed = {name for names in rows for name in names.split(", ")}
+    for names, _, line in listed_bugs():
+        assert (outcome(line) == "Unfixable") != listed.isdisjoint(names.split(", ")), names
+
+
 @pytest.mark.parametrize("age", ["Old", "New", "Of 0.5.0"])
 def test_the_journals_totals_are_those_of_its_list(age: str) -> None:
     ages = {"N-": "New", **dict.fromkeys(("T-", "K-", "U-"), "Of 0.5.0")}
@@ -124,7 +146,7 @@ def test_the_journals_totals_are_those_of_its_list(age: str) -> None:
     counts = Counter(map(outcome, lines))
     cells = (age, len(lines), *(counts[each] for each in ("Fixed", *_MARKS)))
     row = f"| {' | '.join(map(str, cells))} |"
-    is_there = row in prose(ROOT / "journal/README.md").splitlines()
+    is_there = row in prose(BUGS / "README.md").splitlines()
     assert is_there, f"the row should be {row}"
 
 

@@ -47,7 +47,7 @@ def _watch(trial: subprocess.Popen[bytes], out: Path) -> tuple[dict[str, Usage],
     last = dict(first)
     # PROFILE_AT_S splits a volunteer's time by library and function; there is no gain to measure.
     # It is off because it needs `perf`. Set it to find where the time goes, as in
-    # journal/the-other-half.md.
+    # journal/runs/the-other-half.md.
     profile_at_s, peak_mb = time.monotonic() + float(os.environ.get("PROFILE_AT_S", "inf")), 0.0
     while trial.poll() is None:
         last |= _read_all(roles)

@@ -215,9 +215,9 @@ def made_up_names(founded: Path, scratch: Path, seconds: float = 60.0) -> None:
         running, told = asyncio.create_task(node.run()), set()
         while not running.done():
             for manifest, request in list(node._switchboard.core._requests.items()):
-                if manifest not in told:
+                members = [each.hex() for each in request.manifest.terms.committee.members]
+                if manifest not in told and key in members[2:]:  # As a host it is honest.
                     told.add(manifest)
-                    members = [each.hex() for each in request.manifest.terms.committee.members]
                     note("stall", machine=key, manifest=manifest.hex(), committee=members)
             await asyncio.sleep(0.02)
         note("attack", name="made-up-names", tried=f"a dealer ended: {running.exception()!r}")

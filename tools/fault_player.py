@@ -19,6 +19,7 @@ from typing import Any
 
 import msgspec
 
+from blindpair.ledger.succession import SEATS_FILE
 from blindpair.model.catalogue import SHIPPED
 from blindpair.ops.page import PAGE_FILE, template
 from tools import fault_schedule as plan
@@ -86,11 +87,7 @@ class Player:
 
     def play(self, is_disposable: bool) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._finish())
-        self._commands = dict(self._nodes())
-        asks = self._machine in ASKERS
-        self._note("playing", is_back=self._is_back, nodes=list(self._commands), asks=asks)
-        for node, command in self._commands.items():
-            self._spawn(node, command)
+        self._start_nodes()
         if self._is_back:
             self._note_power_cut()
         for event in self._schedule.events:
@@ -103,6 +100,13 @@ class Player:
             self._revive()
         self._note("over")
         self._finish()
+
+    def _start_nodes(self) -> None:
+        self._commands = dict(self._nodes())
+        asks = self._machine in ASKERS
+        self._note("playing", is_back=self._is_back, nodes=list(self._commands), asks=asks)
+        for node, command in self._commands.items():
+            self._spawn(node, command)
 
     def _unpack(self) -> None:
         self._out.mkdir(parents=True, exist_ok=True)
@@ -238,6 +242,9 @@ class Player:
             if source.exists():
                 _copy(source, self._data / node)
             self._sync()
+        # As `blindpair run` would. A replica has no ledger from `new-ledger` until the restore.
+        while node in plan.REPLICAS and not (self._data / node / SEATS_FILE).exists():
+            time.sleep(0.2)
         with self._lock:
             self._spawn(node, self._commands[node])
             self._held.remove(node)

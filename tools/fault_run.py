@@ -82,6 +82,8 @@ def found(
         )
         list(pool.map(accept, GROUPS))
         list(pool.map(invite, (v for each in plan.VOLUNTEERS for v in setup.volunteers_on(each))))
+        events = plan.schedule_of(setup.acts).events
+        list(pool.map(invite, (each.node for each in events if isinstance(each, plan.Home))))
     # One gateway has worker processes and the other has none, so that both kinds are tried.
     settings = folder / plan.GATEWAYS[0] / "settings.toml"
     settings.write_text("workers = 2\n" + re.sub(r"(?m)^workers = .*\n", "", settings.read_text()))

@@ -1,4 +1,4 @@
-"""The schedule of the outside check: who runs what on 18 machines, and what befalls them when.
+"""The schedule of the outside check: who runs what on 20 machines, and what befalls them when.
 
 It is made of acts, which are played one after another on one federation. Each act's times are in
 seconds from its own start. The faults within an act overlap on purpose.
@@ -54,6 +54,7 @@ LAST_ANSWER_S = 180  # after the last act, by when its asks have ended
 # epochs and deadline only hasten that.
 RETIRING = ("token_key_floor=1000", "token_key_s=150", "epoch_s=15", "deadline_s=30", "aim_s=30")
 ADDING_UP_S = 200
+EACH_SEATS_LIE_S = 10  # in which each of the seven has a turn to propose
 
 
 def volunteer(machine: int, number: int) -> str:
@@ -71,6 +72,7 @@ class Fault(NamedTuple):
 
     `do` is kill, pause, wipe, rewind, starve or restart (which is polite). `amount` is the age in
     seconds of the copy to rewind to, or the share of the processor that starving takes away.
+    A `Home` may instead sleep, which freezes it and cuts it off, or move to another address.
     """
 
     at_s: float
@@ -131,7 +133,7 @@ class Amendment(NamedTuple):
 
 
 class Attack(NamedTuple):
-    """`name` is one of attacks.py's, spent-tokens, or browser. Only rehearsal.py plays it."""
+    """`name` is one of attacks.py's, an act of thieves, or browser. Only rehearsal.py plays it."""
 
     at_s: float
     name: str
@@ -139,12 +141,28 @@ class Attack(NamedTuple):
 
 
 class Restore(NamedTuple):
-    """The runbook's steps, in a new ledger, while backups go on. Only rehearsal.py plays it."""
+    """The runbook's steps, in a new ledger, while backups go on. Only rehearsal.py plays it.
+
+    If it `salvages` the replicas' disks, nothing may be lost, so the checkers are not told of it.
+    """
 
     at_s: float
+    salvages: bool = False
 
 
-Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment | Attack | Restore
+class Home(NamedTuple):
+    """One more volunteer is switched on, behind a router of its own. Only rehearsal.py plays it.
+
+    `router` is open, punchable or strict, as in the lab's `internet`.
+    """
+
+    at_s: float
+    node: str
+    machine: int
+    router: str
+
+
+Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment | Attack | Restore | Home
 
 
 @dataclass
@@ -340,17 +358,19 @@ def _three_blows() -> Schedule:
     return Schedule(100, [*events, Span(0, "bearable", 100)])
 
 
-def _rewinds() -> Schedule:
-    """All replicas restart, two with bad disks. Once, the only one with the last writes is late."""
-    a, b, c, d, e, *others = REPLICAS
+def _rewinds(are_late: bool = False) -> Schedule:
+    """All replicas restart, two with bad disks. Once, only two of those that come back have the
+    last writes. If they `are_late` too, the rest must not serve."""
+    a, b, c, d, e, f, g = REPLICAS
     events: list[Event] = [
-        *(Fault(at_s, "kill", each, 2) for at_s in (20, 56, 100) for each in others),
+        *(Fault(at_s, "kill", each, 2) for at_s in (20, 100) for each in (f, g)),
+        *(Fault(56, "kill", each, 12 if are_late else 2) for each in (f, g)),
         *(Fault(20, "rewind", a, 2, 15), Fault(20, "kill", b, 2), Fault(20, "kill", c, 2)),
         *(Fault(20, "rewind", d, 2, 15), Fault(20, "kill", e, 2)),
         Outage(50, "cut", ((2, 17), (0, 1, 16, 18, 19)), 7),
         *(Fault(56, "kill", a, 12), Fault(56, "rewind", b, 2, 45), Fault(56, "kill", c, 2)),
         *(Fault(56, "wipe", d, 2), Fault(56, "kill", e, 2)),
-        Span(57, "outage", 11),
+        Span(57, "outage", 11 if are_late else 1),
         *(Fault(100, "kill", a, 2), Fault(100, "kill", b, 2), Fault(100, "rewind", c, 2, 95)),
         *(Fault(100, "kill", d, 2), Fault(100, "wipe", e, 2)),
     ]
@@ -421,9 +441,12 @@ def _complaints() -> Schedule:
     return Schedule(70, [Attack(0, "complaints", 65), *spans])
 
 
-def _spent_tokens() -> Schedule:
-    """Somebody uses up a few tokens, and then shows them 20 times a second."""
-    return Schedule(80, [Attack(0, "spent-tokens", 80), Span(0, "bearable", 80)])
+def _spent_tokens(name: str = "spent-tokens") -> Schedule:
+    """Somebody uses up a few tokens, and then shows them 20 times a second.
+
+    Most of those asks wait out their deadline. In thieves-in-turn, they reach the ledger instead.
+    """
+    return Schedule(80, [Attack(0, name, 80), Span(0, "bearable", 80)])
 
 
 def _made_up_names() -> Schedule:
@@ -431,7 +454,7 @@ def _made_up_names() -> Schedule:
     return Schedule(140, [Attack(0, "made-up-names", 140), Span(0, "bearable", 140)])
 
 
-def _restore() -> Schedule:
+def _restore(salvages: bool = False) -> Schedule:
     """The ledger is lost, and restored beside the daily backup. No attack can follow this act."""
     users = [
         f"{group}/{role}"
@@ -441,7 +464,7 @@ def _restore() -> Schedule:
     ]
     losses = [Fault(20, "kill", node, RESTORING_STEPS_S[0] + 6) for node in REPLICAS]
     restarts = [Fault(20 + RESTORING_STEPS_S[2] + 6, "kill", node) for node in users]
-    return Schedule(150, [Restore(20), *losses, *restarts, Span(120, "bearable", 30)])
+    return Schedule(150, [Restore(20, salvages), *losses, *restarts, Span(120, "bearable", 30)])
 
 
 def _browser() -> Schedule:
@@ -449,10 +472,43 @@ def _browser() -> Schedule:
     return Schedule(0, [Attack(0, "browser", 10_000)])
 
 
+def _adoption() -> Schedule:
+    """One gateway at a time dies, freezes or loses its disk. No answer may start again for that."""
+    first, second = GATEWAYS
+    faults = [
+        Fault(15, "kill", first, 8),
+        Fault(40, "kill", second, 8),
+        Fault(65, "pause", first, 12),
+        Fault(90, "wipe", second, 1),
+    ]
+    return Schedule(105, [*faults, Span(0, "adoptable", 105), Span(0, "bearable", 105)])
+
+
+def _lying_seats() -> Schedule:
+    """Two of the ledger's seven seats tell each of the lab's eight lies in turn, and together."""
+    for_s = 8 * EACH_SEATS_LIE_S
+    liars = [Lie(0, node, for_s) for node in ("birch/ledger", "tansy/ledger")]
+    return Schedule(for_s, [*liars, Span(0, "bearable", for_s), Span(0, "punctual", for_s)])
+
+
+def _homes() -> Schedule:
+    """21 homes on thin, lossy lines join an epoch early. Some then sleep, or change address."""
+    routers = ("punchable", "strict", "punchable", "open")
+    places = [(machine, number) for number in (7, 8, 9) for machine in VOLUNTEERS]
+    homes = [
+        Home(-EPOCH_S - 10 + turn, volunteer(*place), place[0], routers[turn % len(routers)])
+        for turn, place in enumerate(places)
+    ]
+    moves = [Fault(20 + 8 * turn, "move", it.node) for turn, it in enumerate(homes[:4])]
+    sleeps = [Fault(24 + 8 * turn, "sleep", it.node, 20) for turn, it in enumerate(homes[4:8])]
+    return Schedule(100, [*homes, *moves, *sleeps, Span(0, "bearable", 100)])
+
+
 FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "unfetched": _unfetched,
     "three-blows": _three_blows,
     "rewinds": _rewinds,
+    "late-holders": lambda: _rewinds(are_late=True),
     "second-tries": _second_tries,
     "rolling": _rolling,
     "model-alone": _model_alone,
@@ -461,9 +517,14 @@ FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "bad-writes": _bad_writes,
     "complaints": _complaints,
     "spent-tokens": _spent_tokens,
+    "thieves-in-turn": lambda: _spent_tokens("thieves-in-turn"),
     "made-up-names": _made_up_names,
     "restore": _restore,
+    "salvage": lambda: _restore(salvages=True),
     "browser": _browser,
+    "adoption": _adoption,
+    "lying-seats": _lying_seats,
+    "homes": _homes,
 }
 
 

@@ -22,12 +22,16 @@ judge what the new one kept, in place of the rule that adds up the payouts:
 An accepted ask may fail only if it had no way to an answer for long enough. `Ways` works that out
 from the players' notes of their nodes and faults, and from any cuts between machines:
 {"is": "cut", "at": FROM, "until": TO, "sides": [[MACHINE, ...], ...]}
+It may say when the only faults were of one gateway at a time, and which volunteers are homes:
+{"is": "adoptable", "at": FROM, "until": TO}
+{"is": "home", "at": TIME, "node": NAME, "router": "open", "punchable" or "strict"}
 """
 
 import json
 import math
 import operator
 import os
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -68,6 +72,8 @@ NOTICE_S = 3  # the player looks for dead nodes every 2 s
 BACKUP_AGE_S = 15  # backups are made one after another, from this long before a restore
 RECOVERY_S = 5  # after an outage: one of 15 s may fail nothing that had 20 s to spare
 START_S = 6  # a batch, the prompt, and the polls at either end
+LEDGER_SILENCE_S = 10  # while replicas lie. The recorder reads every second.
+VEIL = "#[A-Za-z0-9_-]{24}"
 MEMBERS = 4
 DOWNING = ("kill", "pause", "wipe", "rewind", "restart", "power")
 IDENTITY_SIDE = ("relay", "issuer", "mirror")
@@ -84,7 +90,7 @@ class Ticket(NamedTuple):
 
 
 class Book(NamedTuple):
-    """A token's record, as docs/protocol/federation.md lays it out."""
+    """A token's record, as docs/protocol/ledger.md lays it out."""
 
     charged_at: int
     tickets: list[Ticket]
@@ -725,17 +731,117 @@ def revocations(record: Record) -> Iterator[str]:
 
 
 def majority(record: Record) -> Iterator[str]:
+    """A second try may hear of, and read, an attempt that was saved before the outage."""
     for outage in record.of["outage"]:
+        since, until = outage["at"], outage["until"]
         for ask in record.asks:
-            charged_at = ask.first("charged").get("at")
-            if charged_at and outage["at"] < ask.sent["at"] <= charged_at < outage["until"]:
+            charged_at, accepted_at = (ask.first(it).get("at", 0) for it in ("charged", "accepted"))
+            is_charged = charged_at and since < ask.sent["at"] <= charged_at < until
+            if is_charged and not _only_reads_on(record, ask, outage, ask.first("charged")):
                 yield f"majority: {ask.name} was charged while the ledger had none"
-            accepted_at = ask.first("accepted").get("at")
-            if (
-                accepted_at
-                and outage["at"] + MISSED_S < ask.sent["at"] <= accepted_at < outage["until"]
-            ):
+            is_accepted = accepted_at and since + MISSED_S < ask.sent["at"] <= accepted_at < until
+            if is_accepted and not _only_reads_on(record, ask, outage, ask.first("accepted")):
                 yield f"majority: {ask.name} was accepted while the ledger had none"
+        last_reads = {
+            it["manifest"]: it["at"] for it in record.of["read"] if since < it["at"] < until
+        }
+        for manifest in last_reads:
+            attempt = record.attempts[manifest]
+            asker = record.ask_of[attempt["ask"]]
+            is_read_on = asker.end.get("at", math.inf) < last_reads[manifest]  # by a second try
+            if attempt["at"] > since or (is_read_on and _saved_at(record, asker, attempt) > since):
+                yield f"majority: attempt {manifest[:8]} gave output while the ledger had none"
+
+
+def _only_reads_on(record: Record, ask: Ask, outage: Line, heard: Line) -> bool:
+    """It had signed nothing when it `heard` that, and its attempt was saved before the outage.
+
+    That is any of its first try's that it then read, or else the last.
+    """
+    first = record.tries.get(ask.sent["prompt"], [ask])[0]
+    if first is ask or any(line["at"] <= heard["at"] for line in ask.every("attempt")):
+        return False
+    read = {
+        it["manifest"] for it in record.of["read"] if ask.sent["at"] < it["at"] < outage["until"]
+    }
+    signed = first.every("attempt")
+    carried = [line for line in signed if line["manifest"] in read] or signed[-1:]
+    return bool(carried) and all(
+        line["token"] == heard["token"] and _saved_at(record, first, line) < outage["at"]
+        for line in carried
+    )
+
+
+def _saved_at(record: Record, ask: Ask, attempt: Line) -> float:
+    """At the latest: by a reading of the ledger, its output, or its gateway's note."""
+    token, number = attempt["token"], attempt["ticket"]
+    if (read_at := record.saved[token].get(ask.ticket(attempt))) is None:
+        return math.inf
+    holders = {line["holder"] for line in record.of["c_begin"] if line["token"] == token}
+    notes = (line for line in record.of["g_ledger"] if line["holder"] in holders)
+    signs = [line for line in notes if (line["number"], line["result"]) == (number, "saved")]
+    signs += [line for line in record.of["read"] if line["manifest"] == attempt["manifest"]]
+    return float(min([read_at, *(line["at"] for line in signs)]))
+
+
+def adoptions(record: Record) -> Iterator[str]:
+    """An answer that was streaming when a gateway was lost goes on in the same attempt."""
+    first_reads = {line["manifest"]: line["at"] for line in reversed(record.of["read"])}
+    for span in record.of["adoptable"]:
+        faults = (it for it in record.of["fault"] if span["at"] <= it["at"] <= span["until"])
+        losses = [it["at"] for it in faults if it["node"].endswith("/gateway")]
+        streaming = [
+            (ask, attempt, at)
+            for at in losses
+            for ask in record.asks
+            if not ask.is_thief and ask.end.get("at", math.inf) > at
+            for attempt in [line for line in ask.every("attempt") if line["at"] < at][-1:]
+            if first_reads.get(attempt["manifest"], math.inf) < at
+        ]
+        if not streaming:
+            yield "record: no answer was streaming when a gateway was lost"
+        for ask, attempt, at in streaming:
+            ends = (line["stop"] for line in ask.every("part_ended") if line["at"] > attempt["at"])
+            stop = next(ends, math.inf)  # The next part has a ticket of its own.
+            if any(it["at"] > at and it["start"] < stop for it in ask.every("attempt")):
+                yield f"adoption: {ask.name} took a new ticket after its gateway was lost"
+            elif not ask.was_served:
+                yield f"adoption: {ask.name} did not finish after its gateway was lost"
+
+
+def lying_replicas(record: Record) -> Iterator[str]:
+    """`durability` finds what they alter. Nor may they stop the ledger."""
+    liars = [line for line in record.of["liar"] if line["node"].endswith("/ledger")]
+    for old, new in pairwise(line["at"] for line in record.of["ledger"]):
+        if any(
+            min(new, span["until"], lie["until"]) - max(old, span["at"], lie["at"])
+            > LEDGER_SILENCE_S
+            for span in record.of["bearable"]
+            for lie in liars
+        ):
+            yield f"service: while replicas lied, the ledger was silent for {new - old:.1f} s"
+
+
+def homes(record: Record) -> Iterator[str]:
+    """Each kind of router lets a home work, and no roster says where any volunteer is."""
+    routers = {line["node"]: line["router"] for line in record.of["home"]}
+    idle = set(routers.values())
+    for manifest in {line["manifest"] for line in record.of["read"]} if routers else ():
+        for place, member in enumerate(record.attempts[manifest]["committee"]):
+            router = routers.get(record.listed.get(member, [""])[0].partition("/")[2])
+            idle -= {router} if place < 2 or router != "punchable" else set()
+    for router in sorted(idle):
+        yield f"home: none that is {router} gave output"
+    addresses = {each for it in record.of["listing"] for each in it.get("addresses", {}).items()}
+    for key, address in sorted(addresses):
+        if record.listed[key][1] == "volunteer" and address and not re.fullmatch(VEIL, address):
+            yield f"home: the roster shows that {key[:8]} is at {address}"
+    places = {each for it in record.of["listing"] for each in it.get("outside", {}).items()}
+    for key, place in sorted(places):
+        if not re.fullmatch(f"[0-9]+:{VEIL}", place):  # its router's number, and a hash
+            yield f"home: the roster shows that {key[:8]} is behind {place}"
+    if routers and not addresses:
+        yield "record: it does not say which addresses the roster shows"
 
 
 def cheaters(record: Record) -> Iterator[str]:
@@ -978,15 +1084,23 @@ def evicted_work(record: Record) -> Iterator[str]:
 
 
 def work_in_hand_s(record: Record) -> dict[str, float]:
+    """A piece is of the attempt that was last read, since a later one may never have started."""
     lasted_s: dict[str, float] = {}
     evicted = evicted_at(record)
+    reads = defaultdict(list)  # by the ask that signed their attempt
+    for line in record.of["read"]:
+        reads[record.attempts[line["manifest"]]["ask"]].append(line)
     for ask in record.asks:
-        since = math.inf
-        for line in ask.lines:
-            if line["is"] == "attempt":
-                since = min(evicted.get(member, math.inf) for member in line["committee"])
-            elif line["is"] == "piece" and line["at"] > since:
-                lasted_s[ask.name] = max(lasted_s.get(ask.name, 0), line["at"] - since)
+        giver: Line = {}
+        has_read = False
+        for line in sorted(reads[ask.sent["ask"]] + ask.lines, key=lambda line: line["at"]):
+            has_read |= line["is"] == "read"
+            if line["is"] == "read" or (line["is"] == "attempt" and not has_read):
+                giver = record.attempts[line["manifest"]]
+            if line["is"] in ("read", "piece") and giver:
+                since = min(evicted.get(member, math.inf) for member in giver["committee"])
+                if line["at"] > since:
+                    lasted_s[ask.name] = max(lasted_s.get(ask.name, 0), line["at"] - since)
     return lasted_s
 
 
@@ -1111,7 +1225,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks = (substance, privacy, endings, survival, committees, payouts, earnings)
     checks += (wages, parts, rejections, forgers, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
-    checks += (restores, backups, refunds)
+    checks += (restores, backups, refunds, adoptions, lying_replicas, homes)
     found = [*answers(record, reference), *pages(record, reference)]
     return found + [each for check in checks for each in check(record)]
 

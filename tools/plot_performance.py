@@ -1,6 +1,6 @@
 """Draws a plot beside each CSV file of measurements in a folder.
 
-.venv/bin/python tools/plot_performance.py docs/results
+.venv/bin/python tools/plot_performance.py journal/runs/earlier-results
 """
 
 import csv

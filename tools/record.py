@@ -47,11 +47,13 @@ from blindpair.client.question import Question
 from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
+from blindpair.ledger.seat import node as seat
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ledger.succession import Succession
 from blindpair.ledger.survey import next_proposer, survey
 from blindpair.net.calls import Caller
-from blindpair.net.folder import Folder
+from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.member import background
 from blindpair.ops import volunteering
 from blindpair.ops.roles import run_node
 from blindpair.protocol.assignment import Committee, View
@@ -64,12 +66,13 @@ from blindpair.protocol.tickets import TICKETS, NotNow
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.host import Hosted
 from blindpair_lab import clock
+from blindpair_lab.cheating import seats
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
 from tools import attacks, tracing
-from tools.fault_schedule import MARK
+from tools.fault_schedule import EACH_SEATS_LIE_S, MARK
 from tools.notes import note
 
 _REPLAY_SHARE = 0.1
@@ -197,16 +200,31 @@ def _steal_on_replays(asker: _Asker) -> None:
     mock.patch("blindpair.client.question.Book", open_book).start()
 
 
+def _give_way_on_replays() -> None:
+    """A gateway keeps two questions of one token. Thieves who share it and all tried again would
+    only push each other out, and their tickets would seldom reach the ledger."""
+    move_to = Request._move_to
+
+    def move_or_give_way(request: Request, gateway: bytes) -> None:
+        if isinstance(request.book, _ThiefsBook) and gateway == request._gateway:
+            request.book.is_void = True
+            request._drop_token("another thief has its place")
+        else:
+            move_to(request, gateway)
+
+    mock.patch.object(Request, "_move_to", move_or_give_way).start()
+
+
 def _mark_events() -> None:
     """An event does not say which credit token it is about."""
-    take = Request.take_events
+    take = Question.take_events
 
-    def take_and_mark(request: Request) -> list[Event]:
-        events = take(request)
-        _tokens_of_events.update(dict.fromkeys(map(id, events), request.book.credit.token.id.hex()))
+    def take_and_mark(question: Question) -> list[Event]:
+        events, token = take(question), question.request.book.credit.token
+        _tokens_of_events.update(dict.fromkeys(map(id, events), token.id.hex()))
         return events
 
-    mock.patch.object(Request, "take_events", take_and_mark).start()
+    mock.patch.object(Question, "take_events", take_and_mark).start()
 
 
 def _hear(tell: Callable[..., None], event: Event) -> None:
@@ -266,15 +284,21 @@ def asks(
     seconds: float = 60.0,
     seed: int = 0,
     # It tests a flood of spent tokens; there is no gain to measure. Off, asks are ordinary ones.
-    # The schedule turns it on for some clients. See journal/bug-g2-spent-tokens.md.
+    # The schedule turns it on for some clients. See journal/bugs/bug-g2-spent-tokens.md.
     hoard: int = 0,
+    in_turn: bool = False,  # Likewise.
 ) -> None:
-    """With --hoard, it first uses that many tokens, one a second, and then shows only those."""
+    """With --hoard, it first uses that many tokens, one a second, and then shows only those.
+
+    With --in-turn, an ask on a used token gives way to a later one.
+    """
+    if in_turn:
+        _give_way_on_replays()
     _after_reading(_note_reading)
     _mark_events()
     member = settings.load(folder / settings.SETTINGS_FILE)
     with replays.Worker(_REPLAY_PROCESSES) as replay_by:
-        asyncio.run(_ask_for(member, replay_by, rate, seconds, seed, hoard))
+        asyncio.run(_ask_for(member, replay_by, rate, seconds, seed, hoard, in_turn))
 
 
 async def _ask_for(
@@ -284,6 +308,7 @@ async def _ask_for(
     seconds: float,
     seed: int,
     hoard: int,
+    in_turn: bool,
 ) -> None:
     config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
@@ -299,7 +324,8 @@ async def _ask_for(
                 tasks.append(asyncio.create_task(asker.ask(client)))
                 await asyncio.sleep(1)
             asker.replay_share = 1
-            note("attack", name="spent-tokens", tried=f"a hoard of {len(asker.used)}")
+            name = "thieves-in-turn" if in_turn else "spent-tokens"
+            note("attack", name=name, tried=f"a hoard of {len(asker.used)}")
         while time.monotonic() < ends_at_s:
             tasks.append(asyncio.create_task(asker.ask(client)))
             await asyncio.sleep(arrivals.expovariate(rate))
@@ -340,7 +366,7 @@ def leads(office: Path, replica: str, at: float = 0.0) -> None:
 
 
 async def _read_accounts(office: Path) -> dict[str, Any] | None:
-    """What a quorum of seats hold, decoded by docs/protocol/federation.md alone."""
+    """What a quorum of seats hold, decoded by docs/protocol/ledger.md alone."""
     try:
         async with Store(StoreSettings(str(office))) as store:
             found = await store.list("accounts/")
@@ -390,7 +416,7 @@ def _note_roster(relay: str, signed: bytes, listed: dict[int, set[str]]) -> None
     """By docs/PROTOCOL.md alone. `listed` keeps the machines of each epoch seen."""
     listing, certificate, _ = msgspec.msgpack.decode(signed)
     epoch, version, digest, strikes, couples = certificate[0]
-    machines = msgspec.msgpack.decode(listing)[5]
+    machines, _, _, _, outside, *_ = msgspec.msgpack.decode(listing)[5:]
     struck = {machines[position][0].hex(): strike for position, strike in strikes}
     separated = [[machines[position][0].hex() for position in couple] for couple in couples]
     mirrors = [machine[0].hex() for machine in machines if machine[3] == "mirror"]
@@ -404,6 +430,8 @@ def _note_roster(relay: str, signed: bytes, listed: dict[int, set[str]]) -> None
             "listing",
             epoch=epoch,
             machines={machine[0].hex(): machine[2:4] for machine in machines},
+            addresses={machine[0].hex(): machine[4] for machine in machines},
+            outside={machines[position][0].hex(): shown for position, shown in outside},
         )
         for machine in earlier - listed[epoch]:
             note("unlisted", machine=machine)
@@ -420,7 +448,7 @@ def cheat(
     until: float = math.inf,
     # It tests the cheaters that are harder to convict; there is no gain to measure. Off, the
     # cheater signs its lies and stays. Set it to test the other kinds. For those that quit, see
-    # journal/liars-that-quit.md.
+    # journal/decisions/liars-that-quit.md.
     manner: str = "",
 ) -> None:
     """It lies in one request in four. By --manner it "quits", dying as it sends a wrong token, or
@@ -525,8 +553,29 @@ def lie(role: str, settings_file: Path, after: float = 0.0, until: float = math.
     def on_lie(told: str) -> None:
         note("falsehood", role=role, machine=key, told=told)
 
+    if role == "ledger":
+        run_node(role, settings_file, partial(_run_lying_seat, after, until, on_lie))
+        return
     Liar(lambda: after < clock.unix_s() < until, on_lie, Random()).corrupt(role)
     run_node(role, settings_file)
+
+
+async def _run_lying_seat(
+    after: float, until: float, on_lie: Callable[[str], None], loaded: seat.Settings
+) -> None:
+    """The time says which lie is told, so two liars with one span tell the same."""
+    lies = (*seats.LIES, seats.EMBEZZLES)
+
+    async def order_lies() -> None:
+        while True:
+            turn = int((clock.unix_s() - after) / EACH_SEATS_LIE_S) % len(lies)
+            told = lies[turn] if after < clock.unix_s() < until else ""
+            await asyncio.to_thread(write_atomically, Path(loaded.dir, "lie"), told.encode())
+            await asyncio.sleep(_LOOK_EVERY_S / 2)
+
+    mock.patch.object(seats, "log", lambda lied: on_lie(lied.how)).start()
+    async with background(order_lies()):
+        await seat.run(loaded, seats.LyingSeat)
 
 
 def _die_after_sending(manifest: bytes) -> None:

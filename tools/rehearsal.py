@@ -6,9 +6,10 @@
 
 Each of the 20 machines is a network namespace, with a small tmpfs as its disk and a wall clock of
 its own for its Python nodes. The round trip is 10 ms. A power cut is a kill, so writes that were
-never synced survive it.
+never synced survive it. A home has two more namespaces, and hangs off one of the machines.
 """
 
+import contextlib
 import json
 import mmap
 import os
@@ -19,23 +20,29 @@ import sys
 import threading
 import time
 from collections.abc import Iterable, Iterator
+from ipaddress import IPv4Network
 from pathlib import Path
 from typing import Any
 
 import typer
 
 from blindpair_lab import clock
+from blindpair_lab.internet import world
+from blindpair_lab.internet.conditions import Line, Router
+from blindpair_lab.internet.namespace import own_namespace
 from tools import fault_schedule as plan
-from tools.fault_player import BLINDPAIR, RECORD, Player, Setup
-from tools.fault_schedule import MACHINES, Attack, Fault, MachineFault, Outage, Restore
+from tools.fault_player import BLINDPAIR, FIRST_VOLUNTEER_PORT, RECORD, Player, Setup
+from tools.fault_schedule import MACHINES, Attack, Fault, Home, MachineFault, Outage, Restore
 from tools.outside_check import Ask, Record, read_lines
 
 _TOOLS = Path(__file__).resolve().parent
 _ROUND_TRIP_S = 0.01
+_HOME_LINE = Line(round_trip_ms=50, loss=0.005, uplink_mbit_s=20)
 _NOBODY = 255  # a machine that does not exist, to which a cut link's packets are sent
 _PROMPT_PART, _ANSWER_PART = 16, 24  # characters
 _ANSWERS_SOUGHT_IN_MEMORY = 3
 _FLOOD = ("--hoard", 20, "--rate", 20, "--seed", 6)
+_FLOOD_IN_TURN = ("--hoard", 20, "--rate", 20, "--seed", 7, "--in-turn")
 _SIGNS_OF_A_BUG = ('"Bug"', "Traceback (most recent call last):", "never retrieved")
 
 app = typer.Typer(help=__doc__)
@@ -99,6 +106,62 @@ class _Player(Player):
             self._offset_s = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
         os.environ["CLOCK_OFFSET_FILE"] = str(offset)
         os.environ["PYTHONPATH"] = f"{_TOOLS / 'wrong_clock'}:{_TOOLS.parent}"
+        self._homes: dict[str, world.Home] = {}
+        self._asleep: set[str] = set()
+        self._for_good = contextlib.ExitStack()
+
+    def _start_nodes(self) -> None:
+        super()._start_nodes()
+        homes = (it for it in self._schedule.events if isinstance(it, Home))
+        if own := [each for each in homes if each.machine == self._machine]:
+            self._world = self._for_good.enter_context(world.internet(_homes_of(self._machine)))
+            self._join_world()
+            self._begin(self._switch_on, own)
+
+    def _join_world(self) -> None:
+        """This machine forwards its homes' packets, so whatever cuts it off cuts them off."""
+        machine, backbone = own_namespace(), self._world.backbone
+        end = "address 02:00:00:00:00:01 arp off"
+        machine.set_ipv4({"ip_forward": 1})
+        machine.ip(
+            f"link add homes {end} type veth peer name world {end} netns {backbone.path}",
+            "link set homes up",
+            f"route replace {_homes_of(self._machine)} dev homes",
+        )
+        backbone.ip("link set world up", "route add default dev world")
+
+    def _switch_on(self, homes: list[Home]) -> None:
+        for at_s, node, _, router in homes:
+            self._wait_until(max(at_s, plan.FIRST_ASK_S))
+            home = self._homes[node] = self._world.add_home(Router(router), _HOME_LINE)
+            home.machine.ip("address add 127.0.0.1/8 dev lo")
+            joining = [
+                self._founded / plan.inviter(node) / "invitations" / f"{node}.invitation",
+                *("--dir", self._data / node, "--cores", self._setup.cores),
+                *("--upload-mbit-s", _HOME_LINE.uplink_mbit_s, "--port", FIRST_VOLUNTEER_PORT),
+            ]
+            command = ["nsenter", f"--net={home.machine.path}", *BLINDPAIR, "join", *joining]
+            with self._lock:
+                self._spawn(node, command)
+                self._commands[node] = command
+            self._note("home", node=node, router=router)
+
+    def _harm_home(self, fault: Fault) -> None:
+        self._wait_until(fault.at_s)
+        if (node := fault.node) not in self._homes:
+            return
+        self._note("fault", do=fault.do, node=node, for_s=fault.for_s)
+        if fault.do == "move":
+            self._homes[node] = self._world.move(self._homes[node])
+            return
+        with self._frozen(node):
+            self._cut_off(self._asleep | {node})
+            time.sleep(fault.for_s)
+            self._cut_off(self._asleep - {node})
+
+    def _cut_off(self, asleep: set[str]) -> None:
+        self._asleep = asleep
+        self._world.cut_off(self._homes[node] for node in asleep)
 
     def _nodes(self) -> Iterator[tuple[str, list[Any]]]:
         for node, command in super()._nodes():
@@ -117,7 +180,7 @@ class _Player(Player):
         elif isinstance(event, Restore):
             is_office = self._machine == plan.ASKERS[0]
             for errand in (self._back_up, self._restore) if is_office else (self._accept,):
-                self._begin(errand, event.at_s)
+                self._begin(errand, event)
         super()._arrange(event, is_disposable)
 
     def _attack(self, attack: Attack) -> None:
@@ -128,37 +191,49 @@ class _Player(Player):
         member, launcher = self._data / "member", self._founded / "birch" / "launcher.html"
         if attack.name == "spent-tokens":
             self._spawn("asks-6", [*RECORD, "asks", member, *_FLOOD, *lasting])
+        elif attack.name == "thieves-in-turn":
+            self._spawn("asks-7", [*RECORD, "asks", member, *_FLOOD_IN_TURN, *lasting])
         elif attack.name == "browser":
             self._spawn("asks-browser", [*RECORD, "browse", member, launcher, *lasting])
         else:
             folders = self._founded, self._data / attack.name
             self._spawn(attack.name, [*RECORD, "attack", attack.name, *folders, *lasting])
 
-    def _back_up(self, restore_at_s: float) -> None:
+    def _back_up(self, restore: Restore) -> None:
         """As a daily job would, but so often that it meets every step of the restore."""
         backing_up = ["backup", self._data / "accounts.backup", "--dir", self._data / "office"]
-        self._wait_until(restore_at_s - 15)
-        while self._now_s() < restore_at_s + plan.RESTORING_STEPS_S[2]:
+        self._wait_until(restore.at_s - 15)
+        while self._now_s() < restore.at_s + plan.RESTORING_STEPS_S[2]:
             done = subprocess.run(
                 [*BLINDPAIR, "office", *map(str, backing_up)], capture_output=True
             )
             self._note("attack", name="restore", tried=f"a backup: code {done.returncode}")
             time.sleep(1)
 
-    def _restore(self, at_s: float) -> None:
-        office = ("--dir", self._data / "office")
-        self._wait_until(at_s + 1)
+    def _restore(self, restore: Restore) -> None:
+        office, copies = ("--dir", self._data / "office"), [self._data / "accounts.backup"]
+        self._wait_until(restore.at_s + 1)
         self._insist("office", "new-ledger", "--yes", *office)
-        self._wait_until(at_s + plan.RESTORING_STEPS_S[1])
-        self._insist("office", "restore", self._data / "accounts.backup", *office)
-        self._note("restored", at_s=at_s, until=clock.unix_s())
+        self._wait_until(restore.at_s + plan.RESTORING_STEPS_S[1])
+        if restore.salvages:
+            copies += (self._salvage_of(each.partition("/")[0]) for each in plan.REPLICAS)
+        self._insist("office", "restore", *copies, *office)
+        kind = "salvaged" if restore.salvages else "restored"
+        self._note(kind, at_s=restore.at_s, until=clock.unix_s())
 
-    def _accept(self, restore_at_s: float) -> None:
+    def _accept(self, restore: Restore) -> None:
         bundle = self._data.with_name(str(plan.ASKERS[0])) / "office" / "federation.bundle"
-        for after_s in (plan.RESTORING_STEPS_S[0], plan.RESTORING_STEPS_S[2]):
-            self._wait_until(restore_at_s + after_s)
+        first_s, _, last_s = plan.RESTORING_STEPS_S
+        for after_s in (first_s, last_s):
+            self._wait_until(restore.at_s + after_s)
             for group in self._groups:
-                self._insist("group", "accept", "--dir", self._data / group, bundle)
+                own = "--dir", self._data / group
+                self._insist("group", "accept", *own, bundle)
+                if after_s == first_s and restore.salvages and f"{group}/ledger" in plan.REPLICAS:
+                    self._insist("group", "salvage", self._salvage_of(group), *own)
+
+    def _salvage_of(self, group: str) -> Path:
+        return self._data.with_name(str(plan.GROUPS[group][0])) / f"{group}.salvage"
 
     def _set_clock(self, fault: MachineFault) -> None:
         self._wait_until(fault.at_s)
@@ -170,6 +245,9 @@ class _Player(Player):
     def _harm_node(self, fault: Fault) -> None:
         if fault.node.startswith("asks-"):
             self._freeze_asker(fault)
+            return
+        if fault.do in ("move", "sleep"):
+            self._harm_home(fault)
             return
         super()._harm_node(fault)
         if fault.do == "rewind":
@@ -235,6 +313,8 @@ class _Rehearsal:
             address = f"address add {self._setup.hosts[machine]}/24 dev wire"
             _ip(space, f"link set dev port{machine} {wire}", address)
             _ip(space, "link set dev wire up", "link set dev lo up")
+            others = (each for each in plan.VOLUNTEERS if each != machine)
+            _ip(space, *(f"route add {_homes_of(it)} via {self._setup.hosts[it]}" for it in others))
             (disk := self._out / "data" / str(machine)).mkdir(parents=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=768m", "disk", disk], check=True)
         self._route(tuple((machine,) for machine in range(MACHINES)), is_cut=False)
@@ -274,6 +354,10 @@ class _Rehearsal:
             ]
             for machine in side:
                 _ip(self._spaces[machine], *lines)
+
+
+def _homes_of(machine: int) -> IPv4Network:
+    return IPv4Network(f"198.18.{machine}.0/24")
 
 
 def _hardware(machine: int) -> str:

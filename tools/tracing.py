@@ -9,6 +9,7 @@ from unittest import mock
 
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Choice
+from blindpair.gateway.adoptions import Adoption
 from blindpair.gateway.attempt import Attempt, Ending, State
 from blindpair.gateway.core import Core
 from blindpair.protocol.dispatch import Ended, Outcome
@@ -84,8 +85,11 @@ def trace_gateway() -> None:
     _before(Core, Core._enqueue, gateway.queued)
     _before(Core, Core._end, gateway.ended)
     _before(Core, Core._take_end, gateway.reported)
+    _before(Core, Core._send, gateway.sent)
     _before(Core, Core._start, gateway.started)
     _before(Core, Core._refuse, gateway.refused)
+    _after(Core, Core._adopt, gateway.adopted)
+    _before(Core, Core._give_up, gateway.gave_up)
     _after(Core, Core.tick, gateway.ticked)
 
 
@@ -129,11 +133,23 @@ class _GatewayTrace:
             why = {"outcome": ended.outcome.name, "suspect": getattr(ended.suspect, "name", "")}
             self._say(attempt, "g_report", seat=seat.name, **why)
 
+    def sent(self, _: Core, attempt: Attempt, *__: object) -> None:
+        self._say(attempt, "g_sent")
+
     def started(self, _: Core, attempt: Attempt, *__: object) -> None:
         self._say(attempt, "g_ledger", result="saved")
 
     def refused(self, _: Core, attempt: Attempt, refusal: NotNow | Refusal, __: float) -> None:
         self._say(attempt, "g_ledger", result=type(refusal).__name__)
+
+    def adopted(self, _: None, core: Core, adoption: Adoption, __: float) -> None:
+        if adoption.attempt in core.in_flight:
+            self._say(adoption.attempt, "g_adopted", run=self._run)
+
+    def gave_up(self, _: Core, adoption: Adoption, __: float) -> None:
+        confirmed = sorted(seat.name for seat in adoption.attempt.confirmed)
+        told = {"asked": len(adoption.asked), "confirmed": confirmed, "left": adoption.batches_left}
+        self._say(adoption.attempt, "g_unadopted", run=self._run, **told)
 
     def ticked(self, _: None, core: Core, now_s: float, __: int) -> None:
         directory = core._directory

@@ -6,7 +6,8 @@ A *lane* is a run of sessions that the clock renews. A client has one, and three
 
 A gateway could tell that two questions are one asker's: by their taking turns in the polls, by the
 beat of those, or by one beginning as the other begins or ends. So a lane carries one at a time, and
-after each a question pauses, however it was asked (journal/one-pause-for-every-question.md).
+after each a question pauses, however it was asked
+(journal/decisions/one-pause-for-every-question.md).
 """
 
 import asyncio

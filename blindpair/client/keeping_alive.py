@@ -14,7 +14,8 @@ from aiohttp import HttpVersion11, web
 EVERY_S = 5.0  # A busy network refuses sooner, so a stream too can still get a 429.
 
 # Every client should pass over any number of these. But Python's `http.client` passes over only
-# 100, and Node's `fetch` fails on that. One that we have not tried gets none (journal/serve.md).
+# 100, and Node's `fetch` fails on that. One that we have not tried gets none
+# (journal/decisions/serve.md).
 _INTERIM = (
     (re.compile(r"python|litellm|curl|^$", re.IGNORECASE), b"100 Continue"),
     (re.compile(r"OpenAI/JS|^node|^undici"), b"102 Processing"),

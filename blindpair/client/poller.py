@@ -25,7 +25,7 @@ _REPLY_TIMEOUT_POLLS = 5
 
 HIDES_AFTER_S = (20.0, 180.0)
 """A relay sees a session begin. A question that leaves at a random time in this span afterwards
-could be from any session that began about then (journal/a-wait-and-an-hour-online.md)."""
+could be from any session that began about then (journal/decisions/a-wait-and-an-hour-online.md)."""
 _BREAK_S = 60.0  # After a sleep or an outage of this length, a relay sees the session begin anew.
 _CUT_OFF_S = 10.0  # So it does after one of this length, if a question is waiting for the line.
 _HEARD_WITHIN_POLLS = 2

@@ -153,7 +153,7 @@ class Request:
         self.error, self.has_left = None, False
         self._in_parts = in_parts or (self._in_parts and not self.book.is_free)
         self._most_parts, self._draft = most_parts, None
-        self._began_at_s = now_s
+        self._began_at_s = self._read_at_s = now_s
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
         if self.book.is_free:
@@ -169,7 +169,9 @@ class Request:
         period_s = self._rules.poll_period_s
         if self.book.is_free:
             return self._began_at_s + _ADMISSION_POLLS * period_s
-        ends_at_s = self._ends_at_s + (period_s if self._accepted_stop else 0)
+        # One more poll may fetch the last output. If none is coming, that is left for a late timer.
+        is_coming = self._accepted_stop and self._read_at_s > self._ends_at_s - 2 * period_s
+        ends_at_s = self._ends_at_s + (period_s if is_coming else 0)
         # A longer try would outlast its shortlist, and show the question to a fourth committee.
         return min(ends_at_s, self._began_at_s + MEMORY_S - period_s)
 
@@ -370,7 +372,7 @@ class Request:
             if not self._accepted_stop:  # It is left from an earlier try.
                 self._accept_part(attempt, now_s)
                 self._change(_Change.DECIDED)  # Any other submission may be for another length.
-            self.output += text
+            self.output, self._read_at_s = self.output + text, now_s
         if attempt.is_spoilt:
             self._note_failure(attempt, now_s)
             self._change(_Change.DECIDED)  # so that the objection leaves before another attempt

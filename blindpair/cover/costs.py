@@ -2,7 +2,8 @@
 
 The rules say how much cover there should be. It is thinned only if it would use more than half of
 the usual volunteer's data cap. Otherwise all would reach their caps within days of each other, and
-then nobody could ask until the next month. The figures are from journal/what-a-volunteer-gives.md.
+then nobody could ask until the next month. The figures are from
+journal/decisions/what-a-volunteer-gives.md.
 """
 
 import math

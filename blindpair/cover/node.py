@@ -64,7 +64,7 @@ class Settings(client.Settings, kw_only=True):
     nodes: Annotated[int, msgspec.Meta(ge=1)] = 1  # how many cover nodes the federation runs
     # They make cover harder to tell from real questions; the gain was not measured. They are off
     # because only the federation knows them, and a gateway's word would let it mark cover. Set them
-    # in any real federation. See journal/cover.md.
+    # in any real federation. See journal/decisions/cover.md.
     lengths: tuple[Lengths, ...] = ()  # a sample of real questions' prompt bytes and answer tokens
     # `blindpair group phrases` sets it. The built-in phrases are public, and suit only a pilot.
     texts: str = ""  # a file of questions that people wrote for the purpose, one to a line

@@ -106,7 +106,7 @@ def objection_to_retry(members: Members, ask: Ask, rules: Rules) -> Objection | 
     """It may take the spare seats. No pace bars it, since no newcomer is adding to the load."""
     if not all(map(Volunteer.has_spare_room, members, Seat)):
         return NO_ROOM
-    round_trip_s = min(host.heartbeat.round_trip_ms for host in members[:2]) / 1000
+    round_trip_s = max(host.heartbeat.round_trip_ms for host in members[:2]) / 1000
     fastest_s = rules.exchanges_per_token * round_trip_s / 2
 
     def has_a_chance(need: Need) -> bool:
@@ -149,7 +149,7 @@ class _Trial(NamedTuple):
         """Whether load would make it miss the aim, at hosts that are short of processor.
 
         A longer batch there gives no more answers, and takes the time that all need for retries.
-        A sound pair still fills its seats (journal/admitting-once.md).
+        A sound pair still fills its seats (journal/decisions/admitting-once.md).
         """
         shared_s = self._takes_s(job, one_more)
         if shared_s <= aim_s or shared_s <= _CROWDED * self._takes_s(job, alone):

@@ -41,8 +41,8 @@ class Queue:
 
     To start an attempt costs a committee far more than to carry it on. If all started again at
     once after a power cut, they would stall each other, and then start again
-    (journal/a-collapse-of-retries.md). So a restart keeps one of a few places at each of its
-    members until its first output, and the slower they become, the fewer are sent to them.
+    (journal/decisions/a-collapse-of-retries.md). So a restart keeps one of a few places at each of
+    its members until its first output, and the slower they become, the fewer are sent to them.
     """
 
     def __init__(self, random: Random, rules: Rules) -> None:
@@ -76,8 +76,8 @@ class Queue:
         """When to tell clients of a loss, so that their retries all leave in one batch.
 
         Each client polls at its own fraction of the second, and the batch that its retry caught
-        would give that away (journal/what-the-attacker-found.md). So all wait for the batch that
-        the unluckiest can reach: it needs one poll to hear, and one to submit.
+        would give that away (journal/decisions/what-the-attacker-found.md). So all wait for the
+        batch that the unluckiest can reach: it needs one poll to hear, and one to submit.
         """
         poll_s, batch_s = self.rules.poll_period_s, self.rules.batch_s
         reached_at_s = lost_at_s + 2 * poll_s + _POLL_JITTER_S

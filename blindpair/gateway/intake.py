@@ -5,7 +5,8 @@ soon answer no poll in time, and so finish nothing. So newcomers are paid for wi
 process had nothing to do. While any poll queues there is none, and accepted answers have it all.
 
 Each offer uses up as much idle time as it took to make. That is about a fifth of an answer's cost,
-so a sixth of the time stays free for the rush at each boundary (journal/overload-at-the-front.md).
+so a sixth of the time stays free for the rush at each boundary
+(journal/decisions/overload-at-the-front.md).
 """
 
 from collections.abc import Callable

@@ -64,11 +64,11 @@ class Settings(MemberSettings, kw_only=True):
     tls: str = ""  # a PEM file with the private key and its chain
     # Without workers a gateway carries about 12 questions a second (docs/guides/runbook.md), and
     # with seven it carried 100. They are off because each needs a core. Above 12 a second, run one
-    # for each 15. See journal/a-gateway-of-many-cores.md.
+    # for each 15. See journal/decisions/a-gateway-of-many-cores.md.
     workers: Annotated[int, msgspec.Meta(ge=0, le=MAX_WORKERS)] = 0  # processes besides the core's
     # In a model it cuts the p99 from 45 s to 38 s. It is off because colluders, who never own to
     # being slow, then read up to 1.11 times as many questions. Turn it on only if the groups accept
-    # that. See journal/overload-at-the-front.md.
+    # that. See journal/decisions/overload-at-the-front.md.
     pass_over_slow_pairs: bool = False
 
 
@@ -136,7 +136,7 @@ class Gateway:
         while True:
             batch_s = self._member.config.rules.batch_s
             await asyncio.sleep(until_next(batch_s))
-            boundary_s = round(time.time() / batch_s) * batch_s
+            boundary_s = round(self._store.line.clock_s() / batch_s) * batch_s
             self.core.tick(time.monotonic(), int(boundary_s))
             self._fragments.forget(time.monotonic())
             self._carry_out()

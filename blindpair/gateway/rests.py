@@ -5,7 +5,8 @@ in one of them would stay in. But each ending costs an asker a ticket, and most 
 for a signed lie are honest, and are freed by its verdict within seconds. So their attempts go on
 for that long. A host repeats a void complaint, so a lie in those seconds counts after the verdict.
 
-journal/what-a-rest-does-to-running-attempts.md has the figures for this and three other ways.
+journal/decisions/what-a-rest-does-to-running-attempts.md has the figures for this and three other
+ways.
 """
 
 from collections.abc import Collection, Iterable

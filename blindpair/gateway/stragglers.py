@@ -1,8 +1,8 @@
 """A newcomer passes over a pair that is far slower than most, while it has another to ask for.
 
-Such pairs gave nearly all of the slowest answers (journal/overload-at-the-front.md). A pass costs
-the asker one poll, and shows nobody the question. A boast attracts nothing that being usual would
-not, and however many boast, only the slowest tenth is ever passed over.
+Such pairs gave nearly all of the slowest answers (journal/decisions/overload-at-the-front.md). A
+pass costs the asker one poll, and shows nobody the question. A boast attracts nothing that being
+usual would not, and however many boast, only the slowest tenth is ever passed over.
 """
 
 import math

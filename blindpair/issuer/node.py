@@ -25,7 +25,7 @@ from blindpair.protocol.raw_rsa import libcrypto
 from blindpair.protocol.rotation import BALLOTS, open_ballots, sign_ballot
 
 _LOOK_EVERY_S = 2.0
-_SAVE_EVERY_S = 60.0  # A draw under a cap is saved at once.
+_SAVE_EVERY_S = 60.0
 
 
 class Settings(MemberSettings, kw_only=True):

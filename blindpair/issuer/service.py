@@ -5,7 +5,7 @@ import contextlib
 import math
 import time
 from collections import Counter, deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 
 from blindpair.base.errors import BadInput, ClientFault, Refused, Unavailable
@@ -68,7 +68,6 @@ class Issuer:
         self._roster = roster
         self._copier = copier
         self._in_flight: Counter[str] = Counter()
-        self._paying: list[bytes] = []  # the ids of the draws that await the ledger
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
         self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
         self._round: asyncio.Task[None] | None = None
@@ -139,13 +138,13 @@ class Issuer:
         self._in_flight[group] += len(messages)
         try:
             draw_id = privacy_pass.draw_id(key.public, messages)
-            if self._is_capped(code, group, len(messages), draw_id):
+            if self._is_capped(code, group, draw_id):
                 raise _Capped  # before any call, from which the seats could tell this code's draws
             await self._await_round()
             await self._copier.catch_up()
             if self._group_of(code) != group:
                 raise _Revoked
-            async with self._counting(code, group, len(messages), draw_id) as on_new:
+            with self._counting(code, group, len(messages), draw_id) as on_new:
                 # Or one wallet could hold all that a small group has. A client then asks for fewer.
                 await self._accounts.draw(
                     group,
@@ -160,44 +159,34 @@ class Issuer:
         finally:
             self._in_flight[group] -= len(messages)
 
-    def _cap_of(self, code: str, group: str) -> int | None:
-        cap = self._folder.lists.of(group).caps.get(shown_hash(code))
-        return cap if cap is None or counts_by_code(self._roster().config, group) else None
-
-    def _is_capped(self, code: str, group: str, count: int, draw_id: bytes) -> bool:
-        cap = self._cap_of(code, group)
-        if cap is None or (tally := self._tally(group)).has(code, draw_id):
+    def _is_capped(self, code: str, group: str, draw_id: bytes) -> bool:
+        """Only by what the group is shown. It may have kept a copy of the code, and could probe a
+        live count to learn just when its member draws."""
+        roster, cap = self._roster(), self._folder.lists.of(group).caps.get(shown_hash(code))
+        if cap is None or not counts_by_code(roster.config, group):
             return False
-        return tally.drawn_by(code) + count > part_of_cap(cap, self._roster(), self._key)
+        tally, part = self._tally(group), part_of_cap(cap, roster, self._key)
+        return tally.view().get(shown_hash(code), 0) >= part and not tally.has(code, draw_id)
 
-    @contextlib.asynccontextmanager
-    async def _counting(
+    @contextlib.contextmanager
+    def _counting(
         self, code: str, group: str, count: int, draw_id: bytes
-    ) -> AsyncIterator[Callable[[], None]]:
-        """A draw counts from before it is paid for, until it proves to be refused or a repeat.
-        Call what this yields if the ledger lacks it. One whose outcome is unknown stays counted."""
-        if self._is_capped(code, group, count, draw_id):
-            raise _Capped
-        has_cap, is_new = self._cap_of(code, group) is not None, asyncio.Event()
-        if has_cap and draw_id in self._paying:  # Or one try could take back what the other used.
-            raise Refused("that draw is under way", _BUSY_RETRY_S)
-        if is_added := not (tally := self._tally(group)).has(code, draw_id):
-            tally.add(code, draw_id, count)
-        self._paying.append(draw_id)
+    ) -> Iterator[Callable[[], None]]:
+        """Call what this yields if the ledger lacks the draw. It then counts, unless it is refused.
+        One whose outcome is unknown stays counted."""
+        is_added = False
+
+        def add() -> None:
+            nonlocal is_added
+            if counts_by_code(self._roster().config, group):
+                is_added |= self._tally(group).add(code, draw_id, count)
+
         try:
-            if has_cap:
-                await self._folder.tallies.save()
-            yield is_new.set
+            yield add
         except (BadInput, Full):
-            is_new.clear()
-            raise
-        except BaseException:  # Another draw's write may yet carry it.
-            is_new.set()
-            raise
-        finally:
-            self._paying.remove(draw_id)
-            if is_added and not is_new.is_set():
+            if is_added:
                 self._tally(group).take_back(code, draw_id, count)
+            raise
 
     def _tally(self, group: str) -> Tally:
         return self._folder.tallies.of(group, self._roster().config.rules, time.time())

@@ -2,7 +2,7 @@
 
 It stays out of the ledger, whose seats would otherwise learn which member draws when. Nor do
 issuers share it, so that none can use up a code's cap at the others: each sells only its own part.
-journal/a-groups-own-codes.md has the designs that were turned down.
+journal/decisions/a-groups-own-codes.md has the designs that were turned down.
 """
 
 import asyncio
@@ -22,7 +22,7 @@ from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.drawing import letters_of
 from blindpair.protocol.roster import Roster
 
-_DRAWS_KEPT, _MARK_BYTES = 8, 12
+_MARK_BYTES = 8
 
 
 class Tally(msgspec.Struct):
@@ -31,21 +31,25 @@ class Tally(msgspec.Struct):
     month: str = ""
     drawn: dict[str, int] = {}
     told: dict[str, int] = {}  # as `drawn` stood at the end of some period
-    latest: dict[str, list[bytes]] = {}  # A repeat of one of these draws is no new one.
+    # A repeat of one of these is no new draw. If a draw could displace one, that would date it.
+    marks: set[bytes] = set()
 
     def drawn_by(self, shown: str) -> int:
         return self.drawn.get(shown_hash(shown), 0)
 
     def has(self, shown: str, draw_id: bytes) -> bool:
-        return _mark(shown, draw_id) in self.latest.get(shown_hash(shown), ())
+        return _mark(shown, draw_id) in self.marks
 
-    def add(self, shown: str, draw_id: bytes, count: int) -> None:
-        self.drawn[code := shown_hash(shown)] = self.drawn_by(shown) + count
-        self.latest[code] = [*self.latest.get(code, ()), _mark(shown, draw_id)][-_DRAWS_KEPT:]
+    def add(self, shown: str, draw_id: bytes, count: int) -> bool:
+        """Whether it was new."""
+        if is_new := not self.has(shown, draw_id):
+            self.drawn[shown_hash(shown)] = self.drawn_by(shown) + count
+            self.marks.add(_mark(shown, draw_id))
+        return is_new
 
     def take_back(self, shown: str, draw_id: bytes, count: int) -> None:
-        self.drawn[code := shown_hash(shown)] = max(0, self.drawn_by(shown) - count)
-        self.latest[code] = [it for it in self.latest.get(code, ()) if it != _mark(shown, draw_id)]
+        self.drawn[shown_hash(shown)] = max(0, self.drawn_by(shown) - count)
+        self.marks.discard(_mark(shown, draw_id))
 
     def view(self) -> dict[str, int]:
         return {code: n - n % DRAWS_STEP for code, n in self.told.items() if n >= DRAWS_STEP}

@@ -42,6 +42,19 @@ class Audit:
         return sum(group.granted for group in self.groups.values())
 
     @property
+    def taken_back(self) -> Counter[str]:
+        """By group."""
+        taken = Counter[str]()
+        for grant in self.grants:
+            taken[grant.group] -= min(0, grant.count)
+        return taken
+
+    @property
+    def debts(self) -> Counter[str]:
+        """By group. See `Group`."""
+        return -Counter({name: group.balance for name, group in self.groups.items()})
+
+    @property
     def drawn(self) -> int:
         return sum(group.drawn for group in self.groups.values())
 
@@ -114,11 +127,11 @@ class Audit:
         return [complaint for holds, complaint in self._rules() if not holds]
 
     def _rules(self) -> Iterator[tuple[bool, str]]:
-        groups = self.groups.values()
         granted = sum(grant.count for grant in self.grants)
         drawn = self.folded.drawn + sum(draw.count for draw in self.draws)
         yield not self.spoilt, "a record cannot be read"
-        yield all(group.balance >= 0 for group in groups), "a group is overdrawn"
+        is_from_a_restore = self.debts <= self.taken_back and self.debts.total() <= self.excess
+        yield is_from_a_restore, "a group is overdrawn"
         yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
         accounted = self.balances + self.charged + self.unspent

@@ -191,7 +191,7 @@ def excess_after(accounts: Audit) -> int:
 
     The groups may have drawn all that they had left, after the copy was taken.
     """
-    return accounts.excess + max(0, accounts.balances)
+    return accounts.excess + accounts.balances + accounts.debts.total()
 
 
 def _under(rows: Rows, *prefixes: str) -> Iterator[tuple[str, bytes]]:

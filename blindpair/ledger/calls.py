@@ -232,6 +232,9 @@ class Line(Protocol):
     def receipt(self, entry: Entry) -> LedgerReceipt | None:
         """For an entry that a gateway has lately written, or read, through this line."""
 
+    def clock_s(self) -> float:
+        """A Unix time that the ledger would take as a charge's date, even if our clock is wrong."""
+
     async def close(self) -> None: ...
 
 

@@ -67,7 +67,7 @@ def added(rows: dict[str, bytes], more: Sums) -> dict[str, bytes]:
     for name, count in more.items():
         if isinstance(name, str) and count:
             group = records.decode_group(values.get(records.GROUPS + name, encode(records.Group())))
-            drawn[name] = min(count, group.balance)  # It may have drawn one credit in both.
+            drawn[name] = min(count, max(0, group.balance))  # It may have drawn one credit in both.
             values[records.GROUPS + name] = encode(replace(group, drawn=group.drawn + drawn[name]))
         elif isinstance(name, bytes) and count:
             key = records.payout_key(name)

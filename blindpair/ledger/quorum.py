@@ -42,7 +42,7 @@ from blindpair.ledger.wire import Confirmed, Order, Read, Statement, Word
 from blindpair.net.links import Links
 from blindpair.net.member import background
 from blindpair.protocol.receipts import LedgerReceipt, Tree, is_reply_signed, stamp
-from blindpair.protocol.tickets import Entry
+from blindpair.protocol.tickets import CLOCK_SLACK_S, Entry
 
 _AGAIN_S = 0.05
 _HEIGHT_LASTS_S = 10.0  # far too short for `CALL_LIFE_BLOCKS` blocks
@@ -87,6 +87,7 @@ class Quorum:
         self._certificate, self._sign = credentials.certificate.read_bytes(), credentials.signer()
         self._ledger, self._links = self.succession.ledger, Links(Signer.generate())
         self._height, self._height_at_s = 0, -math.inf
+        self._steady_to_unix_s: float | None = None  # by the seats' clocks, as of the last read
         self._confirmed: Confirmed | None = None
         self._comparing: asyncio.Task[None] | None = None
         self._tallies: set[_Tally] = set()
@@ -118,6 +119,13 @@ class Quorum:
             return None
         tree, proof = found
         return tree.receipt(entry, proof.statement.said(self._ledger), proof.signatures)
+
+    def clock_s(self) -> float:
+        """Ours stands if it is near, since theirs comes late, and in whole seconds."""
+        if self._steady_to_unix_s is None:
+            return time.time()
+        ours_s, theirs_s = time.time(), time.monotonic() + self._steady_to_unix_s
+        return ours_s if abs(ours_s - theirs_s) <= CLOCK_SLACK_S / 2 else theirs_s
 
     def _greet(self, seat: Dialler) -> None:
         greeting = wire.greeting(self._ledger, seat.key, self._links.signer.public)
@@ -214,8 +222,13 @@ class Quorum:
         tally.heard.add(seat)
         if len(tally.heard) < self.succession.quorum:
             return
-        heights = (each.height for it in tally.camps.values() for each in it.values())
-        self._height, self._height_at_s = statistics.median_low(heights), time.monotonic()
+        words, now_s = (
+            [each for it in tally.camps.values() for each in it.values()],
+            time.monotonic(),
+        )
+        self._height, self._height_at_s = statistics.median_low(it.height for it in words), now_s
+        if asked is not None:  # The middle one of a quorum's lies between two honest ones.
+            self._steady_to_unix_s = statistics.median_low(it.clock_s for it in words) - now_s
         most = [*max(tally.camps.values(), key=len).values()]
         if len(camp) >= self.succession.quorum:
             signatures = {key: each.signature for key, each in camp.items()}

@@ -1,4 +1,4 @@
-"""What the accounts keep, and under which keys. docs/protocol/federation.md has the same."""
+"""What the accounts keep, and under which keys. docs/protocol/ledger.md has the main ones."""
 
 import contextlib
 from typing import Annotated, NamedTuple, Self
@@ -60,7 +60,10 @@ class TokenId(NamedTuple):
 
 
 class Group(Message):
-    granted: Amount = 0
+    """Its balance is below zero only if a restore kept a take-back, but lacked the return or the
+    grant that it took. The group then draws nothing until that comes again."""
+
+    granted: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)] = 0  # less what was taken back
     drawn: Amount = 0
     returned: Amount = 0  # its part of what was drawn under retired keys, and never charged
 

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import groupby, islice, permutations
-from operator import itemgetter
+from operator import ge, itemgetter
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -61,8 +61,11 @@ class _Contents:
         self.has_records = bool(tokens or accounts.draws)
         self.folded_below = accounts.folded.folded_below
         self.folded = replace(accounts.folded, folded_below=0, returns=None)
+        self._has_old_totals = accounts.folded.returns is None
         self.summary = encode((0, self.folded.drawn, self.folded.charged, self.folded.paid))
-        self.extent = accounts.granted + accounts.drawn + self.folded.charged + tokens, tokens
+        # No write may lower this, or an older copy would pass for the furthest.
+        self._moved = accounts.granted + 2 * accounts.taken_back.total() + accounts.drawn
+        self.extent = self._moved + self.folded.charged + tokens, tokens
         self.sums = accounts.drawn, self.folded.charged + tokens
         self.has_accounts = not _LAST.isdisjoint(self.values)
         # Release 0.4.0 did not note how many of the charges had been folded.
@@ -80,6 +83,16 @@ class _Contents:
         """
         first = max(self.folded_below, other.folded_below)  # Its own fold may have begun.
         return next((it for it in (first, first + 1) if self._below(it) == other._below(it)), None)
+
+    def has_folded_on_from(self, other: "_Contents") -> bool:
+        """Whether this is a later copy of the same ledger, though a fold adds nothing to its
+        extent. Totals of 0.6.0 or earlier may be damaged, so the other's records must explain them.
+        """
+        ours, theirs = ((it.drawn, it.charged, it.paid) for it in (self.folded, other.folded))
+        is_ahead = ours != theirs and all(map(ge, (*ours, self._moved), (*theirs, other._moved)))
+        if not (is_ahead and self.has_records and self.ledger == other.ledger):
+            return False
+        return not self._has_old_totals or self.meets(other) is not None
 
     def _below(self, epoch: int) -> tuple[int, int, int]:
         if epoch not in self._sums_below:
@@ -244,7 +257,8 @@ class Restore:
             if furthest.folded != it.folded and furthest.began_with_totals_of(it)
         )
         spent = {key for it in late for key, _ in it.tokens() if _is_below(key, floor)}
-        return accounts.excess + sum(retired) + len(spent)
+        debts = read_audit(0, _only(self.values, records.GROUPS)).debts.total()
+        return max(accounts.excess + sum(retired) + len(spent), debts)
 
     def floor(self, known: int) -> int:
         """No key that is `known` to be retired comes back."""
@@ -317,9 +331,12 @@ def _mergeable(
 
 
 def _with_the_most_folded_last(ranked: list[_Contents]) -> list[_Contents]:
-    """In place of the furthest, if it is of another ledger and they can be merged. Its groups may
-    have drawn what its fold returned, for which the furthest's balances have no room."""
+    """In place of the furthest, if it is a later copy, or of another ledger and they can be merged.
+    Its groups may have drawn what its fold returned, for which the furthest's have no room."""
     furthest = ranked[-1]
+    for other in ranked:
+        furthest = other if other.has_folded_on_from(furthest) else furthest
+    ranked = [*(it for it in ranked if it is not furthest), furthest]
     ahead = [it for it in ranked if it.ledger != furthest.ledger and it.has_accounts]
     for other in reversed([it for it in ahead if it.folded.drawn > furthest.folded.drawn]):
         if not furthest.spells_out(other) and furthest.meets(other) is not None:
@@ -404,17 +421,14 @@ def _add_transfers(values: dict[str, bytes], other: Mapping[str, bytes], prefix:
         with contextlib.suppress(PeerFault):
             if ours.isdisjoint(_halves(key, prefix)):
                 lacking[key] = records.transfer_at(key, other[key])
-    # Credit is taken back only after it has been granted.
-    for key, transfer in sorted(lacking.items(), key=lambda each: each[1].count < 0):
+    for key, transfer in lacking.items():
         with contextlib.suppress(PeerFault):
             account = records.GROUPS + transfer.group
             group = records.decode_group(values.get(account, encode(Group())))
-            if prefix == records.GRANTS:
-                group = group.more(transfer.count)
-            else:  # A group may have drawn the same credit before and after an earlier restore.
-                group = replace(group, drawn=group.drawn + transfer.count)
-            if group.balance >= 0:
-                values |= {key: other[key], account: encode(group)}
+            # A group may have drawn the same credit before and after an earlier restore.
+            move = group.more if prefix == records.GRANTS else group.less
+            if (after := move(transfer.count)) is not None:
+                values |= {key: other[key], account: encode(after)}
 
 
 def _halves(key: str, prefix: str) -> tuple[str, ...]:

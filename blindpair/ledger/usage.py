@@ -34,7 +34,7 @@ async def read_credit(store: Store, group: str, now_s: int) -> Credit:
     stored, days = await store.get_together([records.GROUPS + group, layout.USAGE + group])
     account = records.decode_group(stored.value) if stored else records.Group()
     rate = drawn_a_day(days.value if days else None, now_s)
-    return Credit(now_s, account.granted, max(0, account.balance), rate)
+    return Credit(now_s, max(0, account.granted), max(0, account.balance), rate)
 
 
 def _read(stored: bytes | None) -> dict[int, int]:

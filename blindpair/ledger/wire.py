@@ -66,6 +66,7 @@ class Word(Message):
     reply: bytes
     root: _Hash
     signature: Annotated[bytes, Meta(max_length=64)]
+    clock_s: Count = 0  # of a read: Unix time, as the seat would date a block
 
     def statement(self, name: bytes) -> Statement:
         height = self.height if self.block else 0

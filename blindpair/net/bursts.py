@@ -49,8 +49,8 @@ async def work_in_bursts() -> None:
     """Makes a busy server nap between bursts of work, which takes a quarter less processor time.
 
     Woken for each request, it runs every step with cold caches. After a nap it parses a dozen
-    requests, then opens a dozen, and so on (journal/a-gateway-of-many-cores.md). The naps stop the
-    whole loop, by a rhythm that no one request can change.
+    requests, then opens a dozen, and so on (journal/decisions/a-gateway-of-many-cores.md). The naps
+    stop the whole loop, by a rhythm that no one request can change.
     """
     is_busy = False
     while True:

@@ -1,8 +1,8 @@
 """Datagrams beside a pair's link, so that a lost packet does not stop the pair. No I/O.
 
 Hosts move in lock step, so both wait out each of TCP's retransmissions. Here a frame goes as
-datagrams, with one to spare (journal/lost-packets.md). The peer gets the same frames in the same
-order as by the link alone.
+datagrams, with one to spare (journal/decisions/lost-packets.md). The peer gets the same frames in
+the same order as by the link alone.
 
 The link stays in charge. It brings the keys, and carries each frame that is large or is not
 acknowledged in time. So whoever drops, repeats or reorders datagrams can only slow the pair.

@@ -1,7 +1,7 @@
 """TLS for an HTTP server's callers, in which OpenSSL reads and writes the socket itself.
 
 The event loop's own TLS copies each record through two buffers, and ends each read with an
-exception. That is a fifth of what a poll costs a relay (journal/cheaper-polls.md).
+exception. That is a fifth of what a poll costs a relay (journal/decisions/cheaper-polls.md).
 """
 
 import asyncio

@@ -4,8 +4,8 @@ A frame is a 4-byte big-endian length and that many bytes. A link that breaks or
 `Unavailable`, and one whose peer breaks these rules raises `PeerFault`. Either way it is closed.
 
 OpenSSL reads and writes each socket itself. The event loop's own TLS keeps 3 MB of buffers for as
-long as a link lives, wakes us for every packet (journal/a-volunteers-overhead.md), and cannot be
-held to a slot scheduler's instants.
+long as a link lives, wakes us for every packet (journal/decisions/a-volunteers-overhead.md), and
+cannot be held to a slot scheduler's instants.
 """
 
 import asyncio
@@ -193,7 +193,7 @@ class Link:
 
         The calls come straight from the socket's reader. A frame of one to four records is first
         offered to `answer`. Between two exchanges a host's caches go cold, and each Python call
-        then costs it microseconds (journal/a-short-path-for-exchanges.md).
+        then costs it microseconds (journal/decisions/a-short-path-for-exchanges.md).
         """
         pause: asyncio.Future[float] = self._loop.create_future()
 

@@ -4,7 +4,7 @@ Reading a request in order to refuse it costs half of what serving it does, and 
 costs ten times as much. So a server tells its callers how long to wait, in its replies as in its
 refusals, and keeps their connections. A caller loses its own only if it does not wait, or if even
 the longest wait leaves no room. A server that is behind lets few new ones in
-(journal/overload-at-the-front.md).
+(journal/decisions/overload-at-the-front.md).
 
 Nothing here looks into a request, so a real poll fares just as an idle one does.
 """

@@ -2,7 +2,7 @@
 
 On the event loop, some of them are ready at every turn. A call to the ledger takes a dozen turns,
 and so waits for a dozen rounds of heartbeats, each longer than the last as the processor fills.
-Between two sweeps the loop is free of them (journal/a-draw-before-a-crowd.md).
+Between two sweeps the loop is free of them (journal/decisions/a-draw-before-a-crowd.md).
 """
 
 import asyncio

@@ -39,7 +39,7 @@ from blindpair.registry import archive, pages, upholding
 _MEMBERS_LOCK = "members.lock"
 _ENCLOSURE = "enclosure"
 _CHANGES = "between restores"
-_GRANTS = "grants"
+_GRANTS, _ENDED = "grants", "ended-short-codes"
 _MOST_PAID = 45_000  # machines, which fit one row
 _UNUSED = (encode(records.Group()), encode((0, 0)))  # Releases up to 0.6.0 kept no returns.
 _decode_changes: Decoder[list[dict[str, bytes]]] = Decoder(list[dict[str, bytes]], BadInput)
@@ -142,6 +142,7 @@ class Treasurer:
         short = await self._short_codes(group)
         await self._revoke(short)
         await self._renew_mandate(group, ends_short_codes=True)
+        write_if_room(_ended_file(self.office, group), b"")  # A backup may be from before this.
         return len(short)
 
     async def balances(self) -> dict[str, records.Group]:
@@ -268,6 +269,7 @@ async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
     await office.gather()
     known_floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
     _renew_mandates(office, merged.values)
+    _hand_over_halves(office, merged.values)
     new_ledger.emptied(office.path)
     with writing(file) as draft:
         merged.write(draft, known_floor)
@@ -282,7 +284,22 @@ def _renew_mandates(office: Office, values: dict[str, bytes]) -> None:
         if (group := account.removeprefix(records.GROUPS)) != COVER_ACCOUNT:
             old = values.get(key := records.MANDATES + group)
             has_short = _may_have_unknown_codes(old, values[account]) or group in with_short
+            has_short &= not _ended_file(office, group).exists()
             values[key] = _renewed_mandate(old, _shared_half(office, group), has_short)
+
+
+def _ended_file(office: Office, group: str) -> Path:
+    return office.path / _ENDED / group.encode().hex()
+
+
+def _hand_over_halves(office: Office, values: dict[str, bytes]) -> None:
+    """A group's first grant, which gave it its half, may have come after every copy."""
+    for group in office.config.groups:
+        held = values.get(key := layout.HALVES + group.name, b"")
+        if records.GROUPS + group.name in values and not held.startswith(group.key):
+            with contextlib.suppress(CryptoError):
+                half = _shared_half(office, group.name)
+                values[key] = seal_half(Folder(office.path).signer(), group.key, half)
 
 
 def _shared_half(office: Office, group: str) -> str:

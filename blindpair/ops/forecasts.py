@@ -1,7 +1,7 @@
 """What lending will cost, in words: for a volunteer before it joins, and for founders.
 
 Everything here follows from the rules and the public roster, and so tells nothing of any question.
-The figures are from journal/what-a-volunteer-gives.md.
+The figures are from journal/decisions/what-a-volunteer-gives.md.
 """
 
 import asyncio

@@ -240,7 +240,10 @@ class GroupFolder(Anchored):
             return stored
         if not self.config.awaits_upgrade:
             return (await self.roster()).signed.chain
-        raise BadInput("a group that runs a registry must propose the upgrade")
+        raise BadInput(
+            "a group whose registry has kept its key must propose the upgrade. If every registry "
+            "has renewed its key, one group must put back the copy of its folder"
+        )
 
     def publish(self, copies: Sequence[amendments.Amendment]) -> Config:
         """A registry that the amendment brings in starts at once: the others may need its vote."""

@@ -16,10 +16,10 @@ from blindpair.ledger import founding
 from blindpair.ledger.books import Terms, hash_of
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.etcd import exports
+from blindpair.ledger.etcd import exports, replica
 from blindpair.ledger.founding import ledger_in
 from blindpair.ledger.succession import Succession, keys_of
-from blindpair.net.folder import Folder
+from blindpair.net.folder import Folder, scratch_folder
 from blindpair.ops import new_ledger
 from blindpair.ops.founding import Application, Bundle
 from blindpair.protocol.amendments import open_chain
@@ -125,13 +125,19 @@ class LedgerChange:
         if earlier and earlier.is_ledger_closed:
             return new_ledger.restored(sent / new_ledger.RESTORED_FILE, self.group, first, terms)
         # The office might have kept the exports of an upgrade that was called off.
-        own, revision = export_file(self.group, self.ours.name), _seats(bundle).first.head.revision
-        if own.exists() and exports.committed_in(own) > revision:
+        if self._last_confirmed() > _seats(bundle).first.head.revision:
             raise BadInput(
                 "the ledger in that bundle lacks writes that this group's replica had confirmed. "
-                "Do not use it, and tell the other groups"
+                f"Do not use it, and tell the other groups. {exports.ADVICE}"
             )
         return new_ledger.upgraded(sent, self.group, first, terms)
+
+    def _last_confirmed(self) -> int:
+        """By the old replica. Its export may be stale, or sent away, and its disk damaged since."""
+        own = export_file(self.group, self.ours.name)
+        with scratch_folder(self.group / founding.SCRATCH) as scratch:
+            on_disk = replica.committed_in(self.group / "ledger", scratch / "writes")
+        return max(on_disk, exports.committed_in(own) if own.exists() else 0)
 
 
 def _seats(bundle: Bundle) -> Succession:

@@ -376,7 +376,6 @@ def signed_roster(
     rules: Rules = _USUAL_RULES,
     outside: Mapping[bytes, str] = {},
 ) -> Roster:
-    """By default, that of a quiet day, on which the fewest pairs work."""
     registry = Signer.generate()
     config = Config("odds", (Registry(registry.public, "", "registry"),), (), rules)
     places = draw(rules, machines, randomness, (), past, outside)

@@ -3,7 +3,7 @@
 A saved file cannot be mended, and it believes any root from its genesis on. So in a federation that
 such a release founded, later roots name no registries where it looks for them, and most of the keys
 that earlier roots name are erased. That stops 0.6.0's launchers there too, which look in the same
-place. See journal/bug-k-2-registries-chose-the-page.md.
+place. See journal/bugs/bug-k-2-registries-chose-the-page.md.
 """
 
 from pathlib import Path

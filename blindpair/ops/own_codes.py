@@ -33,8 +33,8 @@ _MOST_REPLY_BYTES = 16 << 20
 _ID_DIGITS = 8
 _LONGEST_LABEL = 60
 NO_COUNTS = (
-    "A group that runs a gateway has no caps, and sees no code's draws, since it could tell from "
-    "them which question is a member's"
+    "A group that runs a gateway or a ledger replica has no caps, and sees no code's draws, since "
+    "it could tell from them which question is a member's"
 )
 
 

@@ -48,7 +48,7 @@ class Quota(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     hours: str = "0-24"
     # Whether the federation is told the cap, so that cover keeps within it. It is off for one that
     # was set before 0.7.0, so that an upgrade thins no cover. Giving `--monthly-gb` turns it on.
-    # See journal/what-a-volunteer-gives.md.
+    # See journal/decisions/what-a-volunteer-gives.md.
     tells_cap: bool = False
     # Cover may take all of a cap that nobody chose, and not just half. Otherwise a few departures
     # would thin it, and so link more askers, by default.

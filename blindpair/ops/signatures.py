@@ -53,7 +53,8 @@ def describe(present: Config, amendment: Amendment) -> Iterator[str]:
     for head, has_signed in (("Signed", True), ("Not signed", False)):
         names = sorted(name for key, name in groups.items() if (key in signed) == has_signed)
         yield f"{head} ({len(names)}): {', '.join(names) or 'nobody'}"
-    yield f"It needs {lacking} more." if lacking else "That is enough to publish it."
+    next_step = "for `blindpair office upgrade`" if present.awaits_upgrade else "to publish it"
+    yield f"It needs {lacking} more." if lacking else f"That is enough {next_step}."
 
 
 def _lines_in(file: Path) -> list[tuple[str, str]]:

@@ -12,7 +12,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, enco
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.code_lists import CodeHash
-from blindpair.protocol.config import Config, Name, Role, Rules
+from blindpair.protocol.config import Config, Name, Role, Rules, group_of
 
 CODES_PATH, CREDIT_PATH, PAY_PATH = "/codes", "/credit", "/pay"
 CONTENT_TYPE = "application/x-blindpair-affairs"
@@ -33,9 +33,12 @@ def period_s(rules: Rules) -> float:
 
 
 def counts_by_code(config: Config, group: str) -> bool:
-    """Whether that group may cap its codes, and see their draws. With a copy of a member's code it
-    could probe either to learn when she draws, and a gateway sees whose polls begin just then."""
-    return not ((entry := config.group(group)) and Role.GATEWAY in entry.roles)
+    """Whether that group may cap its codes, and see their draws. By spending with a copy of a
+    member's code, it could learn in which hour she draws. A seat sees the few draws that the group
+    made in that hour, to the second, and both a seat and a gateway see each token being spent."""
+    has_seat = any(group_of(each.operator) == group for each in config.replicas)
+    entry = config.group(group)
+    return entry is not None and Role.GATEWAY not in entry.roles and not has_seat
 
 
 class Visit(Message):

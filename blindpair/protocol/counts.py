@@ -8,7 +8,7 @@ then pays the higher of those. So:
 - no client, gateway, crash or single member can take pay away;
 - no two members can keep the pay above the work of the other two, if those are heard.
 
-Anyone may file a count, in any order and again. See journal/pay-by-the-hosts-counts.md.
+Anyone may file a count, in any order and again. See journal/decisions/pay-by-the-hosts-counts.md.
 """
 
 from collections.abc import Iterable

@@ -63,7 +63,7 @@ class AdvertisedCapacity(Message, tag="seats"):
     hosting: Count
     dealing: Count
     round_trip_ms: Count = 0
-    """To the host's present partner, or 0 if it has none."""
+    """To the nearest of the host's partners, of any epoch, or 0. No pair of its can be nearer."""
     is_leaving: bool = False
     """Then it takes no retry either, which an advert of nothing does not say."""
     tokens: Count | None = None

@@ -1,7 +1,7 @@
 """HPKE (RFC 9180) in base mode, for one message, with one suite: X25519, HKDF-SHA256, AES-128-GCM.
 
 Only the labels and their order are ours. The tests hold them to the RFC's vectors and to `pyhpke`,
-with which a poll would cost a gateway 27% more (journal/pyhpke-and-aiohttp.md).
+with which a poll would cost a gateway 27% more (journal/decisions/pyhpke-and-aiohttp.md).
 """
 
 import contextlib

@@ -1,7 +1,8 @@
 """RSA's private operation without padding, from the system's OpenSSL.
 
-`cryptography` does not offer it, and GMP takes four times as long (journal/no-collapse.md).
-OpenSSL works in constant time, and on a blinded number, since our callers choose it and time us.
+`cryptography` does not offer it, and GMP takes four times as long
+(journal/decisions/no-collapse.md). OpenSSL works in constant time, and on a blinded number, since
+our callers choose it and time us.
 """
 
 import ctypes

@@ -142,6 +142,7 @@ class Agreement:
         self._rounds = step, (rounds := rounds + 1 if step == last else 0)
         # By time alone, every step would be given up on a ledger that is slow.
         is_stuck = self._has_waited("phase", step, GIVE_UP_S) and rounds >= _GIVE_UP_ROUNDS
+        is_stuck |= self.epoch <= self._lost_epoch  # Nobody will ever sign that one.
         wish = Wish(self.epoch + (wants_new_epoch if phase is Phase.IDLE else is_stuck))
         if not self.statement.wish or self.statement.wish.claim != wish:
             self.statement = replace(self.statement, wish=self._sign(wish))

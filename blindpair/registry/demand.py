@@ -2,7 +2,7 @@
 
 Gateways open by the answers under way. Each further one makes every batch smaller, and so its
 askers easier to link, so one closes again soon after the load that opened it has gone
-(journal/every-pair-works.md).
+(journal/decisions/every-pair-works.md).
 
 No gateway's word counts. Only the hosts' does, and they count only what the ledger has charged for.
 """

@@ -68,7 +68,7 @@ class Settings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     metrics_listen: str = ""
     # It makes it harder for a lying mirror to spot its watcher, though the TLS handshake still
     # shows; the gain was not measured. It is off because it needs a proxy elsewhere. Set it if you
-    # have one. See journal/the-launcher.md.
+    # have one. See journal/decisions/the-launcher.md.
     watch_proxy: str = ""  # an HTTP proxy, so that mirrors do not see this registry's address
 
 

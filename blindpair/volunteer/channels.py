@@ -188,9 +188,9 @@ class Watch:
             liveness.pinged_at_s = self._clock.real_s()
 
     def round_trip_ms(self) -> int:
-        """To our furthest partner. Each link's least counts, since the rest is queueing."""
+        """To our nearest partner. Each link's least counts, since the rest is queueing."""
         links = (self._liveness[partner] for partner in self.channels(*PARTNERS))
-        return max((min(link.round_trips_ms, default=0) for link in links), default=0)
+        return min((min(link.round_trips_ms, default=0) for link in links), default=0)
 
     def round_trips_ms(self, partner: Channel) -> Sequence[int]:
         return self._liveness[partner].round_trips_ms if partner in self else ()

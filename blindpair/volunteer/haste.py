@@ -2,7 +2,8 @@
 
 A host holds seconds of it in hand. So it usually asks for more at its next tick, and both ends read
 that link only then, together with all their others. That saves most of a volunteer's wake-ups
-(journal/a-quarter-less.md). Only a request that begins, falls behind or runs fast is served sooner.
+(journal/decisions/a-quarter-less.md). Only a request that begins, falls behind or runs fast is
+served sooner.
 """
 
 _FAST_S = 1.0  # for two chunks. Asking by ticks takes up to three quarters of that.

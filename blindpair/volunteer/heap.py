@@ -41,7 +41,7 @@ async def tend(open_requests: Callable[[], int], lent_bytes: float = math.inf) -
 
 def join_pages(room_bytes: float) -> None:
     """Into huge ones, where the system can. A host wakes to find its page tables gone cold too, and
-    this saves it a twentieth of its time (journal/a-quarter-less.md).
+    this saves it a twentieth of its time (journal/decisions/a-quarter-less.md).
 
     It fills the gaps between pages, so it stops once it has taken `room_bytes` more.
     """

@@ -6,7 +6,8 @@ manifest's nonce as that gateway's, and is kept for as long: no repeat can open 
 count of zero.
 
 A count leaves a fixed time after its tab was opened, so that its time tells nothing, and it does
-not compete with the retry's ticket. Any gateway can take it to the ledger.
+not compete with the retry's ticket. Any gateway can take it to the ledger. It is kept as long
+again, and handed in anew if that gateway is lost, perhaps before it has filed the count.
 """
 
 from collections.abc import Container
@@ -31,6 +32,7 @@ class _Tab:
     opened_at_s: float
     tokens: int = 0
     is_closed: bool = False
+    bearer: Channel | None = None  # the gateway that we have handed its count to
 
 
 class Tabs:
@@ -68,15 +70,21 @@ class Tabs:
             self._earned += min(tokens, tab.voucher.length)
 
     def tick(self, *, is_leaving: bool) -> None:
-        due_s = self._context.clock.now_s() - (0 if is_leaving else COUNT_AFTER_S)
+        now_s = self._context.clock.now_s()
+        due_s = now_s - (0 if is_leaving else COUNT_AFTER_S)
         for gateway, tabs in self._tabs.items():
             forgotten = []
             for manifest, tab in tabs.items():
                 if tab.opened_at_s > due_s:
                     break
+                if now_s > tab.opened_at_s + 2 * COUNT_AFTER_S:
+                    tab.bearer = None
+                if tab.bearer and tab.bearer not in self._context.watch:
+                    tab.is_closed, tab.bearer = False, None
                 if not (tab.is_closed or manifest in self._running):
                     tab.is_closed = self._close(gateway, manifest, tab)
-                if tab.is_closed and not self._nonces.is_known(gateway, tab.nonce):
+                is_done = tab.is_closed and not tab.bearer
+                if is_done and not self._nonces.is_known(gateway, tab.nonce):
                     forgotten.append(manifest)
             for manifest in forgotten:
                 del tabs[manifest]
@@ -91,6 +99,6 @@ class Tabs:
         self._nonces.use(gateway, tab.nonce, manifest)  # so that it cannot run after all
         entry = nonce_for(gateway.key, manifest, voucher.salt)
         count = sign_count(context.signer, tab.seat, entry, tab.tokens)
-        bearer = gateway if gateway in linked else min(linked)
-        context.outbox.send(bearer, Counted(voucher.token, count))
+        tab.bearer = gateway if gateway in linked else min(linked)
+        context.outbox.send(tab.bearer, Counted(voucher.token, count))
         return True

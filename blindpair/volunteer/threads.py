@@ -15,7 +15,7 @@ from blindpair.volunteer.limits import Throttle
 T = TypeVar("T")
 
 MOST_CORES = 2
-"""Further threads only wait for the interpreter's lock (journal/dealing-on-other-threads.md)."""
+"""Further threads only wait for the GIL (journal/decisions/dealing-on-other-threads.md)."""
 
 
 class Threads:

@@ -5,7 +5,8 @@ flows in bulk together get only what the frames leave of the line, and the queue
 
 The line is what its owner lends, unless it proves slower. A flow whose round trip has grown has
 met a queue, and what all flows then deliver is the line's rate. A peer can fake that for its own
-flow, so five of the last nine must agree, and not all of one group (journal/one-pacer.md).
+flow, so five of the last nine must agree, and not all of one group
+(journal/decisions/one-pacer.md).
 """
 
 import enum

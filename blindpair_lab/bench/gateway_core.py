@@ -24,6 +24,7 @@ from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.client.mirror import Mirror
 from blindpair.gateway import messages, node, workers
+from blindpair.gateway.attempt import Ending
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue
@@ -135,6 +136,8 @@ async def _meter(gateway: node.Gateway, network: Network, from_s: float, until_s
     used = {it: (sum(it.cpu_times()[:2]) - used_s) / _COUNTED_S for it, used_s in before_s.items()}
     return {
         "ledger_wait_max_s": round(totals.longest_ledger_wait_s, 3),
+        # A client gives up only after 90 s, which is longer than a rate is offered.
+        "cut_short_so_far": totals.endings.total() - totals.endings[Ending.FINISHED],
         "core_cores": round(used[core], 2),
         "core_mb": round(core.memory_info().rss / 1e6),
         "ledger_cores": round(sum(used[each] for each in seats), 2),
@@ -148,9 +151,11 @@ def _figures(tallies: Sequence[Tally]) -> Row:
         len(acceptances_s),
         counts["answered"] + counts["unanswered"],
     )
-    names = ("offered", "accepted", "finished", "refused", "failed", "polls")
+    names = ("offered", "accepted", "finished", "refused", "lapsed", "failed", "polls")
     return {f"{name}_per_s": round(counts[name] / _COUNTED_S) for name in names} | {
         "unanswered_share": round(counts["unanswered"] / max(1, counts["polls"]), 4),
         "last_refusal_s": round(max(tally.last_refusal_s for tally in tallies), 1),
         "acceptance_p99_s": percentile(acceptances_s, 99),
+        "longest_answer_s": round(max(tally.longest_answer_s for tally in tallies), 1),
+        "callers_delay_p99_s": percentile((it for each in tallies for it in each.own_delays_s), 99),
     }

@@ -66,6 +66,8 @@ class Tally:
     counts: Counter[str] = field(default_factory=Counter)
     last_refusal_s: float = 0.0  # into its stage: the last refusal
     acceptances_s: list[float] = field(default_factory=list)  # from a question's first poll
+    longest_answer_s: float = 0.0  # likewise
+    own_delays_s: list[float] = field(default_factory=list)  # If long, we lack a processor.
 
 
 def play(script: Script, end: socket.socket) -> list[Tally]:
@@ -176,7 +178,8 @@ class _Worker:
         self._later(self._rules.poll_period_s, self._go_on, holder, asking, self._polls)
 
     def _go_on(self, holder: bytes, asking: _Asking, number: int) -> None:
-        del self._polled_at_s[number]
+        due_s = self._polled_at_s.pop(number) + self._rules.poll_period_s
+        self._tally.own_delays_s.append(time.monotonic() - due_s)
         self._tally.counts["answered" if number in self._replies else "unanswered"] += 1
         try:
             self._poll(holder, asking, asking.send(self._replies.pop(number, Reply())))
@@ -214,10 +217,14 @@ class _Worker:
         submit = Submit(credit.token, ticket, question, ask.left_s, offer.booking)
         poll = Poll(step=Rest.of(submit, start.name, room))
         while not (reply := (yield poll)).stream:
-            if reply.decision or time.monotonic() > began_s + self._rules.deadline_s:
+            if reply.decision:  # The offer had lapsed, and a real client would get another.
+                return "lapsed"
+            if time.monotonic() > began_s + self._rules.deadline_s:
                 return "failed"
         self._tally.acceptances_s.append(time.monotonic() - began_s)
-        return (yield from self._read(reply.stream.manifest, start))
+        ending = yield from self._read(reply.stream.manifest, start)
+        self._tally.longest_answer_s = max(self._tally.longest_answer_s, time.monotonic() - began_s)
+        return ending
 
     def _read(self, manifest: bytes, start: Fragment) -> _Asking:
         """Each poll also names a fallback, and brings the input of a retry up to date."""

@@ -27,7 +27,7 @@ def bench_engine(
     ] = None,
     # It shows the fixed cost of an exchange, much of which a run that never sleeps hides. No reason
     # is recorded for the default. Turn it on to judge a change to that cost. The figures, cold and
-    # not, are in journal/cost-of-an-exchange.md.
+    # not, are in journal/decisions/cost-of-an-exchange.md.
     cold: Annotated[bool, typer.Option(help="Sleep, and lose the caches, at each frame.")] = False,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="For reckoning the times.")] = 20,
     # Turn it on for a script to read. Off, the output is for a person. There is no gain to measure.
@@ -143,7 +143,7 @@ def bench_upgrade(
     rate: Annotated[float, typer.Option(help="Questions a second.")] = 2,
     # A delay makes the links more like real ones; there is no gain to measure. No reason is
     # recorded for the default. Set it to time an upgrade as people would meet it. See
-    # journal/local-network.md.
+    # journal/decisions/local-network.md.
     round_trip_ms: float = 0,
 ) -> None:
     """Amend a local network in every way and restart each node, under load. Prints JSON."""
@@ -173,10 +173,10 @@ def bench_federation(
     churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.05,
     # With seven workers a gateway carried 100 questions a second, and without any it carries about
     # 12 (docs/guides/runbook.md). They are off because each needs a core. Set them above that rate.
-    # See journal/a-gateway-of-many-cores.md.
+    # See journal/decisions/a-gateway-of-many-cores.md.
     workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
     # They count what idle askers cost. They are off because the peak's take 15 cores. Set them to
-    # 120 for each question a second. See journal/cheaper-polls.md.
+    # 120 for each question a second. See journal/decisions/cheaper-polls.md.
     idlers: Annotated[int, typer.Option(min=0, help="Askers with nothing under way.")] = 0,
     seed: WorkloadSeed = None,
     cheaters: Annotated[float, typer.Option(help="With --real: their share.")] = 0.03,

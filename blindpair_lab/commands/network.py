@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 Folder = Annotated[Path, typer.Option("--dir", help="Where the network keeps its state and logs.")]
 Volunteers = Annotated[int | None, typer.Option(help="By default, to suit this machine.")]
 # A delay makes the links more like real ones: 20 ms gave a median of 20.7. No reason is recorded
-# for the default of none. Set it whenever times matter. See journal/local-network.md.
+# for the default of none. Set it whenever times matter. See journal/decisions/local-network.md.
 _ROUND_TRIP_HELP = "Delay on the links between volunteers."
 RoundTrip = Annotated[float, typer.Option(help=_ROUND_TRIP_HELP)]
 _UPLINK_HELP = "Each volunteer's; 0 for no limit."
@@ -35,7 +35,7 @@ Workers = Annotated[
 # It hides a lone asker from whoever only watches the links, but hardly from a reader with the
 # relays: on a simulated day, 7.8% of pages were linked, against 8.2%. It is off because a
 # volunteer's month was reckoned at 1,250 GB, against 67. Turn it on to study linking. See
-# journal/ordinary-days.md.
+# journal/decisions/ordinary-days.md.
 FullCover = Annotated[
     bool, typer.Option("--full-cover", help="Put a dozen cover questions in every batch.")
 ]
@@ -92,7 +92,7 @@ def up(
     ] = None,
     # It gives the terminal back; there is no gain to measure. Off, the network ends with the
     # command, and leaves nothing running. Turn it on in a script, and end with `down`. Its time to
-    # start is in journal/local-network.md.
+    # start is in journal/decisions/local-network.md.
     detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
 ) -> None:
     """Start a federation on this machine, with every node as its own process.

@@ -75,12 +75,12 @@ def trial(
     model: ModelName = "tiny",
     # It searches all that each node could know for secrets. It is off because that takes several
     # gigabytes (docs/TESTING.md): 16 asks on 28 machines gave 1,914 MB of memory to search. Turn it
-    # on after a change to what nodes see or keep. See journal/auditing.md.
+    # on after a change to what nodes see or keep. See journal/decisions/auditing.md.
     audit: Annotated[
         bool, typer.Option("--audit", help="Check privacy too, with a cover floor of 12.")
     ] = False,
     # It is off because it costs hosts a little in each exchange. `bench federation --real` turns it
-    # on, for the tables of journal/where-the-time-goes.md.
+    # on, for the tables of journal/runs/where-the-time-goes.md.
     timed: Annotated[
         bool, typer.Option("--timed", help="Note when each attempt reached each stage.")
     ] = False,

@@ -79,6 +79,9 @@ class _Idlers:
         self._follow(mirror.roster)
 
     async def play(self, idle: Idle) -> list[Spell]:
+        while not (self._routes.relays and self._routes.polls):  # The first roster may list none.
+            await asyncio.sleep(1)
+            self._follow(self._mirror.roster)
         first = math.ceil((time.monotonic() - idle.origin_s) / _SPELL_S)
         last = max(first + 2, math.ceil(idle.until_s / _SPELL_S))
         starts_s = [idle.origin_s + _SPELL_S * number for number in range(first, last)]

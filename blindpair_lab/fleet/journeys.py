@@ -6,6 +6,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from blindpair_lab.linking.passages import NAME_DIGITS
 from blindpair_lab.local.timing import AtGateway, AtHost, Timings
 from blindpair_lab.trial.history import Record
@@ -43,7 +45,7 @@ class Journey:
 
 def journeys(records: Iterable[Record], timings: Timings) -> Iterator[Journey]:
     """A request is left out if a machine died with a note that it needs."""
-    gateways = {it.manifest: it for its in timings.gateways.values() for it in its if it.sent_at}
+    gateways = _at_gateways(timings)
     hosts = defaultdict[str, dict[str, AtHost]](dict)
     for node, its in timings.hosts.items():
         for it in its:
@@ -53,6 +55,16 @@ def journeys(records: Iterable[Record], timings: Timings) -> Iterator[Journey]:
         ran = [gateways[name] for name in sealed if name in gateways]
         if ran and (journey := _journey(record, ran, hosts.get(ran[0].manifest, {}))):
             yield journey
+
+
+def _at_gateways(timings: Timings) -> dict[str, AtGateway]:
+    """By manifest. An adopted attempt has its start from one gateway, and its end from another."""
+    notes = [it for its in timings.gateways.values() for it in its if it.sent_at]
+    found = {it.manifest: it for it in notes if it.left_at is not None}
+    adopted = (it for it in notes if it.left_at is None and it.manifest in found)
+    for it in sorted(adopted, key=lambda it: it.queued_at):
+        found[it.manifest] = replace(found[it.manifest], ending=it.ending, ended_at=it.ended_at)
+    return found
 
 
 def _journey(record: Record, attempts: list[AtGateway], hosts: dict[str, AtHost]) -> Journey | None:

@@ -168,7 +168,7 @@ class _Player:
     async def _idle(self) -> list[idlers.Spell]:
         async def play(number: int, count: int) -> list[idlers.Spell]:
             helper = await Helper.start(idlers.__name__)
-            self._crowds[f"{idlers.IDLERS}-{number}"] = helper.process
+            self._crowds[f"{idlers.IDLERS}-{self._address}/{number}"] = helper.process
             until_s = self._script.last_ask_at
             try:
                 idle = idlers.Idle(self._layout.client_file, count, self._origin_s, until_s)

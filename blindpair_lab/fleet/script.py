@@ -59,7 +59,7 @@ class Map(msgspec.Struct, forbid_unknown_fields=True):
     spares: int = 0  # volunteers on each machine that has any, to follow its evicted cheaters
     # They load a federation without the engine, which at the target takes over a thousand cores.
     # They are off because they test no computing. Set them to find the federation's own limits. See
-    # journal/the-federation-at-full-size.md.
+    # journal/runs/the-federation-at-full-size.md.
     stand_ins: int = 0  # if not 0, volunteers compute nothing, and so many share a process
     first_port: int = 10_000
 

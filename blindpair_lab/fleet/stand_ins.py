@@ -37,7 +37,7 @@ from blindpair_lab.trial.references import is_valid
 from blindpair_lab.workloads.workload import Ask
 
 USUAL_PACE = Promise(0.0733, 0.00155)
-"""Of real pairs 20 ms apart: a line through journal/where-the-time-goes.md's batches of 2 to 42."""
+"""Of real pairs 20 ms apart, fitted to batches of 2 to 42 (journal/runs/where-the-time-goes.md)."""
 
 _TOKENS_PER_EXCHANGE = 3
 _EXCHANGE_S, _EACH_S = (_TOKENS_PER_EXCHANGE * each for each in USUAL_PACE)

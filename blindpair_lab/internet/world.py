@@ -18,7 +18,7 @@ import os
 import struct
 import subprocess
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from ipaddress import IPv4Network
 from pathlib import Path
 
@@ -101,9 +101,7 @@ class Internet:
         self.backbone.nft(_BACKBONE_RULES)
 
     def add_home(self, kind: Router, line: Line) -> Home:
-        if not (address := next(self._unused, None)):
-            raise BadInput(f"there are addresses for only {len(self.homes)} homes on a machine")
-        home = Home(kind, address, self._namespace(), self._namespace())
+        home = Home(kind, self._new_address(), self._namespace(), self._namespace())
         uplink = self._tun(home.router, "uplink")
         self._lay_cables(home, f"home{len(self.homes)}")
         home.router.nft(_ROUTER_RULES.format(**_TRANSLATIONS[kind]))
@@ -112,6 +110,19 @@ class Internet:
         self._start_delay_line(uplink, line)
         self.homes.append(home)
         return home
+
+    def move(self, home: Home) -> Home:
+        """Its provider gives it another address, and its router forgets every connection."""
+        number = self.homes.index(home)
+        moved = self.homes[number] = replace(home, address=self._new_address())
+        home.router.ip(
+            f"address add {moved.address} dev uplink", f"address del {home.address}/32 dev uplink"
+        )
+        self.backbone.ip(
+            f"route add {moved.address} dev home{number} src {self.calls_from}",
+            f"route del {home.address}",
+        )
+        return moved
 
     def cut_off(self, homes: Iterable[Home]) -> None:
         """Exactly these lose every packet, both ways. Any others are healed."""
@@ -124,6 +135,11 @@ class Internet:
     def bytes_with_servers(self) -> int:
         """Likewise, both ways between the homes and the backbone's own sockets."""
         return self._count("with_servers")
+
+    def _new_address(self) -> str:
+        if not (address := next(self._unused, None)):
+            raise BadInput(f"there are addresses for only {len(self.homes)} homes on a machine")
+        return address
 
     def _count(self, counter: str) -> int:
         listed = self.backbone.run("nft", "--json", f"list counter ip backbone {counter}")

@@ -28,6 +28,12 @@ ATTACKS = {
 }
 INFORMED = {"habit": ("start", "habit")}
 """For an attacker who knows each asker's `max_tokens`, which no link shows."""
+AFTER_A_DEATH = {
+    "start": ("start",),
+    "adopter": ("start", "adopter"),
+    "move": ("start", "adopter", "move"),
+}
+"""For the askers of a gateway that died: where each went, and then also when."""
 
 _WINDOW_MARGIN_S = 0.1
 _FALSE_EXAMPLES = 50_000

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from blindpair.protocol.config import Rules
-from blindpair_lab.linking.view import Floats, Indices, Packet, Stint, View, Visit
+from blindpair_lab.linking.view import Call, Floats, Indices, Packet, Stint, View, Visit
 
 Clue = Callable[[Indices, Indices], Floats]
 """From positions of visits and of stints. It is NaN where there is nothing to go by."""
@@ -22,6 +22,7 @@ _RULES = Rules("", bytes(32))
 _PERIOD_S = _RULES.poll_period_s
 _WRITES_FOLLOWED = 12
 _HEARD_FOLLOWED = 100
+_MOVED_FOLLOWED = 2  # A claim takes one poll, and a retry two.
 _TOGETHER_S = 0.05  # Polls that pass within this were made before either had its reply.
 _APART_S = 1e5  # longer than any trial
 
@@ -58,6 +59,12 @@ def find_clues(view: View) -> dict[str, list[Clue]]:
             _next_ticket(view, number, is_part)
             for number in range(RETRIES_FOLLOWED)
             for is_part in (False, True)
+        ],
+        "adopter": [_same_gateway(view)],
+        "move": [
+            gap(partial(_seen_at_s, seen), partial(_moved_at_s, number))
+            for seen in (_claim, _retry)
+            for number in range(_MOVED_FOLLOWED)
         ],
         "habit": [gap(_answer_tokens, lambda visit: visit.habit or math.nan)],
     }
@@ -206,6 +213,41 @@ def _next_ticket(view: View, number: int, is_part: bool) -> Clue:
         return np.where(submitted_s < again_s[stints] + _APART_S / 2, batches, math.nan)
 
     return clue
+
+
+def _same_gateway(view: View) -> Clue:
+    """Whether a request turned up at the gateway to which this client moved."""
+    numbers: dict[bytes, int] = {}
+
+    def number(call: Call | None) -> float:
+        return numbers.setdefault(call.gateway, len(numbers)) if call else math.nan
+
+    theirs = _each(lambda stint: number(next(iter(calls_elsewhere(stint)), None)), view.stints)
+    ours = _each(lambda visit: number(next(iter(visit.moved), None)), view.visits)
+    return lambda visits, stints: np.sign(abs(theirs[stints] - ours[visits]))
+
+
+def calls_elsewhere(stint: Stint) -> list[Call]:
+    """Its first claim and its first retry at another gateway, where it had them."""
+    return [call for call in (_claim(stint), _retry(stint)) if call]
+
+
+def _claim(stint: Stint) -> Call | None:
+    return stint.claimed
+
+
+def _retry(stint: Stint) -> Call | None:
+    """The first at another gateway."""
+    calls = (Call(each.gateway, _started_at_s(each)) for each in _chain(stint))
+    return next((call for call in calls if call.gateway != stint.gateway), None)
+
+
+def _seen_at_s(seen: Callable[[Stint], Call | None], stint: Stint) -> float:
+    return call.at_s if (call := seen(stint)) else math.nan
+
+
+def _moved_at_s(number: int, visit: Visit) -> float:
+    return visit.moved[number].at_s if visit.moved[number:] else math.nan
 
 
 def _each(measure: Callable[..., float], things: Sequence[object]) -> Floats:

@@ -51,6 +51,7 @@ def watch_gateway(notes: Notes) -> None:
                 attempt = core.attempts.get(manifest.id()) or core._pending.get(manifest.holder)
                 if attempt and attempt.state is not State.ENDED and attempt not in running:
                     running[attempt] = passage_of(attempt, core._rules.poll_period_s)
+                    note(running[attempt], 0)  # in case the gateway dies
 
     def passage_of(attempt: Attempt, poll_period_s: float) -> Passage:
         pair = b"".join(host[: NAME_DIGITS // 4] for host in attempt.committee.hosts)
@@ -63,14 +64,17 @@ def watch_gateway(notes: Notes) -> None:
 
     def ended(attempt: Attempt, *_: object) -> None:
         if passage := running.pop(attempt, None):
-            passage.ended_at_s, passage.tokens = unix(time.monotonic()), attempt.output.count
-            notes.append(_NOTE, msgspec.json.encode(passage).decode())
+            note(passage, attempt.output.count)
+
+    def note(passage: Passage, tokens: int) -> None:
+        passage.ended_at_s, passage.tokens = unix(time.monotonic()), tokens
+        notes.append(_NOTE, msgspec.json.encode(passage).decode())
 
     after(Core, "take_effects", started)
     after(Attempt, "end", ended)
 
 
 def read_passages(notes: Notes) -> list[Passage]:
-    """Of attempts that have ended. A line that is half written, or cut by a crash, is left out."""
+    """Each attempt's last note. A line that is half written, or cut by a crash, is left out."""
     lines = (line for line in notes.lines(_NOTE) if line.count("[") == line.count("]") == 1)
-    return [_decoder.decode(line) for line in lines]
+    return list({it.manifest: it for it in map(_decoder.decode, lines)}.values())

@@ -17,6 +17,13 @@ class Packet(NamedTuple):
     size: int
 
 
+class Call(NamedTuple):
+    """A message to or from a gateway, other than the one at which a request began."""
+
+    gateway: bytes
+    at_s: float
+
+
 @dataclass(eq=False)
 class Visit:
     """One client's link. `habit` is its `max_tokens`, if the attacker is to know that as well."""
@@ -29,6 +36,7 @@ class Visit:
     draws_s: list[float] = field(default_factory=list)  # when it called an issuer
     loads_s: list[float] = field(default_factory=list)  # when it fetched the page from a mirror
     passed_s: list[float] = field(default_factory=list)  # when a relay let each poll go on
+    moved: list[Call] = field(default_factory=list)  # its answered polls, once it has moved
 
 
 @dataclass(eq=False)
@@ -45,6 +53,7 @@ class Stint:
     epoch: int = 0
     tokens: list[Packet] = field(default_factory=list)
     retry: "Stint | None" = None  # the attempt on the next ticket, which may be a next part
+    claimed: Call | None = None  # when another gateway first asked to adopt it
     holder: bytes = b""  # its token's key
     writes: list[Packet] = field(default_factory=list)  # of its token's record, sized by order
     heard_s: list[float] = field(default_factory=list)  # when a dealer or a judge heard of it

@@ -34,7 +34,8 @@ USUAL_COVER_FLOOR = Rules("", bytes(32)).cover_floor
 FULL_COVER_FLOOR = 12.0  # enough to hide a lone asker from whoever only watches the links
 COVER_FLOOR_MAX = 30
 
-# The runs behind these are in journal/a-volunteers-overhead.md and journal/the-other-half.md.
+# The runs behind these are in journal/decisions/a-volunteers-overhead.md and
+# journal/runs/the-other-half.md.
 _VOLUNTEERS_PER_CORE = 1.0  # with no delay; the federation and the clients fill their waits
 _VOLUNTEERS_PER_CORE_AND_MS = 0.09  # a host that waits for its frames leaves its core to others
 _VOLUNTEERS_PER_CORE_MAX = 2.75
@@ -101,7 +102,7 @@ class Plan:
     # These five are off because each serves one kind of run, which turns it on: the demo
     # (`tapped`), the audit (`audited`, `curious`) and its own test (`leaky`), and `up`
     # (`signed_in`). Curious nodes showed that relays and issuers once linked 108 of 112 askers
-    # (journal/curious-nodes.md). For the audit, see journal/auditing.md.
+    # (journal/runs/curious-nodes.md). For the audit, see journal/decisions/auditing.md.
     # The others have no measured gain, and no entry.
     tapped: bool = False  # whether to note what each node sees
     audited: bool = False  # whether to gather all that each node could know
@@ -109,7 +110,7 @@ class Plan:
     leaky: bool = False  # whether to plant leaks, for the audit to find
     signed_in: bool = False  # whether the client's wallet starts with tokens
     # It notes when each attempt reached each stage. It is off because it costs hosts a little in
-    # each exchange. Fleets and benchmarks turn it on, for journal/where-the-time-goes.md.
+    # each exchange. Fleets and benchmarks turn it on, for journal/runs/where-the-time-goes.md.
     timed: bool = False
     model: str = "tiny"  # a shipped one's name, or the absolute path of a file
     cover_floor: float = 0.0

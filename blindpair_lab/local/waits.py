@@ -7,8 +7,9 @@ since a slow ledger breaks a promise only while it is whole.
 from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
-from blindpair.gateway.attempt import Attempt
+from blindpair.gateway.attempt import Attempt, Submitted
 from blindpair.gateway.core import Core
+from blindpair.protocol.tickets import opens_after_s
 from blindpair_lab.local.taps import after
 
 
@@ -17,17 +18,28 @@ def watch_waits(note: Callable[[float, float, float], None]) -> None:
 
     A restart may be held back over further boundaries, until its committee has room. That is a
     wait for volunteers, and is in neither. Nor is the fixed rest between two parts of an answer.
+    A ticket that had not opened at its boundary may not start there, so it waits from its opening.
     """
     first_boundary_s = WeakKeyDictionary[Attempt, float]()
+    opened_at_s = WeakKeyDictionary[Attempt, float]()
 
     def ticked(core: Core, now_s: float, *_: object) -> None:
         for attempt in core._pending.values():
             if attempt.due_at_s <= now_s:
                 first_boundary_s.setdefault(attempt, now_s)
 
+    def saved(attempt: Attempt, _: float, token_age_s: float, __: None) -> None:
+        early_s = opens_after_s(attempt.number) - max(0, token_age_s)
+        if isinstance(attempt, Submitted) and early_s > 0:
+            opened_at_s[attempt] = attempt.left_at_s + early_s
+
     def started(attempt: Attempt, now_s: float, *_: object) -> None:
+        if attempt in opened_at_s:
+            note(opened_at_s[attempt], 0, max(0, now_s - opened_at_s[attempt]))
+            return
         queued_at_s = attempt.due_at_s
         note(queued_at_s, first_boundary_s[attempt] - queued_at_s, now_s - attempt.left_at_s)
 
     after(Core, "tick", ticked)
+    after(Attempt, "start", saved)
     after(Attempt, "send", started)

@@ -2,7 +2,7 @@
 
 Nodes publish the forwarder's port and listen on another, as they would behind any port forward.
 Delay, partitions and byte counts all happen here, so the nodes need no switch for them.
-See journal/local-network.md.
+See journal/decisions/local-network.md.
 """
 
 import asyncio

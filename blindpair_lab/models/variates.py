@@ -1,7 +1,7 @@
 """The tables whose sum is a tree's logistic variate.
 
 They were fitted by annealing, so that the chance of a turn is within 0.019% of the sigmoid at every
-logit. A way has at most eight turns. See journal/six-exchanges.md.
+logit. A way has at most eight turns. See journal/decisions/six-exchanges.md.
 """
 
 import numpy as np

@@ -2,7 +2,7 @@
 
 An ask needs a way from its client through a relay to a gateway that has the ledger and a committee.
 It may fail only if no such way existed for long enough. What that still lets pass is listed in
-journal/bug-n-pace-3-any-fault-excused-every-failure.md.
+journal/bugs/bug-n-pace-3-any-fault-excused-every-failure.md.
 """
 
 import copy

@@ -139,6 +139,9 @@ class Line:
         signatures = {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
         return tree.receipt(entry, said, signatures)
 
+    def clock_s(self) -> float:
+        return time.time()
+
     async def close(self) -> None:
         pass
 

@@ -84,7 +84,7 @@ class Fault(_Line, frozen=True):
     replaced: bool = False  # whether each evicted cheater is followed by another
     honest: bool = False  # whether to pass over those that have been told to cheat
     # With `restart`: the whole machine boots, and so loses its sealing keys. It is off because a
-    # process that crashes keeps them. See journal/coming-back-sooner.md.
+    # process that crashes keeps them. See journal/decisions/coming-back-sooner.md.
     reboots: bool = False
 
     def __post_init__(self) -> None:

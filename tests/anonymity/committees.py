@@ -14,9 +14,10 @@ from unittest import mock
 from blindpair.client import attempt
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import verified
-from blindpair.protocol.dispatch import Cancel, FromGateway, Run, Tokens
+from blindpair.protocol.dispatch import Adopt, Adopted, Cancel, FromGateway, Payment, Run, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Part, Seat
-from blindpair_lab.linking.view import Packet, Stint
+from blindpair_lab.linking.view import Call, Packet, Stint
+from tests.support.asking import paid_run
 from tests.support.stand_ins import Volunteer
 
 TIMINGS_FILE = Path(__file__).with_name("host_timings.json")
@@ -59,6 +60,8 @@ class _Running:
     hosts: list[Volunteer]
     stint: Stint
     due: deque[Packet]
+    part: Part
+    gateway: bytes  # that it answers to
     sent: int = 0
 
 
@@ -80,6 +83,7 @@ class Committees:
         self._latest: dict[bytes, Stint] = {}
         self.firsts: dict[bytes, Stint] = {}
         self._holders: dict[bytes, bytes] = {}  # by manifest
+        self._kept: dict[bytes, _Running] = {}  # by manifest, for an adopter
         self.started_at_s: dict[bytes, float] = {}  # by manifest
         self.slow: set[tuple[bytes, bytes]] = set()
 
@@ -97,6 +101,29 @@ class Committees:
         elif isinstance(message, Run) and message.part.seat is Seat.HOST_A:
             self._start(gateway, message.part, now_s + self._jitter_s())
 
+    def hand_over(
+        self, gateway: bytes, member: Volunteer, adopt: Adopt, now_s: float, agrees: bool
+    ) -> None:
+        """A member is shown a claim. `tests/volunteer/test_custody.py` has the real rules."""
+        core, running = self._cores[gateway], self._kept.get(adopt.manifest)
+        if running and not running.stint.claimed:
+            running.stint.claimed = Call(gateway, now_s + self._jitter_s())
+        if not (running and agrees):
+            core.hear(member.key, Adopted(adopt.manifest, adopt.name, None), now_s)
+            return
+        if running.gateway != gateway:
+            self.catch_up(adopt.holder, now_s)
+            running.gateway = gateway
+        is_host, part = member in running.hosts, running.part
+        receipt = paid_run(part, bytes(32)).receipt if is_host else None
+        payment = Payment(bytes(32), b"", receipt) if receipt else None
+        core.hear(
+            member.key, Adopted(adopt.manifest, adopt.name, part.sealed_input, payment), now_s
+        )
+        if is_host and running.sent:
+            whole = Tokens(adopt.manifest, 0, bytes(SEALED_TOKEN_BYTES * running.sent), bytes(64))
+            core.hear(member.key, verified(member.key, whole), now_s)
+
     def catch_up(self, holder: bytes, now_s: float) -> None:
         """Hand the gateway the tokens that would have come by now. It need not have them sooner."""
         if not (running := self._running.get(holder)):
@@ -108,13 +135,13 @@ class Committees:
         for host in running.hosts if count else ():
             blank = bytes(SEALED_TOKEN_BYTES * count)
             tokens = Tokens(running.manifest, running.sent, blank, bytes(64))
-            self._cores[running.stint.gateway].hear(host.key, verified(host.key, tokens), now_s)
+            self._cores[running.gateway].hear(host.key, verified(host.key, tokens), now_s)
         running.sent += count
         if not running.due:
             del self._running[holder]
 
     def catch_up_at(self, gateway: bytes, now_s: float) -> None:
-        for holder in [h for h, each in self._running.items() if each.stint.gateway == gateway]:
+        for holder in [h for h, each in self._running.items() if each.gateway == gateway]:
             self.catch_up(holder, now_s)
 
     def finish(self) -> None:
@@ -151,7 +178,9 @@ class Committees:
         hosts = [self._volunteers[key] for key in terms.committee.hosts]
         stretch = _SLOWER if terms.committee.hosts in self.slow else 1
         due = deque(self._replay(at_s, terms.job.answer_length, stretch))
-        self._latest[holder], self._running[holder] = stint, _Running(manifest, hosts, stint, due)
+        self._latest[holder] = stint
+        running = _Running(manifest, hosts, stint, due, part, gateway)
+        self._running[holder] = self._kept[manifest] = running
         self._holders[manifest] = holder
         self.started_at_s[manifest] = at_s
         self._end_on_time(holder)

@@ -12,11 +12,22 @@ from typing import Annotated
 import numpy as np
 import typer
 
-from blindpair_lab.linking.attacker import ATTACKS, INFORMED, Hits, Linking, assess, attack, best
+from blindpair_lab.linking.attacker import (
+    AFTER_A_DEATH,
+    ATTACKS,
+    INFORMED,
+    Hits,
+    Linking,
+    assess,
+    attack,
+    best,
+)
 from blindpair_lab.linking.hosts import read_stints
 from blindpair_lab.linking.view import Indices, Stint, View
 from blindpair_lab.local.layout import Layout
+from tests.anonymity import deaths
 from tests.anonymity.committees import TIMINGS_FILE
+from tests.anonymity.deaths import Death, Rescue
 from tests.anonymity.town import Scenario, Town
 
 # At the peak more than half of all seats are taken, and so no cover is sent.
@@ -56,6 +67,15 @@ STUDIES = {  # with the number of runs
     "quiet": (QUIET, 3),
     "quiet-typed": (replace(QUIET, is_typed=True), 3),
     "quiet-cover-unknown": (replace(QUIET, knows_cover=False, cover_floor=12.0), 3),
+}
+
+# One gateway's share of the peak, among 2,500 volunteers.
+_ONE_GATEWAY = Scenario(125, 18, pairs=1250, gateways=2, cover=False, marks=False)
+DEATHS = {
+    "killed": (_ONE_GATEWAY, Death()),
+    "frozen": (_ONE_GATEWAY, Death(is_frozen=True)),
+    "scattered": (replace(_ONE_GATEWAY, gateways=4), Death()),
+    "crowded": (replace(_ONE_GATEWAY, gateways=4), Death(missed_share=0.5)),
 }
 
 app = typer.Typer(add_completion=False, no_args_is_help=True)
@@ -111,6 +131,19 @@ def _describe(outcomes: list[Outcome]) -> str:
         f"{sum(each.cover_per_s for each in outcomes) / len(outcomes):.1f} cover a second, "
         f"longest batch wait {max(each.wait_s for each in outcomes):.2f} s"
     )
+
+
+@app.command(help=f"Link rates after a gateway's death, for one of {', '.join(DEATHS)}.")
+def death(name: str, rescue: str = "adopted", cores: int = 2) -> None:
+    scenario, blow = DEATHS[name]
+    blows = [replace(blow, rescue=Rescue[rescue.upper()], later_s=at / 2) for at in range(3)]
+    with ProcessPoolExecutor(cores, max_tasks_per_child=1) as pool:
+        runs = list(pool.map(deaths.play, itertools.repeat(scenario), blows, itertools.count()))
+    hits, askers = sum((each.hits for each in runs), Hits()), sum(each.askers for each in runs)
+    typer.echo(f"{askers} askers; guessing links {sum(it.guessed for it in runs) / askers:.2%}")
+    for way in AFTER_A_DEATH:
+        typer.echo(f"  {way}: {best(hits, askers, [way])}")
+    typer.echo(f"  groups, counted: {sum(each.groups for each in runs) / askers:.2%}")
 
 
 @app.command()

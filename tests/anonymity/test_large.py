@@ -4,7 +4,6 @@ from collections import defaultdict
 from dataclasses import replace
 from unittest import mock
 
-import msgspec
 import pytest
 
 from blindpair.gateway.attempt import Attempt as AtGateway
@@ -12,7 +11,7 @@ from blindpair.gateway.core import Core
 from blindpair.protocol.dispatch import Run
 from blindpair_lab.linking import large
 from blindpair_lab.linking.attacker import attack, best
-from blindpair_lab.linking.passages import NAME_DIGITS, Passage, watch_gateway
+from blindpair_lab.linking.passages import NAME_DIGITS, Passage, read_passages, watch_gateway
 from blindpair_lab.linking.view import View
 from blindpair_lab.trial.history import Attempt, Record
 from tests.anonymity.study import PEAK
@@ -54,8 +53,28 @@ def test_passages_are_timed_in_the_order_in_which_questions_leave(
     for _ in range(30):
         world.ask(16)
     world.finish()
-    noted = (msgspec.json.decode(call.args[1], type=Passage) for call in notes.append.mock_calls)
+    noted = _passages(notes)
     runs = (send.message for _, send in world.sent if isinstance(send.message, Run))
     left = dict.fromkeys(run.part.manifest.id().hex()[:NAME_DIGITS] for run in runs)
     assert [it.manifest for it in sorted(noted, key=lambda it: it.started_at_s)] == list(left)
     assert len(left) == 30
+
+
+def test_an_attempt_has_its_passage_though_its_gateway_dies(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(Core, "take_effects", Core.take_effects)  # so that the taps come off
+    monkeypatch.setattr(AtGateway, "end", AtGateway.end)
+    watch_gateway(notes := mock.Mock())
+    world = Rehearsal(seats=20)
+    world.ask(16)
+    world.finish()
+    [ended] = _passages(notes)
+    notes.append.mock_calls.pop()
+    [begun] = _passages(notes)
+    assert (begun.started_at_s, begun.tokens, ended.tokens) == (ended.started_at_s, 0, 16)
+
+
+def _passages(notes: mock.Mock) -> list[Passage]:
+    notes.lines.return_value = [call.args[1] for call in notes.append.mock_calls]
+    return read_passages(notes)

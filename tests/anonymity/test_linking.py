@@ -9,6 +9,7 @@ import pytest
 
 from blindpair_lab.linking.attacker import ATTACKS, Hits, Score, attack, best
 from blindpair_lab.linking.view import Packet, Stint, View, Visit
+from tests.anonymity import deaths
 from tests.anonymity.study import IN_PARTS, PEAK, QUIET, play, struck, undefended
 from tests.anonymity.town import Scenario, Town
 from tests.support.known_bugs import known_bug
@@ -77,6 +78,18 @@ def test_a_relay_cannot_mark_an_answer_whose_pair_is_lost() -> None:
     for seed in range(3):
         linked = play(struck(LONGER), seed).linking.request
         assert linked.interval[0] < 2 / LONGER.pairs, f"{linked} were marked by their retries"
+
+
+@known_bug("U-link-2", "linked by their move")
+def test_a_gateways_death_does_not_tell_its_askers_apart() -> None:
+    """No relay holds a poll up. The three other gateways miss half of them while they are busy."""
+    scenario = replace(SMALL, seconds=12, gateways=4, marks=False)
+    after = deaths.play(scenario, deaths.Death(missed_share=0.5), seed=0)
+    assert after.adoptions >= after.askers > 200
+    before, linked = (best(after.hits, after.askers, [way]) for way in ("start", "move"))
+    limit = 2 * after.guessed / after.askers
+    assert before.interval[0] < limit
+    assert linked.interval[0] < limit, f"{linked} were linked by their move"
 
 
 @pytest.mark.parametrize("marks", [False, True])

@@ -257,7 +257,7 @@ class Town:
         scenario = self.scenario
         kind = Query if scenario.rounding else _Unrounded
         typing_s = self._random.uniform(*_TYPING_S) if scenario.is_typed else 0
-        session = Session(self._world.roster, self._random, at_s - typing_s)
+        session = self._open_session(at_s - typing_s)
         session.prolong(at_s + scenario.stays_s)
         prompt, tokens = ask.prompt, ask.max_tokens
         if scenario.long_share and self._random.random() < scenario.long_share:
@@ -273,6 +273,9 @@ class Town:
         self._idle(caller, at_s)
         self._arrivals_s[caller.gateway].append(at_s)
         self._world.at(at_s, partial(self._ask, caller))
+
+    def _open_session(self, at_s: float) -> Session:
+        return Session(self._world.roster, self._random, at_s)
 
     def _ask(self, caller: _Caller, is_cover: bool = False) -> None:
         credit, roster = mint(issuer_key()), self._world.roster

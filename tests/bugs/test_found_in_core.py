@@ -1,4 +1,4 @@
-"""Bugs that an independent test found on real processes (journal/finds/core/)."""
+"""Bugs that an independent test found on real processes (journal/runs/finds-core.md)."""
 
 import pytest
 

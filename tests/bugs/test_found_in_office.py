@@ -1,4 +1,4 @@
-"""Restores and repairs. journal/finds/office/ shows each of these bugs on running nodes."""
+"""Restores and repairs. journal/runs/finds-office.md shows each of these bugs on running nodes."""
 
 import contextlib
 

@@ -1,4 +1,4 @@
-"""The operators' commands, once broken. journal/finds/operators/ shows each on running nodes."""
+"""Operators' commands that once broke on running nodes (journal/runs/finds-operators.md)."""
 
 import contextlib
 import shutil

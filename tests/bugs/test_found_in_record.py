@@ -1,4 +1,4 @@
-"""Open bugs that an independent test found on real processes (journal/finds/record/)."""
+"""Open bugs that an independent test found on real processes (journal/runs/finds-record.md)."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""What a restore must bring back. journal/finds/seals/ shows each on running nodes."""
+"""What a restore must bring back. journal/runs/finds-seals.md shows each on running nodes."""
 
 import shutil
 from unittest import mock

@@ -10,8 +10,12 @@ from types import SimpleNamespace
 import pytest
 
 from blindpair.base.codec import encode
+from blindpair.model import catalogue
+from blindpair.mpc.host import Aborted
+from blindpair.mpc.job import Side
 from blindpair.protocol.envelopes import Seat
-from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.bench.committee import Committee
+from blindpair_lab.cheating.cheaters import Cheater, CheatingHost
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.federation import Federation
 from tests.support.rig import Rig
@@ -52,6 +56,23 @@ def test_nor_does_it_forget_that_lie_when_that_attempts_own_falls_on_a_third():
     rig.release(third, *Seat)
     rig.until(lambda: rig.member(Seat.HOST_B).complaints)
     assert lies == [struck.id]
+
+
+@pytest.mark.parametrize("moment", range(9, 14))
+def test_a_cheater_notes_that_it_left_an_earlier_steps_check_unopened(moment):
+    """That check may be under way when the false share leaves, which is then never signed for."""
+    committee, lies, dice = Committee(catalogue.load("tiny"), 6), [], Random(0)
+    dice.randrange = lambda count: moment if count > 1 else 0
+    cheater = Cheater(lambda: Orders(1, (Trick.UNOPENED,)), lies.append, dice)
+    own, partners = committee.host_signers
+    committee.hosts[Side.A] = CheatingHost(cheater, Side.A, own, partners.public, 6)
+    request = committee.ask("Can they do that?", 1, 48, master=bytes(32))
+    cheater.dares = lambda _: False
+    for number in range(1, 6):  # In a batch, checks wait for later passes.
+        committee.ask("And why?", number, 48, master=bytes([number]) * 32)
+    committee.run()
+    assert isinstance(request.endings[Side.B], Aborted)
+    assert lies == [request.manifest]
 
 
 async def test_the_recorder_of_rosters_outlives_a_packed_reply(monkeypatch):

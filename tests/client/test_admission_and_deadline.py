@@ -14,8 +14,10 @@ from blindpair.client.wallet import Wallet
 from blindpair.protocol.polls import GatewayStatus, Reply, SignedPoll
 from tests.support import paper_gateway
 from tests.support.fragments import Assembly
+from tests.support.known_bugs import known_bug
 from tests.support.paper import now_s, on_paper
 from tests.support.person import ANSWER, DEADLINE_S
+from tests.support.rehearsal import Rehearsal
 from tests.support.tokens import mint
 from tests.web.world import NOW_S, World
 
@@ -70,6 +72,7 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
         assert decided_at_s <= 26, f"it was decided {decided_at_s:.0f} s after it was asked"
         if isinstance(raised.value, Failed):
             assert DEADLINE_S - 3 <= ended_at_s <= DEADLINE_S
+            assert ended_at_s + 1 <= DEADLINE_S, "a device that stalls for a poll would be late"
 
     with (
         mock.patch.object(wallet, "draw_up_to", draw),
@@ -100,3 +103,17 @@ def test_so_does_the_wait_for_a_roster() -> None:
         mock.patch.object(poller.Poller, "_post", mock.AsyncMock(return_value=None)),
     ):
         on_paper(play(), poller, unix_s=NOW_S)
+
+
+@known_bug("U-record-6", "it ended after")
+def test_a_device_that_stalls_for_3_s_still_reports_its_failure_in_time() -> None:
+    world = Rehearsal()
+    world.set_pace(0.1)
+    person, asked_at_s = world.ask(), world.now_s
+    world.run_until(lambda: person.text)
+    person.is_cut_off = True
+    world.run(asked_at_s + 88 - world.now_s)
+    with mock.patch.object(person.request, "check_time"):
+        world.run(3 * (not person.request.is_over))
+    world.run_until(lambda: person.request.is_over)
+    assert (took_s := world.now_s - asked_at_s) <= DEADLINE_S, f"it ended after {took_s:.1f} s"

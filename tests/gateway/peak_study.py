@@ -1,8 +1,10 @@
-"""Reruns the figures of journal/every-pair-works.md: `python -m tests.gateway.peak_study`.
+"""Reruns the figures of journal/decisions/every-pair-works.md: `python -m
+tests.gateway.peak_study`.
 
 The target's whole load, with bursts, on a made-up clock. Six gateways' cores and intakes, the
 askers' sessions and a registry's count of the load are real. What pairs and gateways have time for
-is fitted to the second run of journal/where-the-time-goes.md. The rest is as in `tail_study.py`.
+is fitted to the second run of journal/runs/where-the-time-goes.md. The rest is as in
+`tail_study.py`.
 """
 
 import gc

@@ -1,4 +1,5 @@
-"""Reruns the figures of journal/the-slowest-answers.md: `python -m tests.gateway.tail_study`.
+"""Reruns the figures of journal/decisions/the-slowest-answers.md: `python -m
+tests.gateway.tail_study`.
 
 One real gateway core, of four, on a made-up clock. Its pairs keep the pace that real ones kept on
 machines which lost as much time.
@@ -70,7 +71,7 @@ class Scenario:
 
 
 _PEAK = Scenario(300, "300", (0.1448, 0.00136, 0.1807, 0.1947, -0.0977), 0.05, 0.005)
-# By eye, to the passes of journal/where-the-time-goes.md: 25, 30, 38 and 49 s as more is lost.
+# By eye, to the passes of journal/runs/where-the-time-goes.md: 25, 30, 38 and 49 s as more is lost.
 _SIX = Scenario(120, fit=(0.077, 0.0012, 0.07, 0.03, 0.2), colluders=0.1)
 SCENARIOS = {
     "165": Scenario(),

@@ -387,6 +387,16 @@ def test_a_retry_that_no_pair_could_finish_in_time_uses_no_ticket(
     assert bool(world.core.in_flight) == (refusal is None)
 
 
+@pytest.mark.parametrize("side", [0, 1])
+def test_a_retry_is_too_long_if_either_host_is_far_from_all_its_partners(side: int) -> None:
+    world = Rehearsal()
+    committee = world.draw_committee()
+    world.volunteers[committee.hosts[side]].round_trip_ms = round_trip_ms_for(0.2)
+    world.run(3)
+    submit = submission(world, mint(issuer_key()), 1, committee, tokens=100)
+    assert reason(send(world, replace(submit, left_s=15))) is Reason.TOO_LONG
+
+
 @pytest.mark.parametrize(("length", "admitted"), [(300, 4), (50, 20)])
 def test_short_answers_take_less_of_a_volunteers_capacity(
     length: int, admitted: int, monkeypatch: pytest.MonkeyPatch

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -19,7 +21,7 @@ from blindpair.issuer.desk import Desk
 from blindpair.issuer.folder import IssuerFolder, add_key, forget_good_codes
 from blindpair.issuer.members import code_hash, new_code, open_half, seal_half
 from blindpair.issuer.service import Issuer
-from blindpair.issuer.tallies import Tallies, Tally, part_of_cap
+from blindpair.issuer.tallies import Tallies, part_of_cap
 from blindpair.ledger import backup, codes, layout, records, usage
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import read_audit, take_audit
@@ -37,7 +39,7 @@ from blindpair.ops.own_codes import OwnCodes
 from blindpair.protocol import affairs, code_lists, drawing, privacy_pass
 from blindpair.protocol.affairs import DRAWS_STEP, Visit
 from blindpair.protocol.code_lists import CodeList
-from blindpair.protocol.config import Role, Rules
+from blindpair.protocol.config import Replica, Role, Rules
 from blindpair.protocol.roster import Publication
 from tests.ledger.test_gate import is_allowed, step
 from tests.support.books import BareLedger
@@ -71,12 +73,15 @@ class World:
     @contextlib.asynccontextmanager
     async def issuers(self):
         self.federation.machines.clear()
+        self.tallies = list[Tallies]()
         async with contextlib.AsyncExitStack() as stack:
             for at in range(2):
                 store, key = self.ledger.member("issuer", str(at)).store, bytes([at]) * 32
                 store.watch = mock.AsyncMock(return_value=True)  # Bare books do not wait.
                 add_key(folder := self.root / f"issuer-{at}", issuer_key(0))
                 copier = CodeCopier(Codes(store, with_signatures=True), folder)
+                self.tallies.append(copier.copy.tallies)
+                stack.push_async_callback(copier.copy.tallies.save)
                 issuer = Issuer(copier.copy, Accounts(store), lambda: self.roster, copier, key)
                 desk = Desk(key, copier.copy, store, lambda: self.roster, copier)
                 routes = issuer.routes() + desk.routes()
@@ -96,6 +101,24 @@ class World:
     async def draw(self, code: str, count: int = 1) -> int:
         await (wallet := Wallet(code, self.caller, batch=count)).top_up(self.roster)
         return await wallet.count()
+
+    async def draw_at(self, issuer: int, code: str, seed: bytes, count: int, is_signed=True):
+        key = issuer_key(0).public
+        requests = privacy_pass.Draw(key.encoded, seed.ljust(32, b"."), count).requests()
+        draw_id = privacy_pass.draw_id(key, key.blinded_messages(requests))
+        signed = drawing.authorization(code, 0, count, draw_id)
+        return await self.caller.post(
+            self.roster.listed(Role.ISSUER)[issuer].url + privacy_pass.BATCH_PREFIX + key.id.hex(),
+            privacy_pass.BATCH_REQUEST_TYPE,
+            requests,
+            timeout_s=PATIENCE_S,
+            max_bytes=count * privacy_pass.RESPONSE_BYTES + 999,
+            authorization=signed if is_signed else f"Bearer {drawing.shown_of(code)}",
+        )
+
+    def an_hour_passes(self) -> None:
+        for tallies in self.tallies:
+            tallies.of(OURS, self.roster.config.rules, time.time()).end_period()
 
     async def offer(self, wanted: CodeList, signer: str, under: str = "") -> dict[str, str]:
         """As an issuer with changed code would. Returns the ledger's codes."""
@@ -130,6 +153,7 @@ async def world(tmp_path, monkeypatch):
     monkeypatch.setattr("blindpair.issuer.copier._CATCH_UP_S", PATIENCE_S)
     monkeypatch.setattr("blindpair.issuer.copier._LOOK_EVERY_S", 0.05)
     monkeypatch.setattr("blindpair.issuer.service._ROUND_S", 0.01)
+    monkeypatch.setattr("blindpair.protocol.affairs._EPOCHS_IN_A_PERIOD", 10**9)  # None ends alone.
     async with Caller() as caller:
         made = World(tmp_path, caller)
         for group in (OURS, THEIRS):
@@ -188,46 +212,42 @@ async def test_bad_input_changes_nothing(world):
 
 async def test_a_cap_holds_across_issuers_and_their_restarts_and_can_be_raised(world):
     async with world.issuers():
-        (code,) = await (await world.codes()).make(["ana"], cap=5)
-        assert await world.draw(code, 2) == 2
+        (code,) = await (await world.codes()).make(["ana"], cap=2 * DRAWS_STEP)
+        await world.draw_at(0, code, b"a", DRAWS_STEP)
+        await world.draw_at(1, code, b"b", DRAWS_STEP - 1)
     async with world.issuers():
-        assert sum([await world.draw(code) for _ in range(3)]) == 3
+        world.an_hour_passes()
+        assert await world.draw(code) == 1
+        await world.draw_at(1, code, b"c", DRAWS_STEP)
+        world.an_hour_passes()
         with pytest.raises(OutOfCredit, match="capped"):
             await world.draw(code, 4)
         await (await world.codes()).cap("ana", None)
         assert await world.draw(code, 4) == 4
-    assert await Accounts(world.ledger.office.store).balance(OURS) == 991
+    assert await Accounts(world.ledger.office.store).balance(OURS) == 1000 - 3 * DRAWS_STEP - 4
 
 
 async def test_a_draw_that_was_paid_for_is_finished_at_the_cap_and_counts_once(world):
     async with world.issuers():
-        (code,) = await (await world.codes()).make(["ana"], cap=4)
-        key = issuer_key(0).public
+        (code,) = await (own := await world.codes()).make(["ana"], cap=2 * DRAWS_STEP)
 
-        async def send(at, seed):
-            requests = privacy_pass.Draw(key.encoded, seed * 32, 2).requests()
-            draw_id = privacy_pass.draw_id(key, key.blinded_messages(requests))
-            url = world.roster.listed(Role.ISSUER)[at].url + privacy_pass.BATCH_PREFIX
-            return await world.caller.post(
-                *(url + key.id.hex(), privacy_pass.BATCH_REQUEST_TYPE, requests),
-                timeout_s=PATIENCE_S,
-                max_bytes=9999,
-                authorization=drawing.authorization(code, 0, 2, draw_id),
-            )
+        def send(at, seed, count=DRAWS_STEP):
+            return world.draw_at(at, code, seed, count)
 
         assert await send(0, b"a") == await send(0, b"a") == await send(1, b"a")
-        await send(1, b"b")
+        await asyncio.gather(*(send(1, b"b") for _ in range(5)))
+        with pytest.raises(Rejected, match="not known"):
+            await world.draw_at(0, code, b"c", DRAWS_STEP, is_signed=False)
+        world.an_hour_passes()
+        await own.refresh()
+        assert [it.drawn for it in own.lines()] == [2 * DRAWS_STEP]
         with mock.patch.object(CodeCopier, "catch_up", side_effect=AssertionError):
             for at in range(2):  # The seats hear nothing of it.
                 with pytest.raises(Rejected, match="cap"):
-                    await send(at, b"c")
+                    await send(at, b"c", 1)
     async with world.issuers():
         assert await send(0, b"a")
-        await (await world.codes()).cap("ana", 8)
-        await asyncio.gather(
-            *(send(0, it) for it in [b"d"] * 5 + [b"e"] * 5), return_exceptions=True
-        )
-    assert await Accounts(world.ledger.office.store).balance(OURS) == 1000 - 6
+    assert await Accounts(world.ledger.office.store).balance(OURS) == 1000 - 2 * DRAWS_STEP
 
 
 @pytest.mark.parametrize("cap", [0, 1, 2, 7, 100])
@@ -354,7 +374,9 @@ async def test_after_a_restore_from_before_it_a_revocation_stands(world, survivo
             await world.codes()
         with pytest.raises(BadInput, match="not known"):
             await world.draw(leaked)
-        assert await world.draw(later) == await world.draw(later) == 1
+        for at in range(2):
+            await world.draw_at(at, later, bytes([at]), DRAWS_STEP)
+        world.an_hour_passes()
         with pytest.raises(OutOfCredit, match="capped"):
             await world.draw(later)
     assert (await Codes(world.ledger.office.store).list())[code_hash(leaked)] == REVOKED
@@ -468,50 +490,81 @@ async def test_a_label_is_the_same_in_any_case(world):
         assert await own.revoke(["Rosa"]) == 1
 
 
-async def sees_her_draw(world, role: Role) -> bool:
-    """The group has kept a copy of her code. Its tries bear no signature, and so cost nothing."""
-    config, key = world.federation.config, issuer_key(0).public
-    groups = (replace(it, roles=(role,)) if it.name == OURS else it for it in config.groups)
-    world.federation.config = replace(config, groups=tuple(groups))
+def give(world, role: Role | str) -> None:
+    """By an amendment that is in force at once."""
+    config = world.federation.config
+    if isinstance(role, Role):
+        groups = (replace(it, roles=(role,)) if it.name == OURS else it for it in config.groups)
+        world.federation.config = replace(config, groups=tuple(groups))
+    else:
+        world.federation.config = replace(config, replicas=(Replica(f"{OURS}/{role}", ""),))
+    world.roster = world.federation.roster()
 
-    async def probe(issuer) -> str:
-        with pytest.raises(Rejected) as refusal:
-            await world.caller.post(
-                issuer.url + privacy_pass.BATCH_PREFIX + key.id.hex(),
-                privacy_pass.BATCH_REQUEST_TYPE,
-                privacy_pass.Draw(key.encoded, bytes(32), 2).requests(),
-                timeout_s=PATIENCE_S,
-                max_bytes=9999,
-                authorization=f"Bearer {drawing.shown_of(hers)}",
-            )
-        return str(refusal.value)
 
+async def probes(world, hers: str, paid: Sequence[bytes] = ()) -> list[str]:
+    """The group has kept a copy of her code. Under each cap, it tries draws that bear no signature
+    and so cost nothing, and repeats those that it has `paid` for."""
+    replies, own = [], await world.codes()
+    for cap in (0, 2, 4, 2 * len(paid) + 2, 2 * DRAWS_STEP, None):
+        await own._enter(replace(own._list, caps={} if cap is None else {code_hash(hers): cap}))
+        for at, seed in itertools.product(range(2), (b"?", *paid[:1])):
+            try:
+                await world.draw_at(at, hers, seed, 1, is_signed=seed in paid)
+                replies.append("sold")
+            except Rejected as refusal:
+                replies.append(str(refusal))
+    return replies
+
+
+@pytest.mark.parametrize("role", [Role.GATEWAY, Role.JUDGE])
+async def test_no_group_can_time_a_members_draw_by_probing_her_cap(world, role):
+    give(world, role)
     async with world.issuers():
         (hers,) = await (await world.codes()).make(["ana"])
-        made = [hashed := code_hash(hers)]
-        await world.offer(world.list_of(OURS, 2, made=made, caps={hashed: 4}), OURS)
-        await world.codes()
-        before = [await probe(it) for it in world.roster.listed(Role.ISSUER)]
+        before = await probes(world, hers)
         await world.draw(hers)
-        return before != [await probe(it) for it in world.roster.listed(Role.ISSUER)]
+        assert await probes(world, hers) == before, "its probe shows her draw"
+        world.an_hour_passes()
+        assert await probes(world, hers) == before, "it shows more than the list of codes does"
 
 
-async def test_a_group_with_a_gateway_cannot_time_a_members_draw_by_her_cap(world):
-    assert not await sees_her_draw(world, Role.GATEWAY)
+async def test_nor_by_repeating_draws_of_its_own_which_hers_might_displace(world):
     async with world.issuers():
-        (code,) = await (own := await world.codes()).make(["ben"])
-        for capping in (partial(own.cap, "ben"), partial(own.make, ["cy"])):
-            with pytest.raises(BadInput, match="gateway"):
+        (hers,) = await (await world.codes()).make(["ana"])
+        for seed in (paid := [bytes([number]) for number in range(8)]):
+            await world.draw_at(0, hers, seed, 1)
+        before = await probes(world, hers, paid)
+        for number in range(8, 30):
+            await world.draw_at(0, hers, bytes([number]), 1)
+        assert await probes(world, hers, paid) == before
+
+
+@pytest.mark.parametrize("role", [Role.GATEWAY, "ledger"])
+async def test_a_group_loses_its_caps_and_counts_when_it_gains_a_gateway_or_a_seat(world, role):
+    async with world.issuers():
+        (code,) = await (await world.codes()).make(["ana"], cap=2)
+        await world.draw_at(0, code, b"a", DRAWS_STEP)
+        world.an_hour_passes()
+        assert [(it.cap, it.drawn) for it in (await world.codes()).lines()] == [(2, DRAWS_STEP)]
+        give(world, role)
+        await world.draw_at(0, code, b"b", 1)
+        own = await world.codes()
+        for capping in (partial(own.cap, "ana"), partial(own.make, ["cy"])):
+            with pytest.raises(BadInput, match="gateway or a ledger replica"):
                 await capping(5)
-        await world.draw(code)
-        with mock.patch.object(Tally, "view", return_value={code_hash(code): DRAWS_STEP}):
-            lines = (await world.codes()).lines()
-    assert [(it.label, it.cap, it.drawn) for it in lines] == [("ana", None, 0), ("ben", None, 0)]
+    assert [(it.label, it.cap, it.drawn) for it in own.lines()] == [("ana", None, 0)]
 
 
-@known_bug("U-affairs-1", "its probe shows her draw")
-async def test_no_other_group_can_either(world):
-    assert not await sees_her_draw(world, Role.JUDGE), "its probe shows her draw"
+@known_bug("U-affairs-1", "the list shows the hour of her draw")
+async def test_a_group_that_spends_with_her_code_learns_nothing_either(world):
+    async with world.issuers():
+        (hers,) = await (await world.codes()).make(["ana"])
+        await world.draw_at(0, hers, b"the group's", DRAWS_STEP - 1)
+        world.an_hour_passes()
+        before = (await world.codes()).lines()
+        await world.draw_at(0, hers, b"her own", 1)
+        world.an_hour_passes()
+        assert (await world.codes()).lines() == before, "the list shows the hour of her draw"
 
 
 async def test_the_office_takes_back_a_grant_to_each(world):

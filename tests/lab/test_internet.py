@@ -143,3 +143,15 @@ def test_nothing_outlives_a_maker_that_is_killed() -> None:
 def test_an_ordinary_user_is_told_what_is_needed() -> None:
     ran = subprocess.run([sys.executable, "-c", MAKER, "65534"], capture_output=True, text=True)
     assert "BadInput: routers and lost packets need root" in ran.stderr.splitlines()[-1]
+
+
+def test_a_home_that_has_moved_calls_from_its_new_address(world: Internet) -> None:
+    home = world.add_home(Router.PUNCHABLE, Line())
+    moved = world.move(home)
+    with world.backbone.socket() as server, bound(moved) as caller:
+        server.bind((world.address, 0))
+        server.listen()
+        caller.connect(server.getsockname())
+        callee, (host, _) = server.accept()
+        callee.close()
+    assert host == moved.address != home.address

@@ -56,6 +56,17 @@ def test_the_phases_follow_each_other_and_make_up_the_whole():
     assert sorted(journey.beside_s.values()) == [0, 0.5, 0.75, 4.25]
 
 
+@pytest.mark.parametrize("adopter", ["gateway-1", "a gateway that testifies first"])
+def test_an_adopted_answer_begins_at_one_gateway_and_ends_at_another(adopter):
+    timings = Timings({"a gateway that testifies first": []})
+    record = _ask(timings, "a")
+    [whole] = journeys([record], timings)
+    [lost] = timings.gateways["gateway-0"]
+    timings.gateways[adopter] = [AtGateway("a", "FINISHED", 12, None, 13, 13, lost.ended_at)]
+    lost.ending, lost.ended_at = "GATEWAY_LOST", None
+    assert list(journeys([record], timings)) == [whole]
+
+
 def test_the_limit_and_the_hosts_waits_are_counted_from_the_measured_round_trip():
     timings = Timings()
     found = _tables([_ask(timings, "a")], timings)

@@ -74,7 +74,7 @@ def restore(apart: Apart, *files: Path) -> None:
 
 
 def left(apart: Apart) -> int:
-    return int(re.search(r"alder +\d+ +\d+ +(\d+)", apart.office("balances"))[1])  # type: ignore[index]
+    return int(re.search(r"alder +-?\d+ +\d+ +(-?\d+)", apart.office("balances"))[1])  # type: ignore[index]
 
 
 def test_the_daily_backup_does_not_destroy_the_one_that_is_being_restored(apart: Apart) -> None:
@@ -395,6 +395,30 @@ def test_a_later_grant_needs_no_repeat_and_a_late_salvage_does_not_double_it(apa
     begin_restoring(apart)
     restore(apart, file, *apart.root.glob("*.salvage"))
     assert left(apart) == 1007
+
+
+def test_a_group_that_a_restore_leaves_in_debt_can_be_granted_and_restored_again(
+    apart: Apart,
+) -> None:
+    apart.office("backup", file := apart.root / "accounts.backup")
+    apart.office("grant", "alder", 500, "--reference", "june")
+    grants = set((apart.root / "office/grants").iterdir())
+    apart.office("take-back", "alder", 1400)
+    for each in grants:
+        each.unlink()
+    begin_restoring(apart)
+    restore(apart, file)
+    assert left(apart) == -400
+    apart.office("grant", "alder", 7)
+    assert left(apart) == -393
+    apart.office("backup", file)
+    begin_restoring(apart)
+    for group in KEEPERS[:3]:
+        apart.group(group, "salvage", apart.root / f"{group}.salvage")
+    restore(apart, file, *apart.root.glob("*.salvage"))
+    assert left(apart) == 107, "the disks still hold the first ledger, and so the grant"
+    apart.office("grant", "alder", 500, "--reference", "june")
+    assert left(apart) == 107
 
 
 def payer_of_cover(apart: Apart) -> str | None:

@@ -81,10 +81,10 @@ def run_here(apart: Apart, words: list[str]) -> str:
 
 
 BACKUP, EXPORT, APPLY, PROPOSE, SIGN, UPGRADE, ACCEPT, RUN, REJOIN, STATUS = commands_in(
-    GUIDE, "## From", "## Grow"
+    GUIDE, "## Upgrade to", "## Retire"
 )
-GROW = commands_in(GUIDE, "## Grow", "## Retire")
-(RENEW,) = commands_in(GUIDE, "## Retire", "## On a local")
+GROW = commands_in(GUIDE, "## Grow", "## Upgrade to")
+(RENEW,) = commands_in(GUIDE, "## Retire", "## If the exports")
 
 
 def step(

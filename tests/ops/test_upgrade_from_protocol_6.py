@@ -42,7 +42,7 @@ from tests.ops.test_upgrade import (
 )
 from tests.support.apart import GROUPS, LENDERS, Apart, command
 from tests.support.drivers import chromium
-from tests.support.earlier_release import EarlierRelease
+from tests.support.earlier_release import EarlierRelease, earlier_file
 from tests.support.mirrors import endorsements, mirror_of
 from tests.support.network import COMMAND, blindpair
 from tests.support.waiting import PATIENCE_S, wait_until
@@ -74,6 +74,7 @@ def test_an_upgrade_loses_nothing(tmp_path_factory, at_scale, release):
             asyncio.run(life.check_the_launcher("alder/launcher.html"))
             asyncio.run(life.check_the_old_launcher_is_retired())
         asyncio.run(life.go_on_with_the_charged_token())
+        life.clean_up()
         life.restore_the_old_backup()
 
 
@@ -107,16 +108,21 @@ class Life:
                 self.run("group", "apply", group, "--dir", group, *options)
         for group in LENDERS:
             self.run("group", "apply", group, "--dir", group)
+        # No release ships this file, so after the upgrade only the folders have it.
+        tiny = earlier_file("blindpair/model/tiny.safetensors", "0.6.0")
+        (model := apart.root / "ours.safetensors").write_bytes(tiny.replace(b'"tiny"', b'"ours"'))
+        assert model.read_bytes() != tiny
         rules = (
             "--pilot",
             "--rule=min_operators=4",
             "--rule=epoch_s=5",
             "--rule=cover_floor=0",
-            "--rule=model=tiny",
+            f"--model={model}",
         )
         self.run(
             "office", "found", "old", "--dir=office", *rules, *apart.root.glob("*/*.application")
         )
+        model.unlink()
         for group in (*GROUPS, *LENDERS):
             self.run("group", "accept", "office/federation.bundle", "--dir", group)
         for person in PEOPLE:
@@ -170,6 +176,7 @@ class Life:
             apply_for_seat(apart, APPLY, group)
         assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, proposal(KEEPERS))
         step(apart, SIGN, (*punctual, *LENDERS))
+        self.refuse_a_ledger_of_stale_exports((LATE, "cedar", "gorse"))
         upgrade_at_the_office(apart)
         step(apart, ACCEPT, (*punctual, *LENDERS))
         apart.supervise(*punctual)
@@ -191,6 +198,17 @@ class Life:
         exports.write(
             file, config, liar, Folder(root / liar).signer(), early.extent, early.writes()
         )
+
+    def refuse_a_ledger_of_stale_exports(self, behind):
+        """They lack the last grant. A replica that has it can tell, with its export sent away."""
+        root = self.apart.root
+        office = shutil.copytree(root / "office", root / "mistaken/office")
+        stale = (root / group / f"{group}.export" for group in behind)
+        files = (root / "upgrade.amendment", *root.glob("*/*.application"), *stale)
+        command("office", "upgrade", *files, "--dir", office)
+        (root / "birch/birch.export").rename(root / "office/birch.export")
+        with pytest.raises(BadInput, match="lacks writes that this group's replica had confirmed"):
+            self.apart.group("birch", "accept", office / "federation.bundle")
 
     def registries_keys(self):
         """All that are in their folders."""
@@ -252,6 +270,13 @@ class Life:
             found = await write_batch(store, {token: use}, int(time.time()))
         assert pay(found[token]) == dict(pay(record)) | dict.fromkeys(MEMBERS, 16)
         assert (await audit(self.apart)).violations() == []
+
+    def clean_up(self):
+        root = self.apart.root
+        for each in root.glob("*/*.export"):
+            each.unlink()
+        for group in KEEPERS[:5]:
+            shutil.rmtree(root / group / "ledger/replica-before-upgrade")
 
     def restore_the_old_backup(self):
         apart = self.apart

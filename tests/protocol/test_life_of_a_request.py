@@ -1,4 +1,5 @@
-"""Every order of events in a small model of a request (journal/the-offer-is-the-acceptance.md).
+"""Every order of events in a small model of a request
+(journal/decisions/the-offer-is-the-acceptance.md).
 
 It has the rules of docs/protocol/polls.md and none of the code. A relay keeps every poll, and may
 deliver it at any time, any number of times. Any reply may be lost. Gateways die, fill up and lose

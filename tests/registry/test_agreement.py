@@ -346,6 +346,17 @@ def test_a_restore_skips_the_epochs_of_which_all_record_is_lost(size: int) -> No
     assert all(len(versions) == 1 for versions in chamber.signed.values())
 
 
+def test_after_a_restore_nobody_waits_for_the_epoch_that_was_skipped() -> None:
+    chamber = Chamber(4)
+    chamber.sit()
+    lost, began_s = lost_epoch(chamber.roster(), 0, chamber.now_s), chamber.now_s
+    chamber.agreements = [chamber.seat(at, chamber.agreements[at].memory, lost) for at in range(4)]
+    chamber.agenda, chamber.statements = None, [Statement()] * 4
+    chamber.sit()
+    assert chamber.roster().epoch == lost + 1
+    assert chamber.now_s - began_s < GIVE_UP_S / 2
+
+
 def test_a_roster_is_signed_though_every_round_outlasts_the_usual_patience() -> None:
     chamber = Chamber(4)
     for _ in range(60):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
@@ -26,6 +27,7 @@ from blindpair.ledger.wire import Order, Read, Word
 from blindpair.net.folder import Folder
 from blindpair.net.links import Links
 from blindpair.protocol.receipts import sign_reply
+from blindpair.protocol.tickets import CLOCK_SLACK_S
 from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.waiting import eventually
 
@@ -42,6 +44,7 @@ class Script:
         self.signers = [Folder(ledger.folder(index)).signer() for index in EVERYONE]
         self.versions, self.guests = [1] * 7, [Guest(1, 100) for _ in EVERYONE]
         self.heard = [[] for _ in EVERYONE]
+        self.clocks_s = [0] * 7
 
     async def serve(self, index, link):
         async def answer(request):
@@ -63,7 +66,7 @@ class Script:
         name = decode_call(request.call).name(ledger) if is_call else request.name
         fields = 9, self.versions[index], bytes(32 * is_call), encode(reply), b""
         said = Word(*fields, b"").statement(name).said(ledger)
-        return Word(*fields, sign_reply(self.signers[index], said, b""))
+        return Word(*fields, sign_reply(self.signers[index], said, b""), self.clocks_s[index])
 
 
 @contextlib.asynccontextmanager
@@ -117,6 +120,18 @@ async def test_a_glance_needs_five_replies_of_which_three_are_alike(tmp_path, to
             await line.call(glance, BRIEF_S)
         replies.update(enumerate(enough))
         assert await line.call(glance, AMPLE_S) == (YES, False)
+
+
+@pytest.mark.parametrize("wrong_s", [-3600, 3600])
+@pytest.mark.parametrize("liars_s", [0, 2**31])
+async def test_a_caller_with_a_wrong_clock_goes_by_the_ledgers(tmp_path, wrong_s, liars_s):
+    """Two of the five that answer lie about the time."""
+    async with scripted(tmp_path, saying(*[YES] * 5, None, None)) as (line, script):
+        true_s = int(time.time()) - wrong_s
+        script.clocks_s = [liars_s, liars_s, *[true_s] * 5]
+        await line.call(READ, AMPLE_S)
+        await line.call(WRITE, AMPLE_S)
+        assert abs(line.clock_s() - true_s) < CLOCK_SLACK_S
 
 
 async def test_a_word_under_another_key_does_not_count(tmp_path):

@@ -60,6 +60,9 @@ class Member:
     def receipt(self, entry: object) -> None:
         """No seat signs here."""
 
+    def clock_s(self) -> float:
+        return self._ledger.now_s
+
     async def close(self) -> None:
         pass
 

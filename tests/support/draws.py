@@ -1,6 +1,6 @@
 """A test draws the same keys and examples in every run, so that one run foretells the next.
 
-With `--new-draws` it draws others. See journal/the-same-draws-in-every-run.md.
+With `--new-draws` it draws others. See journal/decisions/the-same-draws-in-every-run.md.
 """
 
 import os

@@ -44,7 +44,7 @@ def quorum(signers: Sequence[Signer]) -> Quorum:
 
 
 def amend(root: SignedRoot, signers: Iterable[Signer], **changes: Any) -> SignedRoot:
-    """The next root, as docs/protocol/federation.md has it. `changes` may add fields."""
+    """The next root, as blindpair/protocol/amendments.py has it. `changes` may add fields."""
     fields = json.loads(root.text) | {"previous": root_hash(root.text).hex()} | changes
     text = msgspec.json.encode(fields).decode()
     signed = root_hash(text).hex().encode()

@@ -9,9 +9,9 @@ AtScale = Callable[[int, int], int]
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     # It runs the statistics that a short run cannot, such as the attack of
-    # journal/a-dealers-clock.md. What more it catches was not measured. It is off because it takes
-    # about an hour of one core (see the Makefile). Turn it on, by `make thorough`, after a change
-    # to what those tests measure.
+    # journal/decisions/a-dealers-clock.md. What more it catches was not measured. It is off because
+    # it takes about an hour of one core (see the Makefile). Turn it on, by `make thorough`, after a
+    # change to what those tests measure.
     parser.addoption("--thorough", action="store_true", help="run statistical tests in full")
 
 

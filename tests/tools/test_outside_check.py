@@ -246,6 +246,43 @@ MADE_UP = suspending("d") | {
     "made up": {"is": "falsehood", "at": 100, "role": "dealer", "machine": "x"}
 }
 FEWER = ACCOUNTS | {"payout/a": 2}
+# The first try fails before it has heard anything. The second reads its attempt in the outage.
+READS_ON: dict[str, Any] = {
+    "end": FAILED | {"at": 103},
+    "sent 2": AGAIN | {"at": 110},
+    "token 2": {"token": "t1"},
+    "accepted 2": ACCEPTED | {"at": 111, "ask": "2"},
+    "charged": {"at": 111, "ask": "2"},
+    "fetched": {"at": 111},
+    "piece": {"at": 111, "ask": "2"},
+    "rest": {"at": 111, "ask": "2"},
+    "end 2": {"at": 112, "outcome": "answered"},
+}
+SAVED_LATE = {"early": {"at": 121, "began": 120}, "lie": {"at": 100}}
+TOLD_IN_TIME = {
+    "begin": {"is": "c_begin", "at": 100, "holder": "h", "token": "t1"},
+    "told": {"is": "g_ledger", "at": 104.9, "holder": "h", "number": 0, "result": "saved"},
+}
+UNSAVED = MOVED | {"at": 102.5}
+NEVER_STARTED = MOVED | {"committee": OTHERS[0]}
+GATEWAY_LOST = {
+    "span": {"is": "adoptable", "at": 100, "until": 120},
+    "loss": FILLED | {"at": 104.1, "do": "kill", "node": "gorse/gateway"},
+}
+LYING_REPLICA = {
+    "liar": {"is": "liar", "at": 100, "until": 114.5, "machine": 0, "node": "alder/ledger"},
+    "told": {"is": "falsehood", "at": 101, "role": "ledger", "machine": "r"},
+    "bearable": BEARABLE | {"until": 120},
+}
+
+
+def home(key: str, router: str, address: str = "#" + "x" * 24) -> dict[str, Any]:
+    listed = listing(**{key: ["thorn/v7-7", "volunteer"]})["listing"]
+    return {
+        "listing": listed | {"epoch": 0, "addresses": {key: address}},
+        "home": {"is": "home", "at": 0, "node": "v7-7", "router": router},
+    }
+
 
 # For each fault: what must be said, and the fields to change. None drops a line.
 PLANTS: list[tuple[str, dict[str, Any]]] = [
@@ -407,8 +444,34 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("draw/0/d went back", returned([9, 2]) | {"reread": {"changed": {"draw/0/d": None}}}),
     ("code was revoked", {"revoked": REVOKED, "reread": {"changed": {"group/g": [9, 3]}}}),
     ("10.1 s after its eviction", {"rest": {"at": 120.1}}),
+    ("10.1 s after its eviction", {"rest": {"at": 120.1}, "never started": NEVER_STARTED}),
+    ("10.1 s after its eviction", {"fetched": {"at": 120.1}}),
     ("charged while the ledger had none", {"outage": {"at": 99}}),
     ("accepted while the ledger had none", {"outage": {"at": 95.9}}),
+    ("gave output while the ledger had none", {"outage": {"at": 101.9}}),
+    ("charged while the ledger had none", READS_ON | SAVED_LATE),
+    ("accepted while the ledger had none", READS_ON | SAVED_LATE),
+    ("gave output while the ledger had none", READS_ON | SAVED_LATE),
+    ("accepted while the ledger had none", READS_ON | {"offer": MOVED | {"at": 111, "ask": "2"}}),
+    ("accepted while the ledger had none", READS_ON | {"fetched": None, "unsaved": UNSAVED}),
+    ("charged while the ledger had none", READS_ON | {"fetched": None, "unsaved": UNSAVED}),
+    (
+        "charged while the ledger had none",
+        READS_ON | {"charged": READS_ON["charged"] | {"token": "t3"}},
+    ),
+    ("took a new ticket after its gateway was lost", GATEWAY_LOST | {"moved": MOVED}),
+    ("did not finish after its gateway was lost", GATEWAY_LOST | {"end": FAILED}),
+    ("no answer was streaming", GATEWAY_LOST | {"fetched": {"at": 104.2}}),
+    ("was silent for 45.5 s", LYING_REPLICA | {"liar": LYING_REPLICA["liar"] | {"until": 114.6}}),
+    ("the lying ledger told no lie", LYING_REPLICA | {"told": None}),
+    ("none that is strict gave output", home("e", "strict")),
+    ("none that is punchable gave output", home("c", "punchable")),
+    ("the roster shows that a is at", home("a", "punchable", "10.0.0.1:7440")),
+    (
+        "a is behind 1:10.0.0.1",
+        {"listing": home("a", "open")["listing"] | {"outside": {"a": "1:10.0.0.1"}}},
+    ),
+    ("which addresses the roster shows", {"home": home("a", "open")["home"]}),
     ("signed a ticket, and was refused", {"tried": TRIED_2}),
     ("got work 30.1 s", {"lie": {"at": 74.4}}),
     ("got work 31.0 s", {"offer": ATTEMPT | {"at": 105.5}}),
@@ -508,6 +571,22 @@ def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_ful
     lied = {"is": "falsehood", "at": 111, "role": "relay", "machine": "r"}
     assert judged({"roster again": {"version": [1, 0]}, "lied": lied}) == []
     assert judged({"died": DIED, "filled": FILLED, "bearable": BEARABLE | {"until": 130}}) == []
+
+
+def test_output_is_not_put_down_to_an_attempt_that_never_started() -> None:
+    evicted = {"struck": {OTHERS[0][0]: "evicted"}}
+    changes = {"roster": evicted, "roster again": None, "lie": {"machine": OTHERS[0][0]}}
+    assert judged(changes | {"rest": {"at": 120.1}, "never started": NEVER_STARTED}) == []
+
+
+def test_so_do_an_adoption_a_lying_replica_that_stops_nothing_and_homes_at_work() -> None:
+    for changes in (GATEWAY_LOST, LYING_REPLICA, home("a", "punchable"), home("c", "strict", "")):
+        assert judged(changes) == []
+
+
+@pytest.mark.parametrize("shown_by", [{}, SAVED_LATE | TOLD_IN_TIME])
+def test_a_second_try_may_read_in_an_outage_what_was_saved_before(shown_by: dict[str, Any]) -> None:
+    assert judged(READS_ON | shown_by) == ["survival: ask 1 was accepted, and failed"]
 
 
 @pytest.mark.parametrize(("said", "changes"), PLANTS)

@@ -43,8 +43,10 @@ async def test_a_try_lists_every_token_that_it_carried(
 
     monkeypatch.setattr(Wallet, "take", sell)
     monkeypatch.setattr(Question, "begin", Question.begin)  # so that it is put back afterwards
+    monkeypatch.setattr(Question, "take_events", Question.take_events)
     asker = record._Asker("code", front.caller, tmp_path / "wallet", Random(0))
     record._note_credits(asker)
+    record._mark_events()
     client = Client((await front.client(tokens=0)).mirror, asker, front.caller)
     front.say = offer_and_then_prove_it_spent
     await asker.ask(client)
@@ -54,3 +56,4 @@ async def test_a_try_lists_every_token_that_it_carried(
     assert [line["outcome"] for line in lines if line["is"] == "end"] == ["failed", "refused"]
     listed = [line["token"] for line in lines if line["is"] == "token"]
     assert listed == [it.token.id.hex() for it in minted]
+    assert [line["token"] for line in lines if line["is"] == "attempt"] == listed

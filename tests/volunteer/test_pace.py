@@ -1,10 +1,13 @@
 """What a host promises for a token: its pair's true pace, whatever any dealer does."""
 
+from unittest import mock
+
 import pytest
 
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
+from blindpair.protocol.committee_messages import Pong
 from blindpair.protocol.envelopes import Seat
-from blindpair.volunteer.channels import TICK_S
+from blindpair.volunteer.channels import TICK_S, Channel, Clock, Peer, Watch
 from blindpair.volunteer.pace import ENGINES_SHARE, Pace, Promise, time_a_token
 from tests.support.asking import MODEL
 from tests.support.rig import Machine, Rig
@@ -69,6 +72,17 @@ def test_an_idle_host_promises_what_its_line_usually_takes_and_not_its_best() ->
         rig.wait(TICK_S)
     assert rig.adverts[rig.gateways[0], honest.key].round_trip_ms == 0
     assert promised_s(rig, honest) > 0.4
+
+
+def test_a_far_partner_does_not_make_a_host_look_far_from_a_near_one() -> None:
+    """A gateway refuses a retry that would be late even at the round trip which a host tells."""
+    now_s = 0.0
+    watch = Watch(Clock(lambda: now_s), mock.Mock())
+    near, far = Channel(Peer.HOST_A, b"a" * 32), Channel(Peer.HOST_B, b"b" * 32)
+    for partner, now_s in ((near, 0.01), (far, 0.06)):  # noqa: B007 (the clock reads it)
+        watch.add(partner)
+        watch.hear(partner, Pong(0))
+    assert watch.round_trip_ms() == 10
 
 
 @pytest.mark.parametrize("hosted", [1, 10])

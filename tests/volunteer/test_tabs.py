@@ -15,6 +15,7 @@ from blindpair.protocol.tickets import Entry, Record, Ticket
 from blindpair.volunteer import tabs
 from blindpair.volunteer.channels import TICK_S
 from tests.support.asking import MODEL, paid_run
+from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 
 LENGTH, SOON_S = 300, 10
@@ -78,6 +79,28 @@ def test_so_is_one_whose_gateway_dies_with_some_members(rig, dead):
     assert (
         given(asking) <= paid(rig, asking) <= given(asking) + (CHUNKS_AHEAD + 2) * LONG_LOT_TOKENS
     )
+
+
+def test_counts_that_die_with_their_gateway_are_handed_to_another_once(rig):
+    tell_all(rig, Cancel((asking := midway(rig)).id))
+    rig.until(lambda: len(rig.counts) == 4)
+    rig.counts.clear()
+    for machine in rig.machines.values():
+        machine.unreachable |= {it for it in machine.ends if it.key == rig.gateways[0]}
+    tell_all(rig, None)
+    rig.wait(SOON_S + 3 * NONCE_LIFE_S)
+    assert [gateway for gateway, _ in rig.counts] == [rig.gateways[1]] * 4
+    assert given(asking) <= paid(rig, asking) <= given(asking) + LONG_LOT_TOKENS
+    assert not any(any(it.core._tabs._tabs.values()) for it in rig.machines.values())
+
+
+@known_bug("U-pay-1", "it is paid for its whole ticket")
+def test_an_attempt_whose_members_all_lose_power_is_paid_only_for_what_it_gave(rig):
+    asking = midway(rig)
+    for key in [rig.member(seat).key for seat in Seat]:
+        rig.restart(key)
+    rig.wait(SOON_S + 1)
+    assert paid(rig, asking) < LENGTH, "it is paid for its whole ticket"
 
 
 def test_a_part_of_an_answer_is_paid_as_a_part(rig):

@@ -18,6 +18,7 @@ from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.switchboard import Switchboard
 from blindpair.volunteer.uplink import Kind, Uplink
 from tests.support.asking import MODEL
+from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 
 MBIT = 116_250  # bytes a second that the throttle allows for each one that is lent
@@ -129,6 +130,14 @@ def test_nor_do_any_number_of_one_group_which_cannot_hide_a_slow_line_either() -
     assert 7 * MBIT < home.uplink.bytes_per_s < 9 * MBIT
 
 
+@known_bug("U-wire-1", "it believes in a slow line")
+def test_nor_do_five_hosts_of_two_groups_while_it_has_no_other_work() -> None:
+    home, liars = Home(18), range(100, 105)
+    home.groups = {bytes([peer]): f"liars-{peer % 2}" for peer in liars}
+    home.send_over(0.1, liars, 5)
+    assert home.uplink.bytes_per_s == 18 * MBIT, "it believes in a slow line"
+
+
 @pytest.mark.parametrize(("line_mbit_s", "least", "most"), [(20, 18, 18), (9, 7, 9.5)])
 def test_a_low_figure_outlasts_a_quarter_of_an_hour_only_if_the_line_is_slow(
     line_mbit_s: float, least: float, most: float
@@ -204,7 +213,7 @@ def test_however_many_lie_the_deals_that_were_taken_get_what_they_need() -> None
 
 @pytest.mark.parametrize(
     ("lent", "line", "forwarded", "seats"),
-    [(18, 18, 0, (15, 17)), (18, 18, 6, (15, 13)), (100, 9, 0, (7, 9)), (100, 0.1, 0, (1, 1))],
+    [(18, 18, 0, (17, 17)), (18, 18, 6, (17, 13)), (100, 9, 0, (9, 9)), (100, 0.1, 0, (1, 1))],
 )
 def test_the_offer_follows_the_line_and_the_rest_is_left_for_retries(
     lent: float, line: float, forwarded: float, seats: tuple[int, int]

@@ -32,6 +32,7 @@ from tests.support.browser import (
     tap,
     visiting,
 )
+from tests.support.known_bugs import known_bug
 from tests.support.network import LocalNetwork
 from tests.support.waiting import eventually
 
@@ -330,6 +331,18 @@ async def test_five_sign_ins_and_one_question_draw_two_credits_each_and_spend_on
     after = await network.audit()
     assert (after.drawn - before.drawn, after.charged - before.charged) == (10, 1)
     assert len(set(filter(None, blinded))) == 5
+
+
+@known_bug("T-page-2", "a visit took 2 credits")
+async def test_a_visit_that_asks_nothing_takes_at_most_one_credit(
+    browser: Browser, network: LocalNetwork
+) -> None:
+    """What it leaves comes back only with its token key's end, and is shared among all groups."""
+    before = await network.audit()
+    async with visiting(browser, network) as visit:
+        await visit.enter_and_draw()
+    taken = (await network.audit()).drawn - before.drawn
+    assert taken <= 1, f"a visit took {taken} credits"
 
 
 async def test_a_question_does_not_leave_at_the_moment_of_a_draw(visit: Visit) -> None:

@@ -90,8 +90,8 @@ class Phone:
 
     async def picture(self, state: str) -> None:
         # Pictures show what no test checks: the first showed that Stop moved
-        # (journal/stop-and-hide.md). The gain was not measured. They are off because they need a
-        # folder, and a person to look. Set it after a change to the page's layout.
+        # (journal/decisions/stop-and-hide.md). The gain was not measured. They are off because they
+        # need a folder, and a person to look. Set it after a change to the page's layout.
         if folder := os.environ.get("SCREENSHOTS"):
             picture = await self._driver.screenshot()
             await asyncio.to_thread(Path(folder, f"{state}-{self._name}.png").write_bytes, picture)

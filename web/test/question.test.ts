@@ -72,16 +72,21 @@ for (const { name, entropy: drawn, steps } of conversations) {
     const shortlist = new Shortlist(roster, entropy(32));
     const sent = new Map<number | null, Sent | null>(); // by step
     let question: Question | null = null;
+    let latestS = Infinity; // while no output has come, so that a timer may be a poll late
     for (const [place, step] of steps.entries()) {
       const { nowS, polls } = step;
       if ("follows" in step) roster = rosterOf(step.follows);
       if (step.begins) question = begin(question, { shortlist, entropy }, step);
+      if (step.begins) latestS = nowS + config.rules.deadlineS - config.rules.pollPeriodS;
       if (!question?.request || !polls) continue;
       const request: Request = question.request;
       sent.set(place, await request.poll(polls.gateway, roster, nowS));
       const answered = sent.get(polls.answers);
+      const had = request.output;
       if (answered && polls.reply)
         request.hear(answered, decode(Reply, fromHex(polls.reply)), nowS);
+      if (request.output !== had) latestS = Infinity;
+      assert.ok(request.givesUpAtS <= latestS);
       const outcome: object = {
         pollSha256: hash("sha256", packPoll(config.rules, sent.get(place)?.poll ?? null)),
         state: request.state,

@@ -29,12 +29,12 @@ from blindpair.protocol.amendments import lineage
 from blindpair.protocol.config import Config
 
 SUFFIX = ".export"
+ADVICE = "See docs/guides/upgrading.md, under 'If the exports do not agree'"
 
 _PURPOSE = "export of a replica"
 _WRITES_IN_A_PAGE = 32  # A roster may have 4 MiB.
 _MOST_FRAME_BYTES = 1 << 28
 _WITNESSES = 2  # so that one of them is honest
-_ADVICE = "See docs/guides/upgrading.md, under 'If the exports do not agree'"
 
 
 class _Head(Message):
@@ -131,7 +131,7 @@ def first_rows(
     if ahead := [each.group for each in exports if each.extent.committed > revision]:
         raise BadInput(
             f"the export of {' and '.join(ahead)} has confirmed writes that no other bears out. "
-            + _ADVICE
+            + ADVICE
         )
     return rows_at(found.writes(), revision), revision
 
@@ -168,7 +168,7 @@ def vouched(exports: Sequence[Export], seats: int) -> tuple[Export, int]:
     if not ends:
         raise BadInput(
             f"{majority} of the {seats} old replicas must agree, and those exports show no such "
-            f"majority. {_ADVICE}"
+            f"majority. {ADVICE}"
         )
     # Where logs have parted, the later leader's has all that was confirmed. A liar may claim a late
     # leader for a short log, so any further writes that follow from it are taken too.
@@ -177,7 +177,7 @@ def vouched(exports: Sequence[Export], seats: int) -> tuple[Export, int]:
     rivals = [it for it in sound if 0 < shared[found, it] < min(it.extent.committed, revision)]
     if rivals and sum(shared[found, each] >= revision for each in sound) < _WITNESSES:
         names = " and ".join(sorted(each.group for each in (found, *rivals)))
-        raise BadInput(f"the exports of {names} differ on a confirmed write. {_ADVICE}")
+        raise BadInput(f"the exports of {names} differ on a confirmed write. {ADVICE}")
     return found, revision
 
 

@@ -80,6 +80,16 @@ def furthest_first(root: Path) -> tuple[list[Path], str]:
     return sorted(reaches, key=reaches.__getitem__, reverse=True), fault
 
 
+def committed_in(folder: Path, scratch: Path) -> int:
+    """The last revision that the stopped replica knew to be confirmed; 0 with no sound data."""
+    require_stopped(folder)
+    members, _ = furthest_first(folder / ROOT)
+    if members:
+        with contextlib.suppress(Damaged), contextlib.closing(Replica(members[0], scratch)) as it:
+            return it.extent.committed
+    return 0
+
+
 class Replica:
     """Of one folder of data. `scratch` is a new file, as large. Raises `Damaged`."""
 

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import calls, wire
@@ -34,10 +36,11 @@ class Desk:
         keeper: Bookkeeper,
         voting: Voting,
         standing: Callable[[], Standing],
+        clock_s: Callable[[], float],
     ) -> None:
         self._holdings, self._keeper, self._voting = holdings, keeper, voting
         self._succession, self._progress = holdings.succession, holdings.progress
-        self._standing = standing
+        self._standing, self._clock_s = standing, clock_s
         self._guests: dict[Holder, Guest] = {}
         self._strangers, self._is_closed = Guest(0, 0), False
 
@@ -131,7 +134,8 @@ class Desk:
             await self._progress.until(
                 lambda: keeper.head and keeper.height >= due and keeper.head.revision >= revision
             )
-            return await guest.work(keeper.worker, keeper.answer, caller, read.name, read.request)
+            word = await guest.work(keeper.worker, keeper.answer, caller, read.name, read.request)
+        return replace(word, clock_s=int(self._clock_s()))
 
     async def _watch(self, guest: Guest, caller: Caller, read: Read, watch: Watch) -> Word:
         word = await self._read(guest, caller, read)

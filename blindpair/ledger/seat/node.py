@@ -110,7 +110,7 @@ class Seat:
         self.checkpoints = checkpoints = Checkpoints(holdings, peers)
         self.keeper = keeper = Bookkeeper(holdings, checkpoints)
         self.voting = voting = Voting(holdings, peers, keeper, recent)
-        self.desk = Desk(holdings, keeper, voting, self.standing)
+        self.desk = Desk(holdings, keeper, voting, self.standing, peers.clock_s)
         fetcher = Fetcher(holdings, peers, voting, checkpoints)
         self._idle = None
         del recent

@@ -16,8 +16,10 @@ Folder = Annotated[Path, typer.Option("--dir", help="The group's folder.")]
 Changes = Annotated[
     list[str] | None,
     typer.Argument(
-        help="RULE=VALUE, model=NAME_OR_FILE, page=release or page=FILE, pardon=MACHINE_KEY, "
-        "join=APPLICATION (also for new roles, such as a seat of the ledger), leave=GROUP, "
+        help="RULE=VALUE, model=NAME_OR_FILE, page=release or page=FILE, "
+        "pardon=MACHINE_KEY (lets an evicted machine's operator join again), "
+        "join=APPLICATION (adds a group, or changes its roles, host or keys), "
+        "leave=GROUP (removes it and its volunteers), "
         "or relays=GROUP=URL and mirrors=GROUP=URL (where clients call those groups)."
     ),
 ]
@@ -40,7 +42,7 @@ def propose(
     out: Annotated[Path, typer.Option()],
     changes: Changes = None,
     # It saves one command. It is off because a group may sign only one amendment of each version,
-    # and a first draft is often changed. See journal/a-groups-own-codes.md.
+    # and a first draft is often changed. See journal/decisions/a-groups-own-codes.md.
     signs: Annotated[bool, typer.Option("--sign", help="Sign it too.")] = False,
     yes: Yes = False,
 ) -> None:

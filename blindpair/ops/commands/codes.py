@@ -33,7 +33,7 @@ def make(
     ] = None,
     count: Annotated[int, typer.Option(min=0, max=5000, help="So many more, with no label.")] = 0,
     cap: Annotated[
-        int | None, typer.Option(min=0, max=_MOST_CAP, help="The most credits a month, for each.")
+        int | None, typer.Option(min=0, max=_MOST_CAP, help="Credits a month, for each. See `cap`.")
     ] = None,
 ) -> None:
     """Print new codes. They are shown only this once."""
@@ -92,14 +92,23 @@ def cap(
     most: Annotated[str, typer.Argument(metavar="CREDITS", help="A number, or none.")],
     folder: Folder,
 ) -> None:
-    """Limit what a code draws in each calendar month, this one included."""
+    """Limit what a code draws in each calendar month (UTC), this one included.
+
+    Each issuer has an equal part of the cap, and stops once the count that it
+    shows in `list` has reached that. So a code can draw up to about 100 more at
+    each issuer, and any amount until the hour ends. Revoke a stolen one.
+    A part is out of reach while its issuer is down, and starts afresh if that
+    loses its disk.
+    A group that takes a new key must set its caps again.
+    """
     if (most := most.lower()) != "none" and not (
         most.isdecimal() and len(most) < len(str(_MOST_CAP))
     ):
         raise BadInput("a cap is a whole number of credits a month, or none")
     name, limit = _typed(code), None if most == "none" else int(most)
     _with_codes(folder, lambda codes: codes.cap(name, limit))
-    typer.echo("It has no cap." if limit is None else f"It may draw {limit} credits a month.")
+    stop = f"It stops after about {limit} credits a month, counted as coarsely as in `list`."
+    typer.echo("It has no cap." if limit is None else stop)
 
 
 @app.command()
@@ -113,7 +122,7 @@ def revoke(
 
 
 # `--yes` lets a script run this. It is off so that a person confirms a step that may lock members
-# out. There is no gain to measure; see journal/a-groups-own-codes.md.
+# out. There is no gain to measure; see journal/decisions/a-groups-own-codes.md.
 @app.command()
 def revoke_short(
     folder: Folder, yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False

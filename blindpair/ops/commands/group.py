@@ -44,7 +44,7 @@ def apply(
     # It lets a group accept a founding that does not hold it; there is no gain to measure. It is
     # off because that check stops an office from making up a federation. Turn it on only after the
     # founding, and compare the fingerprint with a founder. See
-    # journal/bug-f2-the-office-chose-the-registries.md.
+    # journal/bugs/bug-f2-the-office-chose-the-registries.md.
     later: Annotated[
         bool,
         typer.Option(
@@ -115,7 +115,7 @@ def accept(
     folder: Folder,
     # The launcher then shows members a number, even when no page comes; the gain was not measured.
     # It is off because each group has its own. Give it if yours has one. See
-    # journal/stop-and-hide.md.
+    # journal/decisions/stop-and-hide.md.
     helpline: Annotated[
         str | None, typer.Option(help="A telephone number to show your members. It is remembered.")
     ] = None,

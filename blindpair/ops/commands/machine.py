@@ -45,7 +45,8 @@ def join(
         typer.Option(help="As in 22:30-07:00, or 'mon-fri 9-12,14-17; weekends'. By default 0-24."),
     ] = None,
     # With it, a machine can host beside any other, and forward. It is off because it opens a port
-    # in someone's home. Turn it on if the router's owner agrees. See journal/private-addresses.md.
+    # in someone's home. Turn it on if the router's owner agrees. See
+    # journal/decisions/private-addresses.md.
     open_router: Annotated[
         bool | None,
         typer.Option(help="Ask your router (by UPnP) to let calls in while this runs."),

@@ -111,7 +111,7 @@ def grant(
     folder: Folder,
     # Your own reference makes a repeated grant count once, even after a kill; there is no gain to
     # measure. It is off because the command makes one, and prints it if the grant fails. A script
-    # should give its own. See journal/bug-l13-a-doubled-grant.md.
+    # should give its own. See journal/bugs/bug-l13-a-doubled-grant.md.
     reference: Annotated[
         str, typer.Option(help="Such as 2027-03. A grant repeated under it counts once.")
     ] = "",
@@ -202,6 +202,13 @@ def _show_balances(found: "Mapping[str, Group]") -> None:
     columns = ("group", "granted", "drawn", "left", "returned")[: 4 + has_returns]
     rows = [(name, it.granted, it.drawn, it.balance, it.returned) for name, it in groups]
     _table(columns, [row[: len(columns)] for row in rows])
+    for name, group in (each for each in groups if each[1].balance < 0):
+        typer.echo(
+            f"{name} owes {-group.balance}, and can draw nothing. A restore kept what was taken "
+            "back from it, but lacked a return or a grant. Returns come again by themselves. "
+            "Repeat any grant that is missing.",
+            err=True,
+        )
     if has_returns:
         typer.echo(
             "Tokens that expire unspent are returned, and their total is exact. Each group's part "
@@ -251,7 +258,9 @@ def backup(
 ) -> None:
     """Save all that the ledger holds, with the amendments and the token keys. Keep it private.
 
-    With no file, it also checks that the backup restores, and then thins out the earlier ones.
+    With no file, it also checks that the backup restores, which needs room for
+    three more copies. Of the earlier backups, it then keeps the last seven and
+    the first of each of five weeks.
     """
     from blindpair.ops import daily_backups
     from blindpair.ops.backups import writing

@@ -35,7 +35,7 @@ _LOOK_EVERY_S = 0.5
 def pytest_addoption(parser: pytest.Parser) -> None:
     add = parser.getgroup("cells", "many files at once").addoption
     # It is off because a debugger and `-s` need one process. `make test` turns it on; do so for
-    # any run of several files. journal/the-suite-in-cells.md has what it gains.
+    # any run of several files. journal/decisions/the-suite-in-cells.md has what it gains.
     add("--cells", action="store_true", help="run each file in a cell, as many at once as fit")
     add("--light", action="store_true", help="only files that start no federation or ledger")
     add(

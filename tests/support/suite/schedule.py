@@ -1,4 +1,5 @@
-"""How tests are cut into pieces, and which may begin next (journal/the-suite-in-cells.md).
+"""How tests are cut into pieces, and which may begin next
+(journal/decisions/the-suite-in-cells.md).
 
 Tests on real nodes fail if they must queue for the processor. So they book only a share of the
 cores, by their recorded means, and the rest is left for their bursts. Tests that only compute take

@@ -109,6 +109,7 @@ export class Request {
   // Of this try:
   #inParts = true;
   #beganAtS = 0;
+  #readAtS = 0; // when output last came
   #endsAtS = 0;
   #longest = 0; // of a part
   #partsDone = 0;
@@ -142,7 +143,7 @@ export class Request {
     this.hasLeft = this.hasSetOff = false;
     this.#inParts = inParts;
     this.#draft = null;
-    this.#beganAtS = nowS;
+    this.#beganAtS = this.#readAtS = nowS;
     this.#endsAtS = nowS + acceptanceS(this.#rules);
     // Parts keep their length, since admission takes a later ticket with no time to spare.
     if (this.book.isFree || !this.#longest) this.#longest = this.#length;
@@ -156,7 +157,9 @@ export class Request {
   get givesUpAtS(): number {
     const { pollPeriodS } = this.#rules;
     if (this.book.isFree) return this.#beganAtS + ADMISSION_POLLS * pollPeriodS;
-    const endsAtS = this.#endsAtS + (this.#acceptedStop ? pollPeriodS : 0);
+    // One more poll may fetch the last output. If none is coming, that is left for a late timer.
+    const isComing = this.#acceptedStop && this.#readAtS > this.#endsAtS - 2 * pollPeriodS;
+    const endsAtS = this.#endsAtS + (isComing ? pollPeriodS : 0);
     // A longer try would outlast its shortlist, and show the question to a fourth committee.
     return Math.min(endsAtS, this.#beganAtS + MEMORY_S - pollPeriodS);
   }
@@ -400,6 +403,7 @@ export class Request {
       this.#change("decided"); // Any other submission may be for another length.
     }
     this.output += text;
+    if (text) this.#readAtS = nowS;
     if (attempt.isSpoilt) {
       this.#noteFailure(attempt, nowS);
       this.#change("decided"); // so that the objection leaves before another attempt

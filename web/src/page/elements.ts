@@ -61,7 +61,7 @@ export const compose = {
   plainChoice: part("plain-choice"),
   // Unticked in index.html. A temperature of 2/3 makes the answer more predictable; the gain was
   // not measured. No reason is recorded for the default of 1. Tick it if the model's answers are
-  // too random. See journal/an-end-that-nobody-sees.md.
+  // too random. See journal/decisions/an-end-that-nobody-sees.md.
   plain: input("plain"),
   length: find("length", HTMLSelectElement),
   // Empty in index.html. A seed makes an answer repeatable; there is no gain to measure. It is off

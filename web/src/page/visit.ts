@@ -23,7 +23,7 @@ const BUSY_PATIENCE_S = MEMORY_S / 2; // so that waiting never wins a gateway mo
 // An issuer sees a member sign in, and a relay sees the polls begin or come back. A question that
 // follows closely is easily linked, and so is a short visit. So on a quiet day a time in this span
 // is spent before the question leaves, if it came early, and otherwise on showing its answer.
-// See journal/the-first-word.md.
+// See journal/decisions/the-first-word.md.
 const MINGLES_S = { least: 30, most: 150 };
 const WRITING_S = 3; // Whoever goes on typing for so long has chosen the question's time herself.
 // On a busy day an early question waits only so long, or longer if it had to wait for a server.
