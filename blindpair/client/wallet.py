@@ -19,8 +19,6 @@ import hashlib
 import math
 import os
 import random
-import re
-import unicodedata
 from collections import deque
 from collections.abc import Callable
 from http import HTTPStatus
@@ -37,7 +35,7 @@ from blindpair.net import clock
 from blindpair.net.calls import Caller, CertificateExpired, Rejected
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.config import Role
-from blindpair.protocol.drawing import authorization
+from blindpair.protocol.drawing import authorization, plain_code
 from blindpair.protocol.privacy_pass import Credit, Draw, Keyring, keyring
 from blindpair.protocol.roster import Roster
 
@@ -52,7 +50,6 @@ _LAST_DAY_S = 86400.0
 _ISSUER_TIMEOUT_S = 8.0
 _ISSUERS_TRIED_MAX = 5
 _DRAW_WITHIN_S = 20.0  # for a question that waits, and must still be refused or sent in time
-_CODE_MAX_LENGTH = 200
 _TAKEN_KEPT = 64
 
 
@@ -86,7 +83,7 @@ class Wallet:
         first_batch: int | None = None,
         latest_code: Callable[[], str] | None = None,
     ) -> None:
-        self._code, self._latest_code = _plain_code(code), latest_code
+        self._code, self._latest_code = plain_code(code), latest_code
         if not 1 <= batch <= privacy_pass.BATCH_MAX:
             raise BadInput(f"a batch holds 1 to {privacy_pass.BATCH_MAX} tokens")
         self._caller = caller
@@ -297,7 +294,7 @@ class Wallet:
     async def _from_any_issuer(self, roster: Roster, draw: Draw) -> list[Credit]:
         if self._latest_code:
             with contextlib.suppress(BlindpairError, OSError):
-                self._code = _plain_code(await asyncio.to_thread(self._latest_code))
+                self._code = plain_code(await asyncio.to_thread(self._latest_code))
         requests, ring = draw.requests(), _keyring(roster)
         key = next(each for each in ring.keys if each.encoded == draw.key)
         draw_id = privacy_pass.draw_id(key, key.blinded_messages(requests))
@@ -323,20 +320,6 @@ class Wallet:
 
 def _keyring(roster: Roster) -> Keyring:
     return keyring(roster.listing.publication)
-
-
-def _plain_code(code: str) -> str:
-    """Without a label such as "Code:", and without what a messenger or a word processor adds:
-    marks, spaces, quotes, other dashes."""
-    bare = re.sub("(?s)^.*:(?=.*[a-zA-Z0-9])", "", unicodedata.normalize("NFKC", code))
-    kinds = ((it, unicodedata.category(it)) for it in bare.strip())
-    plain = "".join(
-        "-" if kind == "Pd" else "" if kind[0] in "PSZ" or kind == "Cf" or it == "\t" else it
-        for it, kind in kinds
-    )
-    if not (plain.isascii() and plain.isprintable() and 0 < len(plain) <= _CODE_MAX_LENGTH):
-        raise BadInput("that is not a member's code")
-    return plain
 
 
 def _key_id(draw: Draw) -> bytes:

@@ -16,6 +16,7 @@ from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops.sites import CONFIG_FILE, read_message, write_settings
 from blindpair.protocol.amendments import lineage
 from blindpair.protocol.config import Config, decode_config
+from blindpair.protocol.drawing import plain_code
 from blindpair.protocol.roster import Roster
 
 CARD_FILE = "federation.card"
@@ -36,6 +37,7 @@ def read_card(path: Path) -> Card:
 
 async def sign_in(card_file: Path, code: str, folder: Path) -> str:
     """Draws tokens, which tries the code, and spares the first question a draw that names it."""
+    code = plain_code(code)
     card, home = read_card(card_file), Folder(folder).path.absolute()
     if str(home) != str(home).encode(errors="replace").decode():
         raise BadInput("the folder's path is not valid UTF-8; choose another")

@@ -12,10 +12,12 @@ A cover node's code is a short one, which alone is shown, and then a key of its 
 
 import base64
 import re
+import unicodedata
 from typing import Annotated
 
 from msgspec import Meta
 
+from blindpair.base.errors import BadInput
 from blindpair.base.hashing import digest
 from blindpair.base.signing import KEY_BYTES, SIGNATURE_BYTES, Signer, is_signed
 
@@ -27,6 +29,15 @@ _AS_MEANT = str.maketrans("OIL", "011", "- ")
 _SHORT = re.compile(f"(?s:.{{0,{HALF_LETTERS}}})|[0-9A-F]{{64}}")
 _WARRANTED = re.compile("([0-9a-f]{64})([A-Z2-7]{128})")
 _SIGNED = re.compile(f"({HASHED}?[0-9a-f]{{64}})[.]([0-9a-f]{{128}}|[0-9a-f]{{320}})")
+_AMONG_WORDS = re.compile(
+    "(?<![^ ])([0-9A-Za-z]{4}(?:- *[0-9A-Za-z]{4}){9}|[0-9A-Za-z]{40})(?![^ ])"
+)
+_LABEL = re.compile("(?s)^.*:(?=.*[0-9A-Za-z])")
+# One word, a few groups of letters, or as many letters as a code has, however they are spaced.
+_ALONE = re.compile(
+    "[0-9A-Za-z]{1,200}|[0-9A-Za-z]{1,8}(-[0-9A-Za-z]{1,8}){1,9}|([0-9A-Za-z]{4}( +|$)){1,10}"
+    "|([0-9A-Za-z][ -]*){20}|([0-9A-Za-z][ -]*){40}"
+)
 _SEED_BYTES = 16
 _PURPOSE, _WARRANT = "draw", "drawer"
 
@@ -34,6 +45,30 @@ _PURPOSE, _WARRANT = "draw", "drawer"
 Signature = Annotated[
     bytes, Meta(min_length=SIGNATURE_BYTES, max_length=2 * SIGNATURE_BYTES + KEY_BYTES)
 ]
+
+
+def plain_code(pasted: str) -> str:
+    """The code in a text that a person typed or pasted. Whatever takes a code reads it with this.
+
+    A long code is found among other words. Any other must stand alone, or after a label such as
+    "Code:", since a piece of a mistyped long code must never be shown as a short one.
+    """
+    text = unicodedata.normalize("NFKC", pasted)
+    found = [each.replace(" ", "") for each in _AMONG_WORDS.findall(_words(text))]
+    if len(set(map(letters_of, found))) > 1:
+        raise BadInput("that is more than one code; paste only one")
+    if found:
+        return str(found[0])
+    if not _ALONE.fullmatch(alone := _words(_LABEL.sub("", text)).strip(" -")):
+        raise BadInput("that is not a member's code; paste only the code, with no other words")
+    return alone.replace(" ", "")
+
+
+def _words(text: str) -> str:
+    """Any dash becomes a hyphen, and any other sign a space. Unseen marks are dropped."""
+    kinds = ((it, unicodedata.category(it)) for it in text)
+    seen = ((it, kind) for it, kind in kinds if kind not in ("Cf", "Mn"))
+    return "".join("-" if kind == "Pd" else it if kind[0] in "LN" else " " for it, kind in seen)
 
 
 def letters_of(code: str) -> str:

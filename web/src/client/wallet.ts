@@ -8,7 +8,7 @@
  */
 
 import { BadInput, BlindpairError, expected, Refused, Unavailable } from "../base/errors.ts";
-import { authorization } from "../protocol/drawing.ts";
+import { authorization, plainCode } from "../protocol/drawing.ts";
 import { Keyring, lastingKeys } from "../protocol/keyring.ts";
 import type { Roster } from "../protocol/roster.ts";
 import type { Credit, Draw, TokenKey } from "../protocol/tokens.ts";
@@ -43,9 +43,9 @@ export class Wallet {
   }
 
   /** For draws from now on. The tokens that it holds stay good. */
-  useCode(code: string): void {
-    if (!/^[ -~]{1,200}$/.test(plainCode(code)))
-      throw new UnknownCode("that is not a member's code");
+  useCode(pasted: string): void {
+    const code = plainCode(pasted);
+    if (!code) throw new UnknownCode("that is not a member's code; paste only the code");
     this.#purse.write({ ...this.#purse.read(), code });
   }
 
@@ -158,25 +158,13 @@ export class Wallet {
     return call(url + BATCH_PREFIX + key.id, {
       headers: {
         "Content-Type": BATCH_REQUEST_TYPE,
-        Authorization: authorization(plainCode(this.#purse.read().code), keyEpoch, draw),
+        Authorization: authorization(this.#purse.read().code, keyEpoch, draw),
       },
       body: key.requests(draw),
       timeoutS: ISSUER_TIMEOUT_S,
       maxBytes: draw.blanks.length * MODULUS_BYTES,
     });
   }
-}
-
-/**
- * Without a label such as "Code:", and without what a messenger or a word processor adds: marks,
- * spaces, quotes, other dashes.
- */
-export function plainCode(pasted: string): string {
-  return pasted
-    .normalize("NFKC")
-    .replace(/^.*:(?=.*[a-z\d])/is, "")
-    .trim()
-    .replace(/[\p{P}\p{S}\p{Z}\p{Cf}\t]/gu, (sign) => (/\p{Pd}/u.test(sign) ? "-" : ""));
 }
 
 async function fromAnyIssuer<T>(roster: Roster, ask: (url: string) => Promise<T>): Promise<T> {

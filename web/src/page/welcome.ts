@@ -1,6 +1,6 @@
 /** The first screen, which takes the group's code. */
 
-import { plainCode } from "../client/wallet.ts";
+import { plainCode } from "../protocol/drawing.ts";
 import { erased, page, show, welcome } from "./elements.ts";
 import { troubleOf } from "./troubles.ts";
 import { type Phrase, say } from "./words.ts";
@@ -21,7 +21,7 @@ export function greet(open: Door, goBack: (() => void) | null = null): void {
 async function enter(open: Door): Promise<void> {
   const code = plainCode(welcome.code.value);
   if (welcome.enter.dataset.text === "checking") return;
-  if (!code) return complain("noCode");
+  if (!code) return complain(welcome.code.value.trim() ? "onlyCode" : "noCode");
   if (!AbortSignal.timeout) return complain("unsupported");
   complain(null);
   showChecking(true);
@@ -42,6 +42,6 @@ function complain(problem: Phrase | null): void {
   say(welcome.problem, problem);
   welcome.code.setAttribute(
     "aria-invalid",
-    String(problem === "noCode" || problem === "unknownCode"),
+    String(problem === "noCode" || problem === "onlyCode" || problem === "unknownCode"),
   );
 }

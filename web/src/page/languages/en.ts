@@ -99,6 +99,7 @@ export const en = {
   cut: "The answer reached its length limit before its end. This device checked every letter.",
 
   noCode: "Enter your group’s code.",
+  onlyCode: "Paste only your code, with no other words.",
   unknownCode: "We don’t know that code. Check it, or ask your group for a new one.",
   revoked: "Your code no longer works. Ask your group for a new one. Your question is still here.",
   noQuestion: "Type your question first.",

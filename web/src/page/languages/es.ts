@@ -98,6 +98,7 @@ export const es: Phrases = {
   cut: "La respuesta llegó a su límite de largo antes de terminar. Este dispositivo comprobó cada letra.",
 
   noCode: "Escribe el código de tu grupo.",
+  onlyCode: "Pega solo tu código, sin más palabras.",
   unknownCode: "No reconocemos ese código. Revísalo o pide uno nuevo a tu grupo.",
   revoked: "Tu código ya no funciona. Pide uno nuevo a tu grupo. Tu pregunta sigue aquí.",
   noQuestion: "Primero escribe tu pregunta.",
