@@ -147,7 +147,7 @@ class Member:
 
 
 def read_config(path: str | Path) -> Config:
-    return decode_config(read_file(path))
+    return decode_config(read_file(path), str(Path(path).absolute()))
 
 
 def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:

@@ -1,9 +1,7 @@
 """What will run out at a group, as gauges for its alerts. `blindpair run` keeps them."""
 
-import asyncio
 import contextlib
 import math
-from collections.abc import Callable
 
 from prometheus_client import Gauge
 
@@ -12,20 +10,12 @@ from blindpair.client.mirror import Mirror
 from blindpair.ops import affairs, certificates, lenders
 from blindpair.ops.group import GroupFolder
 
-_EVERY_S = 30.0
-
 # Each has a label, so that it is absent while it does not apply.
 _CONFIG = Gauge("blindpair_config_expiry_seconds", "Unix time", ["group"])
 _TLS = Gauge("blindpair_tls_expiry_seconds", "Unix time, of the --tls file", ["group"])
 _TLS_DUE = Gauge("blindpair_tls_renew_by_seconds", "Unix time; then renewal is late", ["group"])
 _CREDIT = Gauge("blindpair_credit_left", "The group's, up to an hour ago", ["group"])
 _CREDIT_DAYS = Gauge("blindpair_credit_days_left", "At the last week's rate", ["group"])
-
-
-async def watch_expiries(folder: Callable[[], GroupFolder], mirror: Mirror) -> None:
-    while True:
-        await note_expiries(folder(), mirror)
-        await asyncio.sleep(_EVERY_S)
 
 
 async def note_expiries(ours: GroupFolder, mirror: Mirror) -> None:

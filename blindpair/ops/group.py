@@ -28,13 +28,13 @@ from blindpair.net.folder import Folder, read_file, write_atomically, write_if_r
 from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
 from blindpair.net.links import Links
-from blindpair.net.member import read_config
 from blindpair.ops import (
     amendments,
     certificates,
     founding,
     handouts,
     lenders,
+    mending,
     new_ledger,
     old_launchers,
     review,
@@ -83,7 +83,10 @@ class GroupFolder(Anchored):
     def __init__(self, path: Path) -> None:
         if not (path / RECORD_FILE).exists():
             raise BadInput(f"{path} is not a group's folder; `blindpair group apply` makes one")
-        self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
+        try:
+            self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            raise BadInput(f"{path / RECORD_FILE} is damaged; put back a copy of it") from None
         self.path, self.application = path, self.record.application
 
     def renew_registry(self) -> Application:
@@ -179,8 +182,10 @@ class GroupFolder(Anchored):
         self.record.has_moved = False
         write_atomically(self.path / _PASS_FILE, self._new_credit_pass())
         write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
-        for role in self.duties():
+        # Also for a role that no amendment has given yet: the supervisor may lack the group's key.
+        for role in self.application.roles:
             self.prepare(role)
+        self._warrant_cover()
         return bundle
 
     @property
@@ -190,6 +195,10 @@ class GroupFolder(Anchored):
         own, former = self.path / _ACCEPTED_FILE, self.path / BUNDLE_FILE
         has_accepted = former.exists() and (self.path / CARD_FILE).exists()
         return former if has_accepted and not own.exists() else own
+
+    def mend(self) -> None:
+        if self.bundle_file.exists():
+            mending.mend_config(self.path, self.bundle().genesis)
 
     def migrate(self) -> None:
         if (file := self.bundle_file).name != _ACCEPTED_FILE:
@@ -219,15 +228,15 @@ class GroupFolder(Anchored):
     def renew_handouts(self) -> None:
         """Have what members are given name the relays and mirrors of the latest amendment."""
         for path, content in self._handouts(self.config).items():
-            if not path.exists() or path.read_bytes() != content:
-                write_if_room(path, content)
+            with contextlib.suppress(OSError):
+                if path.read_bytes() == content:
+                    continue
+            write_if_room(path, content)
 
     def prepare(self, role: str) -> None:
         """Before a role starts. One that is running follows amendments by itself."""
         folder, config = self.path / role, self.config
-        path = folder / CONFIG_FILE
-        if not path.exists() or read_config(path).version < config.version:
-            write_atomically(path, encode(config))
+        mending.hand_config(folder, config)
         if not (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
             sites.write_settings(folder / SETTINGS_FILE, self._settings(role, config))
 
@@ -259,16 +268,20 @@ class GroupFolder(Anchored):
         return config
 
     def follow_cover(self) -> None:
-        """Cover nodes divide the floor among them, so each must know when another has left.
-
-        Releases up to 0.6.0 gave the node a code that cannot sign its draws.
-        """
+        """Cover nodes divide the floor among them, so each must know when another has left."""
         if "cover" in self.duties() and (path := self.path / "cover" / SETTINGS_FILE).exists():
             saved = sites.read_settings(path, sites.module_of("cover").Settings)
-            code = self._warranted_code() if saved.code == _cover_code(self.path) else saved.code
-            nodes = founding.cover_nodes(self.config)
-            if (changed := msgspec.structs.replace(saved, nodes=nodes, code=code)) != saved:
-                sites.write_settings(path, changed)
+            if saved.nodes != (nodes := founding.cover_nodes(self.config)):
+                sites.write_settings(path, msgspec.structs.replace(saved, nodes=nodes))
+
+    def _warrant_cover(self) -> None:
+        """Releases up to 0.6.0 gave the node a code that cannot sign its draws."""
+        path = self.path / "cover" / SETTINGS_FILE
+        with contextlib.suppress(BadInput):  # There is no such role, or it will say what is wrong.
+            saved = sites.read_settings(path, sites.module_of("cover").Settings)
+            if saved.code == _cover_code(self.path):
+                code = self._warranted_code()
+                sites.write_settings(path, msgspec.structs.replace(saved, code=code))
 
     def _warranted_code(self) -> str:
         return warranted(_cover_code(self.path), Folder(self.path).signer())
@@ -467,7 +480,7 @@ class GroupFolder(Anchored):
     def _settings(self, role: str, config: Config) -> Any:
         site = self._site(role)
         if role == "cover":
-            nodes = founding.cover_nodes(config)
+            nodes = max(1, founding.cover_nodes(config))
             settings = sites.cover_settings(site, self._warranted_code(), nodes)
             return msgspec.structs.replace(settings, texts=self._phrases())
         return sites.node_settings(site)

@@ -383,7 +383,7 @@ def test_a_cover_node_takes_over_the_share_of_one_that_has_left(tmp_path: Path) 
     whole, short = settings.read_text(), (dunes.path / "cover/code.key").read_bytes().hex()
     code = warranted(short, Signer((dunes.path / "signing.key").read_bytes()))
     settings.write_text(whole.replace(code, short))  # as release 0.6.0 left it
-    dunes.follow_cover()
+    apart.accept("dunes")
     assert f'"{code}"' in settings.read_text()
 
 

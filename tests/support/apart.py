@@ -23,6 +23,7 @@ from blindpair_lab.local.processes import die_with
 from blindpair_lab.local.turns import ask_for_turn
 from tests.support.network import COMMAND
 from tests.support.subnets import claim_subnet
+from tests.support.unit import as_the_unit
 from tests.support.waiting import PATIENCE_S
 
 GROUPS = {
@@ -49,8 +50,9 @@ def command(*arguments: object) -> str:
 
 
 class Apart:
-    def __init__(self, root: Path) -> None:
-        self.root = root
+    def __init__(self, root: Path, *, is_confined: bool = False) -> None:
+        """`is_confined` runs each group's service with the restrictions of its systemd unit."""
+        self.root, self._is_confined = root, is_confined
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.program: Sequence[str] = COMMAND  # that machines are started with
         self._inviters: dict[str, str] = {}
@@ -161,9 +163,11 @@ class Apart:
         if not self._turn and arguments[0] in ("run", "ledger"):
             self._await_turn()
         tests_pid = os.getpid()
+        is_confined = self._is_confined and arguments[0] == "run"
+        before = as_the_unit(self.root / name) if is_confined else []
         with self._output(name).open("ab") as output:
             self.running[name] = subprocess.Popen(
-                [*self.program, *map(str, arguments)],
+                [*before, *self.program, *map(str, arguments)],
                 stdout=output,
                 stderr=output,
                 preexec_fn=lambda: die_with(tests_pid),
