@@ -16,7 +16,7 @@ _can_mount = cache(can_wall_in)
 
 def _setting(name: str) -> list[str]:
     (line,) = re.findall(rf"(?m)^{name}=(.*)", _UNIT)
-    return line.split()
+    return str(line).split()
 
 
 def as_the_unit(group: Path) -> list[str]:
