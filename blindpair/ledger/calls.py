@@ -220,6 +220,7 @@ class Line(Protocol):
     """How a `Store` reaches the ledger."""
 
     name: str  # of the caller's certificate
+    ledger: bytes  # the name of its first checkpoint, which every restore changes
 
     async def call(self, request: Request, timeout_s: float) -> tuple[Reply, bool]:
         """The reply, and whether the request may have been carried out more than once.

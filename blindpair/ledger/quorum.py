@@ -85,7 +85,7 @@ class Quorum:
         self._folder, credentials = Path(folder), Credentials(folder)
         self.name, self.succession = credentials.name(), Succession.read(self._folder)
         self._certificate, self._sign = credentials.certificate.read_bytes(), credentials.signer()
-        self._ledger, self._links = self.succession.ledger, Links(Signer.generate())
+        self.ledger, self._links = self.succession.ledger, Links(Signer.generate())
         self._height, self._height_at_s = 0, -math.inf
         self._steady_to_unix_s: float | None = None  # by the seats' clocks, as of the last read
         self._confirmed: Confirmed | None = None
@@ -118,7 +118,7 @@ class Quorum:
         if not (found := self._receipts.get(stamp(entry, 0).work)):
             return None
         tree, proof = found
-        return tree.receipt(entry, proof.statement.said(self._ledger), proof.signatures)
+        return tree.receipt(entry, proof.statement.said(self.ledger), proof.signatures)
 
     def clock_s(self) -> float:
         """Ours stands if it is near, since theirs comes late, and in whole seconds."""
@@ -128,7 +128,7 @@ class Quorum:
         return ours_s if abs(ours_s - theirs_s) <= CLOCK_SLACK_S / 2 else theirs_s
 
     def _greet(self, seat: Dialler) -> None:
-        greeting = wire.greeting(self._ledger, seat.key, self._links.signer.public)
+        greeting = wire.greeting(self.ledger, seat.key, self._links.signer.public)
         seat.tell(wire.Hello(self._certificate, self._sign(greeting)))
         if self._confirmed:  # The seat may have started again, from an old disk.
             seat.tell(self._confirmed)
@@ -155,8 +155,8 @@ class Quorum:
         while True:
             while time.monotonic() > self._height_at_s + _HEIGHT_LASTS_S:
                 await self._read(Batch([]))
-            call = Call.signed(self._ledger, request, self._height, self._certificate, self._sign)
-            name, order, reply = call.name(self._ledger), Order(encode(call)), None
+            call = Call.signed(self.ledger, request, self._height, self._certificate, self._sign)
+            name, order, reply = call.name(self.ledger), Order(encode(call)), None
             while not reply:
                 reply = await self._gather(name, order)
             reason = reply.reason if isinstance(reply, Refusal) else None
@@ -207,7 +207,7 @@ class Quorum:
     def _count(
         self, tally: _Tally, seat: bytes, statement: Statement, word: Word, request: Order | Read
     ) -> None:
-        said = statement.said(self._ledger)
+        said = statement.said(self.ledger)
         if (word.block or word.root) and not is_reply_signed(seat, word.signature, said, word.root):
             return
         for camp in tally.camps.values():
