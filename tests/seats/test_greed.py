@@ -28,7 +28,7 @@ async def test_a_large_reply_is_not_copied_for_all_who_wait_for_it_at_once(tmp_p
         async with ledger.line(settings) as line, Store(settings, line=line) as store:
             await patiently(lambda: store.put(key, bytes(2_000_000)))
             height, read = line._confirmed.statement.height, Batch([Part(reads=[key])] * 4)
-            call = Call.signed(line._ledger, read, height, line._certificate, line._sign)
+            call = Call.signed(line.ledger, read, height, line._certificate, line._sign)
             # Alone, a seat that is not the next proposer begins no round.
             index = height % len(EVERYONE)
             victim, order = (
