@@ -54,3 +54,13 @@ We did not lengthen those waits. An election needs a voter's sync within its tim
 The test that is expected to fail now asks for ten writes and then one after the leader's death, since a first write alone may be in time.
 
 **Since 0.7.0** etcd is gone, and this with it. [The switch](../decisions/the-switch.md#the-known-bugs) names the test that now passes.
+
+## That test failed by chance
+
+It failed once in an independent whole run of f22a852b, on a busy machine: a `put` timed out.
+
+**Cause.** A write took two syncs, which is 3 s of its 5 s there. If a proposal reached three or four seats after their 0.25 s had passed, the round could not be won. The others had begun to sync their prevotes, and could show nothing until they had finished. The next round needed both syncs again. In the simulated world such a write takes 4.7 s, and the test's real seats, which are traced, add 0.2 to 0.4 s. The failed run's logs are gone, so this is the cause that we could force, and not one that we saw.
+
+**Fix.** [One sync stands for a height's first three prevotes](../decisions/one-sync-for-the-first-rounds.md). It begins with the height, and the wait for a proposal begins only after it.
+
+**Tests.** `test_a_proposal_that_is_late_for_some_costs_slow_disks_no_third_sync`, in `tests/ledger/agreement/test_slow_seats.py`. It took 4.7 and 4.8 s before, and now takes under 3.5 s.

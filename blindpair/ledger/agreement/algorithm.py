@@ -132,7 +132,7 @@ class Agreement:
         status, before = decode_status(packet.status), self._heard.get(seat)
         if packet.block is not None and status.height >= self._height:
             self._blocks[seat] = status.height, self._application.name(packet.block), packet.block
-        if not before or before.nonce != status.nonce or before.number < status.number:
+        if not before or self._is_later(status, before):
             self._hear(seat, status)
         return self._run(reply_to=seat if status.wants_reply else None)
 
@@ -153,7 +153,7 @@ class Agreement:
         (saved, progress), self._saving = self._saving, None
         self._is_whole = saved.is_whole
         if saved.height == self._height:
-            self._show(progress)
+            self._show(replace(progress, prevote=None) if self._drop_stale_prevote() else progress)
         return self._run()
 
     def learn(self, block: bytes, certificate: Certificate) -> list[Effect]:
@@ -203,6 +203,7 @@ class Agreement:
         self.head, self._height, self._quorum = head, head.height + 1, quorum(len(head.seats))
         self._locked = self._valid = None
         self._voted_round = NO_ROUND
+        self._judged: tuple[int, bytes] | None = None  # our last prevote's, if no quorum vouched
         self._votes: dict[Step, tuple[int, bytes]] = {}  # our last of each kind: round and name
         self._progress = Progress()  # what the others are shown
         self._start_round(NO_ROUND)
@@ -231,6 +232,7 @@ class Agreement:
         self._join_round()
         if self._round == NO_ROUND:
             return
+        self._reserve_rounds()
         if self._step == Step.PROPOSE:
             self._propose()
             self._prevote()
@@ -282,6 +284,7 @@ class Agreement:
         self._blocks[self._me] = self._height, offer.name, block
         if self._lock_allows(offer.name, valid_round) and (offer.valid or self._is_valid(block)):
             self._vote(Step.PREVOTE, offer.name)
+            self._judged = None if offer.valid else (self._round, block)
 
     def _lock_allows(self, name: bytes, valid_round: int) -> bool:
         """Lines 23 and 29."""
@@ -290,7 +293,7 @@ class Agreement:
 
     def _is_valid(self, block: bytes) -> bool:
         """The paper's valid(v). One block may add a seat, remove one, or do both."""
-        if not self._application.is_valid(self.head, block):
+        if not self._application.is_valid(self.head, block, self._timeout_s(Step.PROPOSE)):
             return False
         seats = self._application.next_seats(self.head, block)
         old, new = set(self.head.seats), set(seats)
@@ -314,7 +317,8 @@ class Agreement:
     def _vote(self, step: Step, name: bytes) -> None:
         if self._height > self._confirmed[0] or (self._height, name) == self._confirmed:
             self._votes[step] = self._round, name
-            self._voted_round, self._must_save = self._round, True
+            self._must_save |= step == Step.PRECOMMIT or self._round > self._voted_round
+            self._voted_round = max(self._voted_round, self._round)
 
     def _past(self, step: Step) -> list[Progress]:
         return [it for it in self._peers.values() if (it.round, it.step) >= (self._round, step)]
@@ -333,9 +337,11 @@ class Agreement:
             is_due = step not in self._timers and step in (self._step, Step.PRECOMMIT)
             if is_due and len(self._past(step)) >= self._quorum:
                 self._timers.add(step)
-                growth = 1 + self._round**2 / 4
-                seconds = 0 if self._is_vain(step) else TIMEOUTS_S[step] * growth
+                seconds = 0 if self._is_vain(step) else self._timeout_s(step)
                 self._effects.append(Timer(step, self._height, self._round, seconds))
+
+    def _timeout_s(self, step: Step) -> float:
+        return TIMEOUTS_S[step] * (1 + self._round**2 / 4)
 
     def _is_vain(self, step: Step) -> bool:
         """Whether it would wait for a block that cannot win, or for a proposer that is away: one
@@ -376,6 +382,23 @@ class Agreement:
             self._voted_round = max(self._voted_round, _round_of(self._locked))
             if self._voted_round != NO_ROUND:
                 self._start_round(self._voted_round + 1)
+
+    def _reserve_rounds(self) -> None:
+        """One sync, begun with the height, stands for our prevotes until a sound seat has had its
+        turn to propose. So a late proposal costs no further sync, and nor does a lost round."""
+        if self._voted_round == NO_ROUND:
+            self._voted_round = max(self._round, len(self.head.seats) - self._quorum)
+            self._must_save = True
+
+    def _drop_stale_prevote(self) -> bool:
+        """A sync can outlast a block's time, and then its callers have given up."""
+        if not self._judged:
+            return False
+        (number, block), signed = self._judged, self._progress.prevote
+        if (signed and signed.round == number) or self._is_valid(block):
+            return False
+        self._votes.pop(Step.PREVOTE, None)
+        return True
 
     def _present(self) -> Progress:
         """Our progress, with blanks for signatures."""
@@ -445,6 +468,11 @@ class Agreement:
             self._hear_decision(status.last)
         if status.height > self._height and not self._is_forked:
             self._effects.append(Behind(seat, self._height))
+
+    def _is_later(self, status: Status, before: Status) -> bool:
+        """A machine that is put back with its memory counts again, but echoes our later words."""
+        is_counted_on = status.nonce != before.nonce or status.number > before.number
+        return is_counted_on or self._echo(status) > self._echo(before)
 
     def _echo(self, status: Status) -> int:
         """The number of our last status that its sender had heard, or 0 if none since our start."""

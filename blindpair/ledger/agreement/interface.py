@@ -31,8 +31,11 @@ class Application(Protocol):
     def propose(self, head: Head) -> bytes:
         """The paper's getValue: a valid block to follow `head`, even if nothing waits."""
 
-    def is_valid(self, head: Head, block: bytes) -> bool:
-        """It may read a clock: a block that a quorum has prevoted is not asked about again."""
+    def is_valid(self, head: Head, block: bytes, late_s: float) -> bool:
+        """It may read a clock: a block that a quorum has prevoted is not asked about again.
+
+        It must allow for `late_s` on the way, which grows with the round.
+        """
 
     def next_seats(self, head: Head, block: bytes) -> tuple[bytes, ...]:
         """Who decides the block after this valid one. It depends on the arguments alone."""

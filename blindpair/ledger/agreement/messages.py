@@ -116,7 +116,7 @@ class Saved(Message):
 
     is_whole: bool  # It was founded on this disk, or has caught up on it.
     height: Height = 0
-    round: Round = NO_ROUND  # the last in which it voted for a block
+    round: Round = NO_ROUND  # the last in which it may have voted for a block
     locked: Certified | None = None
 
 

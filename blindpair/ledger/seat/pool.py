@@ -81,7 +81,7 @@ class Pool:
         )
         return encode(block)
 
-    def is_valid(self, head: Place, block: bytes) -> bool:
+    def is_valid(self, head: Place, block: bytes, late_s: float = 0.0) -> bool:
         """A block that changes the seats has no calls, since every caller must keep it."""
         try:
             it = decode_block(block)
@@ -90,7 +90,7 @@ class Pool:
         may_change = self._keeper.height == self.height and not it.calls
         return (
             (it.height, it.previous) == (head.height + 1, self._name)
-            and abs(it.at_s - self._peers.clock_s()) <= CLOCK_SLACK_S
+            and -CLOCK_SLACK_S <= self._peers.clock_s() - it.at_s <= CLOCK_SLACK_S + late_s
             and (it.seats == self._seats or (may_change and it.seats == self._next_seats()))
         )
 

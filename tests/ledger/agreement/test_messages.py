@@ -87,7 +87,7 @@ def prevotes_in(effects):
 
 def test_a_prevote_is_signed_and_sent_only_after_its_save(bench):
     effects = bench.propose()
-    assert of_kind(Save, effects) == [Save(Saved(True, 2, 0, None))]
+    assert of_kind(Save, effects) == [Save(Saved(True, 2, 2, None))]
     assert not prevotes_in(effects + bench.agreement.connected(bench.proposer.public))
     assert len(prevotes_in(bench.agreement.saved())) == 1
 
@@ -108,7 +108,7 @@ def test_a_block_changes_one_seat_at_most_whatever_the_application_allows(
     bench, change, is_allowed
 ):
     wanted = bench.world.changes[bench.head.seats] = change(bench.head.seats)
-    assert bool(of_kind(Save, bench.propose(wanted))) == is_allowed
+    assert bool(prevotes_in(bench.propose(wanted) + bench.agreement.saved())) == is_allowed
 
 
 def test_a_status_counts_only_from_the_seat_that_signed_it_for_this_ledger(bench):
@@ -244,7 +244,7 @@ def test_a_block_that_follows_a_rival_stops_the_seat(bench):
 def test_a_seat_neither_votes_against_nor_reads_without_what_a_caller_has_had_confirmed(bench):
     bench.agreement.confirmed(2, OTHER)
     assert bench.agreement.read_height == 2
-    assert not of_kind(Save, bench.propose())
+    assert not prevotes_in(bench.propose() + bench.agreement.saved())
     assert of_kind(Forked, bench.agreement.confirmed(2, LEDGER))
 
 

@@ -85,7 +85,7 @@ class Seat:
         self.world, self.signer, self.public = world, signer, signer.public
         self.disk, self.copies = Disk(saved=saved), [Disk(saved=saved)]
         self.agreement, self.life = None, 0
-        self.sync_s, self.paused_until_s = 0.002, 0.0
+        self.sync_s, self.sync_spread, self.paused_until_s = 0.002, 0.5, 0.0
         self.effects_left = None  # before a crash
         self.last_signed = 0  # the greatest height
         self.forgot_until = None  # Its disk went bad, and it had signed up to this height.
@@ -100,7 +100,7 @@ class Seat:
         salt = self.world.draws.randbytes(4)
         return encode(Block(head.name, self._seats_due(head), tuple(sorted(self.calls)), salt))
 
-    def is_valid(self, head, block):
+    def is_valid(self, head, block, late_s=None):
         with suppress(PeerFault):
             it = decode_block(block)
             is_allowed = it.seats in (head.seats, self._seats_due(head))
@@ -193,7 +193,8 @@ class Seat:
             case Save(saved):
                 assert not self.saving
                 self.saving = Disk([*self.chain], saved)
-                self.later(self.sync_s * self.world.draws.uniform(0.5, 1.5), self._synced)
+                share = self.world.draws.uniform(1 - self.sync_spread, 1 + self.sync_spread)
+                self.later(self.sync_s * share, self._synced)
             case Decided():
                 self.chain.append(effect)
                 self.world.record.decided(self, effect)
