@@ -51,7 +51,7 @@ from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import affairs, heartbeat, rotation
 from blindpair.protocol.amendments import Chain, lineage, open_chain
 from blindpair.protocol.assignment import JUDGES_TO_LEND
-from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role
+from blindpair.protocol.config import FIRST_ON_SEATS, LISTED_ROLES, Config, Registry, Role
 from blindpair.protocol.drawing import warranted
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import Revocation, revoke
@@ -95,7 +95,7 @@ class GroupFolder(Anchored):
         if "registry" not in self.application.roles:
             raise BadInput("this group runs no registry")
         chain = amendments.stored_chain(folder)
-        if not (self.config.awaits_upgrade and chain and old_launchers.may_exist(chain)):
+        if not (self.config.is_on_etcd and chain and old_launchers.may_exist(chain)):
             raise BadInput("a new key is only for upgrading what 0.5.0 or earlier founded")
         if is_running(folder):
             raise BadInput("stop this group's `blindpair run` first")
@@ -104,7 +104,7 @@ class GroupFolder(Anchored):
 
     def apply_for_seat(self) -> Application:
         """A replica of an earlier release had no key to vote with."""
-        if "ledger" not in self.application.roles or not self.config.awaits_upgrade:
+        if "ledger" not in self.application.roles or not self.config.is_on_etcd:
             raise BadInput("only a group with a replica of 0.6.0 or earlier has one to export")
         replica.require_stopped(self.path / "ledger")  # Its service could not read the application.
         return self._apply_again(seat_key=seat_key(self.path / "ledger"))
@@ -172,9 +172,7 @@ class GroupFolder(Anchored):
         write_atomically(self.path / _ACCEPTED_FILE, read_file(file))
         for path, content in for_members.items():
             write_atomically(path, content)
-        if bundle.ledger_chain:
-            self._take_first_config(bundle.ledger_chain, enclosure)
-        self._take_enclosure(enclosure)  # before the certificates, with which the roles restart
+        self._take_amendments(bundle, enclosure)  # before the certificates, which restart roles
         for role in self.application.roles:
             self._equip(role, bundle)
             if self.record.has_moved:
@@ -356,10 +354,18 @@ class GroupFolder(Anchored):
         made = handouts.make(config, self.application.name, self.record.helpline)
         return {self.path / name: content for name, content in made.items()}
 
+    def _take_amendments(self, bundle: Bundle, enclosure: Enclosure) -> None:
+        if bundle.ledger_chain:
+            self._take_first_config(bundle.ledger_chain, enclosure)
+        self._take_enclosure(enclosure)
+        if self.config.awaits_upgrade and enclosure.proofs.chain:
+            self._take_first_config(enclosure.proofs.chain, enclosure)
+        self.renew_handouts()
+
     def _take_first_config(self, chain: Chain, enclosure: Enclosure) -> None:
-        """The ledger's, if it is the upgrade or gives us a seat. It takes effect only once the
+        """If it is the upgrade, or gives us a seat in a new ledger. It takes effect only once the
         ledger runs, so no roster could tell us of it."""
-        known, config = self.config, open_chain(self.config, chain)
+        known, config = self.config, open_chain(self.config, chain, FIRST_ON_SEATS)
         seats = {each.key for each in config.replicas} - {each.key for each in known.replicas}
         is_needed = known.awaits_upgrade or self.application.seat_key in seats
         if config.version <= known.version or not is_needed:
@@ -430,7 +436,6 @@ class GroupFolder(Anchored):
 
     def _take_enclosure(self, enclosure: Enclosure) -> None:
         self.take([enclosure.proofs])
-        self.renew_handouts()
         if "registry" in self.application.roles:
             keeper = Keeper(Folder(self.path / "registry").path, self.config)
             keeper.take([enclosure.proofs], enclosure.files)

@@ -48,7 +48,7 @@ def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
 def check_amendment(present: Config, config: Config) -> None:
     if config.former_groups != former_groups(present, config.groups):
         raise BadInput("the amendment misstates which groups have left or changed")
-    if not present.awaits_upgrade:  # Its seats found a ledger, and copy from nobody.
+    if not present.is_on_etcd:  # Its seats found a ledger, and copy from nobody.
         check_seats(_seats(present), _seats(config))
     _check_floor(config.rules.token_key_floor, present.rules.token_key_floor)
     _check_protocol(present, config)

@@ -63,13 +63,12 @@ def choose_model(rules: Rules, model: AnyModel) -> Rules:
     return chosen
 
 
-def upgrade_rules(rules: Rules, model: AnyModel) -> Rules:
-    """Those of an earlier release, with only the changes that this one needs. `model` is theirs."""
+def upgrade_rules(rules: Rules) -> Rules:
+    """Those of an earlier release, with only the changes that this one needs, the model's aside."""
     sizes = {name: getattr(_USUAL, name) for name in _FIXED_BY_PROTOCOL}
     if rules.protocol_version == 5 and rules.max_pairs == _FORMER_MAX_PAIRS:
         rules = replace(rules, max_pairs=_USUAL.max_pairs)  # The load now sets how many work.
-    rules = replace(rules, protocol_version=max(PROTOCOLS), engine_version=ENGINE_VERSION, **sizes)
-    return with_model(rules, model)
+    return replace(rules, protocol_version=max(PROTOCOLS), engine_version=ENGINE_VERSION, **sizes)
 
 
 def chosen_rules(rules: Rules) -> Iterator[tuple[str, object, object]]:

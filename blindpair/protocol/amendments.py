@@ -115,16 +115,17 @@ def signers(config: Config, signatures: Mapping[str, str]) -> set[bytes]:
 
 
 @lru_cache(maxsize=16)  # Every roster carries its chain, and every registry announces it.
-def open_chain(known: Config, chain: Chain) -> Config:
+def open_chain(known: Config, chain: Chain, oldest: int = min(PROTOCOLS)) -> Config:
     """The chain's configuration, which is `known`, one of its ancestors, or a descendant.
 
     Raises `PeerFault` for any other, and `Outdated` for a genuine one that this release cannot use.
+    Whoever only keeps a record, and serves nothing under it, may name an earlier protocol.
     """
     last = last_root(known, chain)
-    if last.protocol < min(PROTOCOLS) <= known.rules.protocol_version:
+    if last.protocol < oldest <= known.rules.protocol_version:
         # Anyone can replay it, so it is no sign that the federation is still on that protocol.
         raise PeerFault("the configuration is an earlier one, of a protocol that has been dropped")
-    require_protocol(last.protocol, last.release)
+    require_protocol(last.protocol, last.release, oldest)
     return _config_in(chain, last)
 
 

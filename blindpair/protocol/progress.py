@@ -13,7 +13,7 @@ from msgspec.structs import astuple
 from blindpair.base.codec import Count, Decoder, Message
 from blindpair.base.errors import BlindpairError
 from blindpair.protocol.amendments import Chain, open_chain
-from blindpair.protocol.config import Config
+from blindpair.protocol.config import FIRST_ON_SEATS, Config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication, Roster, SignedRoster
 
@@ -69,12 +69,12 @@ class Progress:
         return list(dict.fromkeys([*([self.newest.config] if self.newest else []), self.latest]))
 
     def add(self, proofs: Proofs) -> None:
-        """Whatever is unsound, or of another federation or protocol, is passed over."""
+        """Whatever is unsound, of another federation, or of 0.6.0 or earlier, is passed over."""
         if proofs.chain:
             self._add_chain(proofs.chain)
         for signed in (each for each in proofs.rosters if each.chain):
             with contextlib.suppress(BlindpairError):
-                self._add_roster(Roster(self.latest, signed))
+                self._add_roster(Roster(self.latest, signed, FIRST_ON_SEATS))
 
     def follow(self, directory: Directory) -> None:
         if directory.chain and directory.latest.version > self._chain_version:
@@ -84,7 +84,7 @@ class Progress:
 
     def _add_chain(self, chain: Chain) -> None:
         with contextlib.suppress(BlindpairError):
-            config = open_chain(self.latest, chain)
+            config = open_chain(self.latest, chain, FIRST_ON_SEATS)
             if config.version > self._chain_version:
                 self._chain, self._chain_version = chain, config.version
                 self.latest = max(self.latest, config, key=lambda each: each.version)

@@ -21,6 +21,7 @@ from blindpair.protocol.changes import Removal as Removal
 from blindpair.protocol.config import (
     CONTENT_SIDE,
     IDENTITY_SIDE,
+    PROTOCOLS,
     Address,
     Config,
     Name,
@@ -163,9 +164,9 @@ class Roster:
     Its `config` is in force for its epoch: an amendment takes effect with a roster, and only so.
     """
 
-    def __init__(self, known: Config, signed: SignedRoster) -> None:
-        self.config = config = open_chain(known, signed.chain) if signed.chain else known
-        require_protocol(config.rules.protocol_version, config.release)
+    def __init__(self, known: Config, signed: SignedRoster, oldest: int = min(PROTOCOLS)) -> None:
+        self.config = config = open_chain(known, signed.chain, oldest) if signed.chain else known
+        require_protocol(config.rules.protocol_version, config.release, oldest)
         check_certificate(config, signed.certificate)
         self.listing = _decode_listing(signed.listing)
         check_listing(config, self.listing)

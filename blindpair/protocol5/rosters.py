@@ -1,4 +1,4 @@
-"""A signed roster of protocol 5 to 7. Only its token keys outlive the upgrade, for the wallets."""
+"""A signed roster of protocol 5 to 8. Only its token keys outlive the upgrade, for the wallets."""
 
 from typing import NamedTuple
 
@@ -21,17 +21,14 @@ class _Publication(Message):
     retired_keys: tuple[tuple[Count, bytes], ...] = ()  # Protocol 7 added it.
 
 
-class _Listing(Message):
+class _Listing(Message, forbid_unknown_fields=False):
+    """Its machines follow, in each protocol's own form."""
+
     epoch: Count
     starts_at_s: Count
     expires_at_s: Count
     randomness: Bytes32
     publication: _Publication
-    machines: Raw
-    pairs: Raw
-    dealers: Raw
-    working: Count = 0  # Protocol 6 added these two.
-    group_cap: Count = 0
 
 
 class _Version(Message):
@@ -64,7 +61,7 @@ _decode_version: Decoder[_Version] = Decoder(_Version)
 
 
 def token_keys_in(known: Config, data: bytes) -> TokenKeys:
-    """Raises `PeerFault` unless `data` is a roster of protocol 5 to 7, which a majority of the
+    """Raises `PeerFault` unless `data` is a roster of protocol 5 to 8, which a majority of the
     registries signed under one of the configurations that led to `known`."""
     signed = _decode_roster(data)
     root = last_root(known, signed.chain)
@@ -89,11 +86,11 @@ def token_keys_in(known: Config, data: bytes) -> TokenKeys:
 
 def _check_signatures(root: Root, certificate: _Certificate) -> None:
     statement = bytes.fromhex(root.config), bytes(certificate.version)
-    signatures = dict(certificate.signatures)
+    signatures, registries = dict(certificate.signatures), root.endorsers or root.registries
     signed = sum(
         is_signed(bytes.fromhex(key), signatures[position], "roster", *statement)
-        for position, key in enumerate(root.registries.keys)
+        for position, key in enumerate(registries.keys)
         if position in signatures
     )
-    if signed < root.registries.threshold:
+    if signed < registries.threshold:
         raise PeerFault("the roster lacks the signatures of a majority of registries")

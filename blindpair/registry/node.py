@@ -282,7 +282,7 @@ class Node:
                 await self._upholder.catch_up()
                 self._share_progress()
                 last = self._keeper.progress.newest
-                if not last or await has_opened(self._store, latest):
+                if not last or last.config.awaits_upgrade or await has_opened(self._store, latest):
                     return latest, chain
                 is_ours = any(each.key == self._key for each in last.config.registries)
                 return (last.config, last.signed.chain or chain) if is_ours else (latest, chain)

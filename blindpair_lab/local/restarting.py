@@ -1,7 +1,7 @@
 """Starts a stopped local network again, with its keys and accounts.
 
 One of an earlier release is first taken through docs/guides/upgrading.md: while all is stopped, the
-upgrade is signed, and seven seats are founded from what the old replicas agree on.
+upgrade is signed. Before 0.7.0, seven seats are then founded from what the old replicas agree on.
 Each step is chosen from what the folder holds, so a start that is interrupted can be repeated.
 """
 
@@ -22,6 +22,7 @@ from blindpair.ledger.etcd.exports import SUFFIX, Export, export, vouched
 from blindpair.ledger.founding import equip_seat, found_next, ledger_in
 from blindpair.ledger.seat.founding import succession_from
 from blindpair.ledger.succession import SEATS_FILE
+from blindpair.model import catalogue
 from blindpair.net.folder import read_file, write_atomically
 from blindpair.net.member import State, read_config, read_status
 from blindpair.ops import new_ledger, old_launchers, page, sites
@@ -35,6 +36,7 @@ from blindpair_lab.local.office import group_signer, seat_of
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.local.turns import turn_to_start
 
+_UPGRADE = f"protocol_version={max(PROTOCOLS)}"
 _STRAGGLERS_S = 20.0  # for a volunteer that may be suspended, and so never be listed
 
 
@@ -56,8 +58,12 @@ async def relaunch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
 async def _upgrade(network: Network) -> None:
     layout = network.layout
     config, _, _ = amending.latest(layout)
-    if config.awaits_upgrade:
+    if config.is_on_etcd:
         config = await _sign_upgrade(network, config)
+    elif config.awaits_upgrade:
+        model = layout.notes / catalogue.FILES / config.rules.model_digest.hex()
+        changes = [_UPGRADE, *[f"model={model}"] * bool(config.rules.imported)]
+        config = amending.publish(layout, amending.signed(layout, changes))
     if not (layout.office / SEATS_FILE).exists():
         _found_seats(network, config)
     # As `group accept` does in each group's folder. Volunteers hear of it by themselves.
@@ -89,7 +95,7 @@ async def _sign_upgrade(network: Network, earlier: Config) -> Config:
         seats = tuple(map(seat_of, replicas.values()))
         return _with_renewed_keys(network, replace(config, replicas=seats))
 
-    amendment = amending.signed(layout, [f"protocol_version={max(PROTOCOLS)}"], edit)
+    amendment = amending.signed(layout, [_UPGRADE], edit)
     new_ledger.gather_upgrade(layout.office, amendment, files)
     for file in files:
         file.unlink()
