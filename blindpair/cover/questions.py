@@ -65,6 +65,7 @@ class Composer:
         guess = 1 + round(random.expovariate(1 / _SHORT_BYTES)), random.choice([usual, any_length])
         size_bytes, tokens = random.choice(self._lengths) if self._lengths else guess
         prompt = self._draft(min(size_bytes, CONTEXT_TOKENS)) or self._sentences()[-1]
+        prompt = prompt.translate(dict.fromkeys(map(ord, tokenizer.unread(prompt)), "a"))
         while (room := tokenizer.room(prompt)) < 1 and prompt[1:]:
             prompt = prompt.partition(" ")[2] or prompt[1:]
         return prompt, min(tokens, room)

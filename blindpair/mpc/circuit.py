@@ -233,7 +233,7 @@ class Circuit:
             party.ride(onward, party.open_rounded(borrows, Field(x, bits)))
 
         def multiply(sums: Opened, reciprocals: Opened) -> None:
-            mean = party.multiply("h,hj->j", reciprocals[:, 0], party.steady(sums))
+            mean = party.multiply("h,hj->j", reciprocals[:, 0], party.steady(sums.masked))
             party.ride(norm, party.open(mean, bits))
 
         def norm(mean: Opened) -> None:

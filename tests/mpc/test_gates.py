@@ -66,7 +66,7 @@ def test_a_product_can_be_a_factor_once_it_is_steady(seed: int) -> None:
     def gate(party: Party, x: Masked) -> Masked:
         (opened,) = party.exchange(party.open(shared(party, x), BITS))
         (square,) = party.exchange(party.open(party.multiply("i,i->i", opened, opened), BITS))
-        return reveal(party, party.multiply("i,i->i", opened, party.steady(square)), BITS)
+        return reveal(party, party.multiply("i,i->i", opened, party.steady(square.masked)), BITS)
 
     values = np.random.default_rng(seed).integers(-(2**16), 2**16, (3, 5))
     assert np.array_equal(Trial(gate, values, 0, seed=seed).result(), _residues(values**3))

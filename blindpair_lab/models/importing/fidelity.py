@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.special import log_softmax, softmax
 
-from blindpair.model.checkpoint.reference import Transformer, token_weights
+from blindpair.model.checkpoint.reference import Transformer, token_weights, unpadded
 from blindpair.model.checkpoint.tables import (
     DITHER_BITS,
     FINE_BITS,
@@ -46,19 +46,24 @@ def measure(
     model: Checkpoint,
     float_logits: Callable[[Sequence[int]], Floats],
     texts: Sequence[Sequence[int]],
+    served: Sequence[Sequence[int]] = (),
 ) -> Fidelity:
-    """Perplexity is at a temperature of 1, whichever the model samples at."""
+    """Perplexity is at a temperature of 1, whichever the model samples at.
+
+    `served` has the same texts as a committee is given them, so that any harm in that counts too.
+    """
     nats_per_unit = model.temperature * np.log(2) / 2**model.logit.low
     columns, wraps, distance = [], 0, 0.0
-    for tokens in texts:
-        transformer = Transformer(model)
-        logits = transformer.logits(transformer.feed(tokens[:-1]))
+    for tokens, given in zip(texts, served or texts, strict=True):
+        transformer, read = Transformer(model), unpadded(model, given)
+        count = min(len(tokens), len(read)) - 1  # They end alike.
+        logits = transformer.logits(transformer.feed(read[:-1])[-count:])
         wraps += transformer.wraps + int(np.count_nonzero(logits >> model.logit.bits))
         for row in logits[::_SAMPLER_STRIDE]:
             distance = max(distance, sampler_distance(model.logit, row))
         ours = (logits % 2**model.logit.bits * nats_per_unit).astype(np.float32)
-        theirs = float_logits(tokens[:-1])
-        due = np.arange(len(logits)), np.array(tokens[1:])
+        theirs = float_logits(tokens[:-1])[-count:]
+        due = np.arange(count), np.array(tokens[-count:])
         agrees = ours.argmax(1) == theirs.argmax(1)
         columns.append(np.stack([log_softmax(theirs, 1)[due], log_softmax(ours, 1)[due], agrees]))
     table = np.hstack(columns)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from blindpair.base.errors import BadInput
 from blindpair.model.checkpoint import file
+from blindpair.model.checkpoint.text import Tokenizer, text_file
 from blindpair_lab.models.importing import fidelity, prompts
 from blindpair_lab.models.importing.convert import convert
 from blindpair_lab.models.importing.pretrained import Pretrained
@@ -33,7 +34,6 @@ def run(
     say("Sampling the float model's answers")
     answers = source.answered(prompts.CALIBRATING + prompts.HELD_OUT, min(_ANSWER_TOKENS, room))
     seen = answers[: len(prompts.CALIBRATING)]
-    tests["its own answers"] = answers[len(seen) :]
     # One text is as long as can be, so that calibration sees every position.
     texts += [*seen, [token for text in seen for token in text][:room]]
     for prompt in prompts.unusual():
@@ -45,6 +45,12 @@ def run(
     say("Measuring the loss")
     model = file.parse(data)
     found = {title: fidelity.measure(model, source.logits, it) for title, it in tests.items()}
+    own, tokenizer = answers[len(seen) :], Tokenizer(text_file(model))
+    served = [
+        [*tokenizer.read(prompt), *text[len(source.asked(prompt)) :]]
+        for prompt, text in zip(prompts.HELD_OUT, own, strict=True)
+    ]
+    found["its own answers"] = fidelity.measure(model, source.logits, own, served)
     for title, each in found.items():
         if not each.loss <= _MOST_LOSS:
             raise BadInput(f"integers lose over {_MOST_LOSS:.0%}. On {title}, {each}")
