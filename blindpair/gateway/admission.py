@@ -134,7 +134,8 @@ class _Trial(NamedTuple):
     @classmethod
     def of(cls, members: Members, ask: Ask, rules: Rules, *, is_new: bool) -> "_Trial":
         span_s = max(ask.left_s, rules.span_s) if is_new else ask.left_s
-        return cls(members, ask.model or rules.model_digest, ask.left_s, span_s, _whole(rules))
+        whole = always_whole(rules.exchanges_per_token)
+        return cls(members, ask.model or rules.model_digest, ask.left_s, span_s, whole)
 
     @property
     def has_model(self) -> bool:
@@ -199,11 +200,6 @@ class _Trial(NamedTuple):
         return _with_a_retry_s(job.answer_length, reading_s, token_s)
 
 
-def _whole(rules: Rules) -> int:
-    """However deep the model is, no answer is shorter than the shortest."""
-    return max(ANSWER_LENGTHS[0], always_whole(rules.exchanges_per_token))
-
-
 def _half_of_the_free_seats(host: Volunteer) -> float:
     """A long answer that only just fitted would close its pair."""
     return (len(host.hosting) + 1 + host.heartbeat.hosting) / 2
@@ -222,7 +218,7 @@ def _longest(most: int, fits: Callable[[int], bool]) -> int:
 
 def seats_of(pair: Members, rules: Rules) -> int:
     """How many usual answers the pair would take from us, with those that it has."""
-    allowed_s = (rules.deadline_s - START_S) / _whole(rules) - _RETRY_S
+    allowed_s = (rules.deadline_s - START_S) / always_whole(rules.exchanges_per_token) - _RETRY_S
 
     def seats(host: Volunteer) -> int:
         each_s = host.token_s(1) - host.token_s(0)

@@ -25,8 +25,12 @@ def round_down(tokens: int) -> int:
 
 @cache
 def always_whole(exchanges_per_token: int) -> int:
-    """An answer of up to this length is never split: the usual one, or less on a deep model."""
-    return round_down(min(USUAL_MAX_TOKENS, _WHOLE_EXCHANGES // exchanges_per_token))
+    """An answer of up to this length is never split: the usual one, or less on a deep model.
+
+    No part is shorter than the shortest length, however deep the model is.
+    """
+    fitting = round_down(min(USUAL_MAX_TOKENS, _WHOLE_EXCHANGES // exchanges_per_token))
+    return max(fitting, ANSWER_LENGTHS[0])
 
 
 def count_parts(tokens: int, longest: int) -> int:

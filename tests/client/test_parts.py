@@ -89,6 +89,10 @@ def test_a_dearer_model_may_split_a_shorter_answer() -> None:
     assert [lengths.always_whole(each) for each in (9, 13, 17)] == [300, 200, 150]
 
 
+def test_the_shortest_answer_is_whole_however_deep_the_model_is() -> None:
+    assert {lengths.always_whole(each) for each in (168, 169, 267, 3000)} == {16}
+
+
 def test_a_network_that_slows_down_gets_shorter_parts_but_no_accepted_one_shrinks(
     world: World,
 ) -> None:

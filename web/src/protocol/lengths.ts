@@ -18,7 +18,8 @@ export function roundDown(tokens: number): number {
 
 /** An answer of up to this length is never split: the usual one, or less on a deep model. */
 export function alwaysWhole(exchangesPerToken: number): number {
-  return roundDown(Math.min(USUAL_MAX_TOKENS, WHOLE_EXCHANGES / exchangesPerToken));
+  const fitting = roundDown(Math.min(USUAL_MAX_TOKENS, WHOLE_EXCHANGES / exchangesPerToken));
+  return Math.max(fitting, roundUp(1));
 }
 
 export function countParts(tokens: number, longest: number): number {
