@@ -15,12 +15,17 @@ from blindpair.base.errors import BadInput
 
 _DAY_MIN, _WEEK_MIN = 24 * 60, 7 * 24 * 60
 _DAYS = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
-_SETS = {"weekday": range(5), "weekend": range(5, 7), "daily": range(7), "always": range(7)}
+_EVERY_DAY = dict.fromkeys(("daily", "always"), range(7))
+_SETS = {"weekday": range(5), "weekend": range(5, 7), **_EVERY_DAY}
+_PHRASES = {"every day": "daily", "at any time": "0-24", "all day": "0-24"}
+_FILLERS = ("and", "on", "from", "every")
 _TIME = r"(\d\d?)(?:[:.]?(\d\d))?(?: ?([ap])m)?"
 _TO = r" ?(?:-|\u2013|\bto\b) ?"
 _WORD = re.compile(rf"(?P<span>{_TIME}{_TO}{_TIME})|(?P<days>[a-z]+(?:{_TO}[a-z]+)?)|[^ ,]+")
 _EXAMPLES = "Write them as in 22:30-07:00, or 9-12,14-17, or 'mon-fri 18-23; weekends'"
+_USE_SEMICOLONS = "put a semicolon between the hours of different days"
 
+_Run = list[re.Match[str]]  # words in a row that are all days, or all spans
 _Span = tuple[int, int]  # minutes from midnight to its start, and to its end
 
 
@@ -33,7 +38,7 @@ class Hours:
     @lru_cache(maxsize=4)
     def parse(cls, text: str) -> Self:
         try:
-            rules = [rule for part in text.lower().split(";") for rule in _rules(part)]
+            rules = [rule for part in text.split(";") for rule in _rules(part)]
         except ValueError as fault:
             raise BadInput(f"the hours are not clear: {fault}. {_EXAMPLES}") from None
         if not rules:
@@ -62,23 +67,48 @@ class Hours:
 
 
 def check_typed(text: str) -> None:
-    """`9-5` would be twenty hours, where most mean eight. Saved hours keep their meaning."""
-    for word in _WORD.finditer(" ".join(text.lower().replace(";", ",").split())):
-        is_bare = word["span"] and not (word[4] or word[7]) and "0" not in (word[2][0], word[5][0])
-        if is_bare and int(word[5]) < int(word[2]) <= 12:
-            raise BadInput(
-                f"the hours are not clear: {word[0]!r} may be a day or a night. Give am and pm, "
+    """Refuses what could be read as more than its owner meant. Saved hours keep their meaning."""
+    for runs in map(_runs, text.split(";")):
+        if doubt := next(_doubts(runs), None):
+            raise BadInput(f"the hours are not clear: {doubt}")
+
+
+def _doubts(runs: list[_Run]) -> Iterator[str]:
+    pairs = zip(runs[::2], runs[1::2], strict=False)
+    gaps = (first[-1].string[first[-1].end() : second[0].start()] for first, second in pairs)
+    if len(runs) > 2 and (len(runs) % 2 or any(re.search(",|and", gap) for gap in gaps)):
+        yield f"{_USE_SEMICOLONS}. {_EXAMPLES}"
+    for run in runs:
+        if len(run) > 1 and any(word[0] in _EVERY_DAY for word in run):
+            yield f"they name every day, and also some days. {_EXAMPLES}"
+        for word in filter(_may_be_day_or_night, run):
+            yield (
+                f"{word[0]!r} may be a day or a night. Give am and pm, "
                 "or go by the 24-hour clock, as in 9am-5pm or 23-07"
             )
 
 
+def _may_be_day_or_night(word: re.Match[str]) -> bool:
+    """`9-5` would be twenty hours, where most mean eight."""
+    if not word["span"] or word[4] or word[7] or word[5].startswith("0"):
+        return False
+    start, end = ((int(word[at]), int(word[at + 1] or 0)) for at in (2, 5))
+    return end <= start < (13, 0)
+
+
+def _runs(part: str) -> list[_Run]:
+    text = " ".join(part.lower().split()).removesuffix(".")
+    for phrase, plain in _PHRASES.items():
+        text = text.replace(phrase, plain)
+    words = [word for word in _WORD.finditer(text) if word[0] not in _FILLERS]
+    return [list(run) for _, run in groupby(words, key=lambda word: bool(word["span"]))]
+
+
 def _rules(part: str) -> Iterator[tuple[list[int], list[_Span]]]:
-    """Days and their spans. If it is unclear which go together, the reading that lends less."""
-    found = _WORD.finditer(" ".join(part.split()))
-    words = [word for word in found if word[0] not in ("and", "on")]
-    runs = [list(run) for _, run in groupby(words, key=lambda word: bool(word["span"]))]
+    """Days and their spans."""
+    runs = _runs(part)
     if len(runs) > 2 and runs[0][0]["span"] and len(runs) % 2:
-        raise ValueError("put a semicolon between the hours of different days")
+        raise ValueError(_USE_SEMICOLONS)
     for first in range(0, len(runs), 2):
         rule = [word for run in runs[first : first + 2] for word in run]
         days = {day for word in rule if not word["span"] for day in _days(word[0])}
@@ -119,8 +149,15 @@ def _minute(hours: str, minutes: str | None, half: str | None) -> int:
 
 def _in_words(days: list[int], spans: list[_Span]) -> str:
     names = ", ".join(_DAYS[day][:3].title() for day in days) if len(days) < 7 else "every day"
-    times = " and ".join(f"from {_clock(start)} to {_clock(end)}" for start, end in spans)
-    return f"{names} {times}"
+    return f"{names} {' and '.join(map(_span_in_words, spans))}"
+
+
+def _span_in_words(span: _Span) -> str:
+    """They can be typed again."""
+    ends = list(map(_clock, span))
+    if any(map(_may_be_day_or_night, _WORD.finditer("-".join(ends)))):
+        ends = [end + ("pm" if end.startswith("12") else "am") for end in ends]
+    return f"from {ends[0]} to {ends[1]}"
 
 
 def _clock(minute: int) -> str:

@@ -89,6 +89,7 @@ class _Lender:
         self._usage = replace(read_usage(Path()), headline="")
         self._counted_bytes, self._save_by_s = 0, 0.0
         self._stops = 0  # how often we were told to
+        self._earlier_cap_bytes, self._earlier_until_s = 0.0, 0.0
 
     async def run(self) -> None:
         try:
@@ -136,7 +137,7 @@ class _Lender:
             if "same address" in node.member.follower.objection and self._settings == settings:
                 give_way(Path())
             is_over = bool(self._pause()) or self._settings != settings
-            is_spent = self._usage.month_bytes >= self._quota.cap_bytes
+            is_spent = self._usage.month_bytes >= self._cap_of_work_in_hand()
             if cancelled < max(self._stops, _DRAIN * is_over, _HALT * is_spent):
                 cancelled += shift.cancel()
             headline, is_well = _headline(node, time.monotonic() - node.ready_at_s)
@@ -147,8 +148,14 @@ class _Lender:
         if not shift.cancelled():
             shift.result()
 
+    def _cap_of_work_in_hand(self) -> float:
+        """It may finish within the cap under which it was taken."""
+        earlier = self._earlier_cap_bytes if time.monotonic() < self._earlier_until_s else 0
+        return max(earlier, self._quota.cap_bytes)
+
     def _pause(self) -> str:
         self._follow_limits()
+        time.tzset()  # The machine may have travelled, and the C library would not notice.
         self._usage = self._usage.in_month(time.strftime("%Y-%m"))
         self._count_bytes(at_least=_SAVE_STEP_BYTES)
         in_hand_bytes = _DRAIN_S * (self._settings.upload_mbit_s + self._settings.download_mbit_s)
@@ -165,6 +172,8 @@ class _Lender:
             self._say(f"Your limits stay as they were, since {damage}.")
             return
         if limits != (self._settings, self._quota):
+            self._earlier_cap_bytes = self._cap_of_work_in_hand()
+            self._earlier_until_s = time.monotonic() + _DRAIN_S
             self._settings, self._quota = limits
             self._say(describe(*limits))
 

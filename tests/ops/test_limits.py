@@ -139,13 +139,46 @@ def test_a_full_disk_is_named_in_the_log_the_last_words_and_the_status(
     assert "disk is full" in Apart(tmp_path).status(".").problems["disk"]
 
 
-@pytest.mark.parametrize("typed", ["9-5", "mon-fri 8:30 to 4:30", "sat 1-3;sun 11-7"])
+@pytest.mark.parametrize(
+    "typed",
+    [
+        *("9-5", "mon-fri 8:30 to 4:30", "sat 1-3;sun 11-7"),
+        *("8-8", "8:30-8:00", "12-12", "10:00 to 10:00", "08:30-5:00"),
+    ],
+)
 def test_hours_that_may_be_a_day_or_a_night_are_asked_for_again(tmp_path, typed):
     with pytest.raises(BadInput, match="a day or a night"):
         changed_quota(tmp_path, {"hours": typed})
     assert Hours.parse(typed).minutes, "an earlier release may have saved them"
     for clear in ("9am-5pm", "22-7", "09:00-05:00", "9-12", "11pm-7am"):
         assert changed_quota(tmp_path, {"hours": clear}).hours == clear
+
+
+@pytest.mark.parametrize(
+    ("typed", "cause"),
+    [
+        ("weekends, 22-7 weekdays", "semicolon"),
+        ("sat, sun and 6pm-11pm mon-fri", "semicolon"),
+        ("weekends and 22-7 on weekdays", "semicolon"),
+        ("mon 9-12 and wed", "semicolon"),
+        ("sun, 22-7 weekdays, 12-13", "semicolon"),
+        ("always on weekends", "every day"),
+        ("daily mon-fri 9-17", "every day"),
+    ],
+)
+def test_so_are_hours_whose_days_are_in_doubt(tmp_path, typed, cause):
+    with pytest.raises(BadInput, match=cause):
+        changed_quota(tmp_path, {"hours": typed})
+    assert Hours.parse(typed).minutes, "an earlier release may have saved them"
+
+
+def test_hours_can_be_typed_as_they_were_said_back(tmp_path):
+    spans = [f"{start}:30-{end}:00" for start in range(24) for end in range(25)]
+    others = ["0-24", "weekends; 22-7 weekdays", "mon,wed 9-12,14-17", "sat 9-12 sun 19-21"]
+    for hours in map(Hours.parse, (*(f"sat {it}" for it in spans), *spans[:25], *others)):
+        again = changed_quota(tmp_path, {"hours": f"{hours.words}."}).hours
+        assert Hours.parse(again).minutes == hours.minutes
+    assert Hours.parse("weekends all day").minutes == Hours.parse("weekends").minutes
 
 
 def test_a_cap_that_its_owner_gives_is_told_as_it_is(tmp_path):
