@@ -1,5 +1,7 @@
 """Installing an imported model. Askers, volunteers, judges and cover run it."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 
 from blindpair.base.errors import BadInput
@@ -7,6 +9,7 @@ from blindpair.client import settings
 from blindpair.model import catalogue
 from blindpair.model.forms import Imported
 from blindpair.net.files import Files
+from blindpair.net.folder import Folder
 from blindpair.ops.sites import CONFIG_FILE
 
 
@@ -18,9 +21,20 @@ def install(file: Path, folder: Path) -> bytes:
     """
     marks = CONFIG_FILE, settings.SETTINGS_FILE
     homes = [it for it in (folder, *folder.glob("*")) if any((it / m).is_file() for m in marks)]
+    homes = homes or [folder] * (folder / catalogue.FILES).is_dir()
     if not homes:
         raise BadInput(f"{folder} is not the folder of an asker, a volunteer or a group")
     return install_in(homes, file)
+
+
+@contextlib.contextmanager
+def expecting(folder: Path) -> Iterator[None]:
+    """Whoever is told to install a model in a folder that has yet to join must be able to."""
+    try:
+        yield
+    except catalogue.NotInstalled:
+        Folder(Folder(folder).path / catalogue.FILES)
+        raise
 
 
 def install_in(homes: list[Path], file: Path) -> bytes:

@@ -17,6 +17,8 @@ from blindpair.mpc.footprint import footprint
 from blindpair.mpc.job import Job
 from blindpair.net import member
 from blindpair.net.files import Files
+from blindpair.ops import forecasts, volunteering
+from blindpair.ops.commands.machine import join
 from blindpair.ops.models import install
 from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.config import Rules, model_to_run, with_model
@@ -77,6 +79,23 @@ async def test_a_file_that_is_half_copied_or_unreadable_can_be_mended_while_the_
     installed("llama", tmp_path)
     await preparing
     assert (machine.declined, machine.follower.ready_version) == ({}, 2)
+
+
+def test_a_newcomer_can_follow_the_estimates_advice(rules: Rules, tmp_path: Path) -> None:
+    roster, folder = mock.Mock(config=mock.Mock(rules=rules)), tmp_path / "lend"
+    (model := tmp_path / "llama").write_bytes(file.save(checkpoint("llama")))
+    with (
+        mock.patch.object(volunteering, "config_of"),
+        mock.patch.object(forecasts, "newest_roster", return_value=roster),
+        mock.patch.object(forecasts, "dearness_of"),
+        mock.patch.object(forecasts, "Costs") as costs,
+        mock.patch.object(forecasts, "for_volunteer"),
+    ):
+        with pytest.raises(catalogue.NotInstalled, match=f"--dir {folder}`"):
+            join(folder, estimate=True)
+        install(model, folder)
+        join(folder, estimate=True)
+    costs.of.assert_called_once()
 
 
 def test_a_role_on_another_disk_gets_a_copy(rules: Rules, tmp_path: Path) -> None:

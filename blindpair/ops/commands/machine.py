@@ -1,7 +1,6 @@
 """Commands that run a machine, and that say how it is doing."""
 
 import asyncio
-import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -64,7 +63,7 @@ def join(
     Your limits are remembered. To change one while it lends, run this again with only that limit.
     """
     from blindpair.mpc.kernel.native import supported_paths
-    from blindpair.ops import forecasts, roles, shifts, volunteering
+    from blindpair.ops import forecasts, models, roles, shifts, volunteering
     from blindpair.ops.quota import read_usage
 
     limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
@@ -75,10 +74,8 @@ def join(
         invited = volunteering.read_invitation(invitation) if invitation else None
         config = volunteering.config_of(folder, invited)
         quota = volunteering.changed_quota(folder, given)
-        with tempfile.TemporaryDirectory() as scratch:
-            costs = asyncio.run(
-                forecasts.costs_in(config, folder if folder.exists() else Path(scratch))
-            )
+        with models.expecting(folder):
+            costs = asyncio.run(forecasts.costs_in(config, folder))
         quota = quota if read_usage(folder).month else quota.fitted_to(costs)
         typer.echo(forecasts.for_volunteer(costs, quota))
     elif roles.is_running(folder) and not invitation and (given or address or port):
