@@ -27,7 +27,8 @@ class Query:
 
     def __post_init__(self) -> None:
         _ = self.length
-        reference.check_temperature(self.temperature, self.model.has_temperature)
+        own = self.model.alphabet.temperature
+        reference.check_temperature(self.temperature, self.model.has_temperature, own)
 
     def may_follow(self, earlier: "Query") -> bool:
         """Whether this is the same question as `earlier`, so that its credit token goes on.
@@ -51,7 +52,7 @@ class Query:
 
     @property
     def token_bytes(self) -> int:
-        """`max_tokens` counts the model's own tokens. Every other length counts their bytes."""
+        """`max_tokens` and tickets count the model's own tokens. Other lengths count bytes."""
         return self.model.alphabet.token_bytes
 
     @cached_property
@@ -68,6 +69,10 @@ class Query:
     def tokens_in(self, output: str) -> str:
         """A character for each of the model's own, without the padding."""
         return tokenizer.whole_tokens(output, self.token_bytes)[: self.max_tokens]
+
+    def tokens_after(self, given_bytes: int) -> int:
+        """What a ticket pays for: the model's own tokens that the network has yet to make."""
+        return (self.length - given_bytes) // self.token_bytes
 
     def input_length(self, given: str) -> int:
         return self._prompt_length + len(given)

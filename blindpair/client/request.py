@@ -345,7 +345,7 @@ class Request:
         self._draft = None  # Its secrets serve this manifest and no other.
         # A gateway holds a later part back, and the ledger a ticket that has yet to open.
         is_held_back = self._parts_done or self.book.wait_s(now_s)
-        attempt.ticket = self.book.sign(self._query.length - have, committee.members, now_s)
+        attempt.ticket = self.book.sign(self._query.tokens_after(have), committee.members, now_s)
         self._change(_Change.OFFERED)
         self._submission = _Submission(attempt, offer.booking, draft)
         self._place, self.has_left = choice.place, True

@@ -105,6 +105,7 @@ class Attempt:
         self,
         question: Question,
         ticket: Ticket | Claim,
+        token_bytes: int,
         left_s: float,
         members: list[Volunteer],
         now_s: float,
@@ -118,7 +119,7 @@ class Attempt:
         self.model = manifest.terms.model
         self.length = manifest.terms.job.answer_length
         self.number = ticket.number
-        self.to_come = ticket.length  # with the later parts
+        self.to_come = token_bytes * ticket.length  # with the later parts
         self.turn = 0  # of the claim by which we have it
         self.members = members
         self.seats = dict(zip(self.committee.members, Seat, strict=True))
@@ -334,10 +335,11 @@ class Submitted(Attempt):
         token: TokenId,
         use: Use,
         salt: bytes,
+        token_bytes: int,
         members: list[Volunteer],
         now_s: float,
     ) -> None:
-        super().__init__(submit.question, submit.ticket, submit.left_s, members, now_s)
+        super().__init__(submit.question, submit.ticket, token_bytes, submit.left_s, members, now_s)
         self.token, self.use = token, use
         self.voucher = Voucher(token.digest, salt, submit.ticket.length)
 
@@ -345,10 +347,10 @@ class Submitted(Attempt):
 class Claimed(Attempt):
     """One that we adopt. Only those that have `confirmed` it are its members here."""
 
-    def __init__(self, claim: Claim, left_s: float, now_s: float) -> None:
+    def __init__(self, claim: Claim, token_bytes: int, left_s: float, now_s: float) -> None:
         nobody = Volunteer(AdvertisedCapacity(bytes(NONCE_BYTES), 0, 0), -math.inf)
         question = Question(claim.manifest, b"", (b"", b"", b"", b""), b"")
-        super().__init__(question, claim, left_s, [nobody] * len(Seat), now_s)
+        super().__init__(question, claim, token_bytes, left_s, [nobody] * len(Seat), now_s)
         self.state, self.turn, self._input_hash = State.CLAIMED, claim.turn, claim.input_hash
         self.confirmed: set[Seat] = set()
 

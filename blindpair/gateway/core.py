@@ -277,7 +277,13 @@ class Core:
             return
         if submissions.is_sound_claim(self._directory, holder, claim, ask.token):
             left_s = min(ask.left_s, self._directory.longest_deadline_s)
-            self.adoptions.open(Claimed(claim, left_s, now_s), claim.signature, now_s)
+            claimed = Claimed(claim, self._token_bytes(claim.manifest.terms.model), left_s, now_s)
+            self.adoptions.open(claimed, claim.signature, now_s)
+
+    def _token_bytes(self, model: bytes) -> int:
+        config = self._directory.config_of_model(model)
+        assert config  # The caller has checked the job by it.
+        return config.rules.token_bytes
 
     def _may_be_adopted(
         self, holder: bytes, known: Attempt | None, claim: Claim | None, ask: Ask, now_s: float
@@ -452,7 +458,9 @@ class Core:
         is_fresh = manifest not in self._unsaved and not self.adoptions.of_manifest(manifest)
         if not (is_fresh and all(map(Volunteer.honours, members, terms.nonces))):
             return self._refusal(Reason.STALE)
-        attempt = Submitted(submit, token, use, salt, members, now_s)
+        attempt = Submitted(
+            submit, token, use, salt, self._token_bytes(terms.model), members, now_s
+        )
         if not likely:
             self._seat(attempt)
         self._enqueue(attempt)

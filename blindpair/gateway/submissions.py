@@ -32,7 +32,8 @@ def verify(directory: Directory, holder: bytes, submit: Submit) -> TokenId | Rea
     except ClientFault:
         return Reason.MALFORMED
     # The ledger pays whom the ticket names, for the length that it names.
-    pays = ticket.members == terms.committee.members and ticket.length >= terms.job.answer_length
+    paid_bytes = config.rules.token_bytes * ticket.length
+    pays = ticket.members == terms.committee.members and paid_bytes >= terms.job.answer_length
     is_padded = terms.job.input_length >= config.rules.shortest_input
     if not (pays and is_padded and ticket.is_signed_by(holder)):
         return Reason.MALFORMED

@@ -358,7 +358,9 @@ class Payment(Message):
         """Around an amendment, the former seats count too."""
         receipt, terms, rosters = self.receipt, manifest.terms, directory.rosters.values()
         is_its_own = receipt.nonce == nonce_for(self.gateway, manifest.id(), self.salt)
-        if not (is_its_own and receipt.length >= terms.job.answer_length and rosters):
+        config = directory.config_of_model(terms.model)
+        paid_bytes = receipt.length * (config.rules.token_bytes if config else 1)
+        if not (is_its_own and paid_bytes >= terms.job.answer_length and rosters):
             return False
         # The roster tells a receipt's age, since our own clock need agree with nobody's.
         now_s = max(directory.newest.listing.starts_at_s, receipt.saved_at_s)

@@ -189,7 +189,7 @@ class Hosting:
         self._disputes.keep_hosted(request, secrets, record)
 
     def stop(self, request: Request) -> int:
-        """Returns how many output tokens we have signed for it."""
+        """Returns how many of the model's tokens we have signed for it, in all their bytes."""
         if not (hosted := self._hosted.pop(request.id, None)):
             return 0
         hosted.flush()
@@ -200,7 +200,7 @@ class Hosting:
             if not (is_used or hosted.partner in self._context.watch):
                 del self.engines[hosted.partner]  # there is nobody to tell of the drops
                 del self.paces[hosted.partner]
-        return hosted.tokens_sent
+        return hosted.tokens_sent // request.model.alphabet.token_bytes
 
     def send_frame(self, partner: Channel) -> None:
         """Send this exchange's frame, if there is one and it has not gone yet."""

@@ -23,7 +23,7 @@ def test_parts_and_retries_begin_at_whole_tokens() -> None:
     world = World(volunteers=40, operators=40, exchanges_per_token=280)
     person, model = Person(world), imported(checkpoint("llama"))
     person.honest = gateway = person.gateway_of(ANSWER[:32], pace=3)
-    gateway.fits = 20
+    gateway.fits, gateway.token_bytes = 20, 2
     question = Question(Query(model, "w7", 1, 13), person.shortlist, os.urandom, Trusting())
     person.question, tokens = question, ""
     question.begin(person._credit(), 0)
@@ -39,6 +39,7 @@ def test_parts_and_retries_begin_at_whole_tokens() -> None:
     assert tokens == whole_tokens(sent, 2)[:13]
     assert [in_tokens(it, 2) for it in person.told(InParts)] == [InParts(2, 8)]
     assert [attempt.start for attempt in person.told(Attempting)] == [0, 2, 16]
+    assert [ticket.length for ticket in person.signed] == [16, 15, 8]
 
 
 def test_cover_makes_only_questions_that_a_gateway_takes() -> None:

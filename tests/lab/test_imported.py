@@ -43,6 +43,10 @@ async def test_an_asker_is_told_to_install_it_and_then_gets_the_reference(
     assert installed.stdout.strip() == llama.config().rules.model_digest.hex(), installed.stderr
     asked = blindpair("ask", f"--dir={llama.root}", "--seed=1", PROMPT)
     assert asked.stdout == due(), asked.stderr
+    tickets = [
+        it.ticket for record in (await llama.audit()).tokens.values() for it in record.entries
+    ]
+    assert {it.length for it in tickets if not it.number} == {16}, "a share for each token"
 
     refused = blindpair("ask", f"--dir={llama.root}", "--max-tokens=31", PROMPT)
     assert (refused.returncode, "room for 1 to 30 tokens" in refused.stderr) == (2, True)

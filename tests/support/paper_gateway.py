@@ -59,7 +59,7 @@ class Gateway:
         self._secrets, self.answer, self.pace = secrets, answer, pace
         self._polls = 0
         self._clock = clock or (lambda: self._polls)
-        self.fits = 1023
+        self.fits, self.token_bytes = 1023, 1
         self.accepted: dict[bytes, Submit] = {}  # by manifest
         self.records: dict[bytes, Record] = {}  # by token
         self.lost: set[bytes] = set()
@@ -88,7 +88,10 @@ class Gateway:
 
     def _output(self, submit: Submit) -> str:
         """It ends with the attempt's last token."""
-        later = submit.ticket.length - submit.question.manifest.terms.job.answer_length
+        later = (
+            self.token_bytes * submit.ticket.length
+            - submit.question.manifest.terms.job.answer_length
+        )
         return self.answer[: len(self.answer) - later]
 
     def _enter(self, submit: Submit) -> NotNow | None:
@@ -96,7 +99,7 @@ class Gateway:
         if manifest.id() in self.accepted:
             return None
         assert submit.ticket.members == manifest.terms.committee.members
-        assert submit.ticket.length >= manifest.terms.job.answer_length
+        assert self.token_bytes * submit.ticket.length >= manifest.terms.job.answer_length
         use = Use(token, manifest.holder, Entry(submit.ticket, os.urandom(tickets.NONCE_BYTES), ()))
         old, now_s = self.records.get(token.id), int(self._clock())
         new = tickets.enter(old, use, now_s)
