@@ -38,6 +38,7 @@ class Home:
     async def amend(self, model):
         federation, self.front.honest.model = self.front.federation, model
         rules, groups = with_model(self._config.rules, model), federation.groups.values()
+        self.front.honest.token_bytes = rules.token_bytes
         self._config, self._chain = amended(self._config, groups, self._chain, rules=rules)
         listing = self.front.listings[1]
         signed = roster_under(self._config, self._chain, listing, federation.registries)
