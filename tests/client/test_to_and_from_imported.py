@@ -78,7 +78,7 @@ async def test_a_question_that_failed_under_an_imported_model_goes_on_with_its_c
     home.front.honest.pace, asking = 0, asyncio.create_task(home.ask())
     await eventually(lambda: home.front.honest.charges)
     [submit] = home.front.honest.accepted.values()
-    assert submit.ticket.length == 32
+    assert submit.ticket.length == 16
     home.client.hang_up()
     with pytest.raises(blindpair.BlindpairError, match="on this credit"):
         await asking
