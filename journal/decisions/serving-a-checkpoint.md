@@ -1,6 +1,6 @@
 # Serving a checkpoint
 
-**Status: holds in part.** See [no second opinions](no-second-opinions.md).
+**Status: holds in part.** See [no second opinions](no-second-opinions.md), and [padding that nothing reads](padding-that-nothing-reads.md).
 
 ## The problem
 
