@@ -252,7 +252,7 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     wait_until(lambda: "AwaitingUpgrade" in apart.said("holly"))
     shown = run_here(apart, proposal(KEEPERS))
     assert "protocol_version: 5 -> 8" in shown
-    assert "engine_version: 15 -> 17" in shown
+    assert "engine_version: 15 -> 18" in shown
     assert "The page is the one in your release" in shown
     assert "pilot" in shown
     with pytest.raises(BadInput, match="groups must sign"):
