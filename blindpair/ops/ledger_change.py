@@ -23,7 +23,7 @@ from blindpair.net.folder import Folder, scratch_folder
 from blindpair.ops import new_ledger
 from blindpair.ops.founding import Application, Bundle
 from blindpair.protocol.amendments import open_chain
-from blindpair.protocol.config import Config
+from blindpair.protocol.config import FIRST_ON_SEATS, Config
 
 _OTHER_LEDGER = (
     "the ledger in that bundle is not the one that the federation's seats would start with. "
@@ -81,7 +81,7 @@ class LedgerChange:
         """The ledger's seats, and the configuration that it began under."""
         succession, chain = _seats(self.bundle), self.bundle.ledger_chain
         try:
-            first = open_chain(self.known, chain) if chain else self.bundle.genesis
+            first = open_chain(self.known, chain, FIRST_ON_SEATS) if chain else self.bundle.genesis
         except PeerFault:
             raise BadInput(_OTHER_LEDGER) from None
         # Seats that have left must not come back with a restore. One may be on its way out.

@@ -187,18 +187,23 @@ class Office(Anchored):
         self.issue(replace(draft, is_ledger_closed=False, ledger_chain=chain))
 
     def upgrade(self, copies: Sequence[Amendment], exports: Sequence[Path]) -> bool:
-        """Take in the signed upgrade, and make its ledger from the old replicas' `exports`.
+        """Take in the signed upgrade. One from etcd gets a ledger, made from the `exports`.
 
         If the ledger has been given up, a restore makes the next one. False, and nothing changes,
         if it has been done already.
         """
         before, proposed = self.bundle(), copies[0]
         earlier = new_ledger.earlier_config(proposed, self.config)
-        if before.ledger_chain:
+        if before.ledger_chain if earlier.is_on_etcd else self.config.version > earlier.version:
             return False
         config, chain = amendments.ratify(copies, earlier)
         if lacking := self.uncertifiable(config):
             raise BadInput(f"name the applications that it holds for: {', '.join(lacking)}")
+        if not earlier.is_on_etcd:
+            self.take([Proofs(chain)], proposed.files)
+            self.issue(before)
+            write_atomically(self.path / CONFIG_FILE, encode(config))
+            return True
         if not before.is_ledger_closed:
             for file in exports:
                 Export(file, earlier)  # Here, so that an error names the file as it was given.
@@ -249,7 +254,8 @@ class Office(Anchored):
         seats = read_file(file) if is_open else b""
         draft = replace(draft, certificates=certificates, ledger_seats=seats)
         bundle = replace(draft, serial=draft.serial + 1)
-        enclosure = self.enclosure() if bundle.ledger_number or bundle.ledger_chain else None
+        has_past = bundle.ledger_number or self.keeper().progress.latest.previous
+        enclosure = self.enclosure() if has_past else None
         content = bundle.signed_by(Folder(self.path).signer(), enclosure)
         write_atomically(self.path / BUNDLE_FILE, content)
 

@@ -323,9 +323,9 @@ def upgrade(
     ],
     folder: Folder,
 ) -> None:
-    """Make the ledger of seven seats from the exports of an earlier release's replicas."""
+    """Take in the signed upgrade. From 0.6.0 or earlier, make the ledger from the exports."""
     from blindpair.ledger.etcd.exports import SUFFIX
-    from blindpair.ops import signatures
+    from blindpair.ops import amendments, signatures
     from blindpair.ops.founding import read_application
 
     office = _office(folder)
@@ -339,8 +339,10 @@ def upgrade(
         typer.echo("The ledger was upgraded already, and stays as it is.")
     if office.is_ledger_closed:
         typer.echo("Now use `office restore`.")
-    else:
+    elif amendments.amended(office.config, copies[0]).is_on_etcd:
         _ask_to_found(office)
+    else:
+        _ask_to_accept(office, "every group")
 
 
 def _ask_to_found(office: "Office") -> None:
