@@ -292,6 +292,7 @@ class Block(Message):
     at_s: Count  # Unix time. Seats vote only for a block whose time is near their own.
     seats: Seats  # that decide the next block: the same as before, or `Books.due_seats`
     calls: Annotated[list[bytes], Meta(max_length=MAX_BLOCK_CALLS)]  # each an encoded `Call`
+    is_light: bool = False  # It does few chores, since some seat's books are behind.
 
 
 decode_request: Decoder[Request] = Decoder(Request)

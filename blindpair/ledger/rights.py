@@ -62,8 +62,11 @@ def check_watch(caller: Caller, watch: Watch) -> None:
         _require(prefix.startswith(few), "those keys are too many to watch")
 
 
-def check_batch(caller: Caller, parts: Sequence[Part], now_s: float) -> bool:
-    """False if the caller may do as it likes. Otherwise its records are still to be vetted."""
+def check_batch(caller: Caller, parts: Sequence[Part], now_s: float | None) -> bool:
+    """False if the caller may do as it likes. Otherwise its records are still to be vetted.
+
+    Without a time, it refuses only what no block would allow.
+    """
     # All parts are checked before any applies, so a comparison says nothing of a second write.
     written, role = [key for part in parts for key in part.writes], caller.holder.role
     _require(len(set(written)) == len(written), "a batch writes one key twice")
@@ -83,7 +86,7 @@ def check_size(parts: Sequence[Part]) -> None:
         _require(len(set(part.reads)) == len(part.reads), "a transaction reads one key twice")
 
 
-def _check_part(caller: Caller, part: Part, now_s: float) -> None:
+def _check_part(caller: Caller, part: Part, now_s: float | None) -> None:
     role = caller.holder.role
     _require(part.values.keys() <= part.versions.keys(), "a value is compared with its version")
     # Whether a comparison holds tells of its key too.
@@ -96,7 +99,7 @@ def _check_part(caller: Caller, part: Part, now_s: float) -> None:
         if value is None:
             raise PeerFault("only the books' own folds may delete")
         _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
-        if kind.held_s:
+        if kind.held_s and now_s is not None:
             _check_date(kind, _before(part, key), payload(value), now_s)
         if kind.prefix == records.TOKENS:
             _before(part, records.FLOOR)  # `vetting.py` relies on these being compared.

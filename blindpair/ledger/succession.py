@@ -6,6 +6,7 @@ before it, so any one seat can pass it on.
 
 import contextlib
 import functools
+import os
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Self
@@ -76,6 +77,22 @@ class Succession:
             raise BadInput(f"{source} is damaged: copy it from any other machine of the ledger's")
         return cls(*_decode(stored[32:]))
 
+    @classmethod
+    def mend(cls, folder: Path, handed: bytes) -> None:
+        """Replaces a damaged file with the office's copy, or a later one of the same ledger from a
+        folder beside it. The seats tell of any change since. A missing file means no ledger."""
+
+        def sound(place: Path) -> list[Succession]:
+            with contextlib.suppress(BadInput):
+                return [cls.read(place)]
+            return []
+
+        if os.path.lexists(folder / SEATS_FILE) and not sound(folder):
+            known = cls.decode(handed, "the bundle's list of seats")
+            beside = (it for place in folder.parent.iterdir() for it in sound(place))
+            copies = known, *(each for each in beside if each.ledger == known.ledger)
+            max(copies, key=lambda each: each.seats.version).save(folder)
+
     def save(self, folder: Path) -> None:
         content = encode((self.first, self._changes))
         write_atomically(folder / SEATS_FILE, digest("ledger seats", content) + content)
@@ -87,6 +104,10 @@ class Succession:
     @property
     def keys(self) -> tuple[bytes, ...]:
         return keys_of(self.seats)
+
+    @property
+    def former_keys(self) -> set[bytes]:
+        return {key for _, seats in self._terms for key in keys_of(seats)} - {*self.keys}
 
     @property
     def quorum(self) -> int:

@@ -7,11 +7,11 @@ first message must be `Hello`.
 from enum import Enum
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.hashing import digest
-from blindpair.ledger.agreement.messages import Certificate
+from blindpair.ledger.agreement.messages import MAX_SEATS, Certificate
 from blindpair.ledger.calls import Number, Request
 from blindpair.ledger.succession import Decision, Signatures, Signed
 
@@ -97,6 +97,9 @@ class State(Enum):
     CATCHING_UP = "it has started, and has not yet caught up with a quorum on whole disks"
     REFILLING = "it is filling its books, or a disk that was empty or damaged"
     FULL = "its disk is full, or takes no writes"
+    STALLED = "its disk does not finish its writes"
+    UNHEARD = "the other seats do not hear it, though it hears them; it must be able to call them"
+    LAGGING = "its books fall behind those of the other seats"
     LACKS_BLOCKS = "it lacks a block that was confirmed; if all do, the office must restore"
     FORKED = "two blocks were decided at one height; keep every disk, and have the office restore"
     UNSEATED = "it is not one of the seats in force"
@@ -104,7 +107,7 @@ class State(Enum):
 
 
 class Standing(Message, tag="standing"):
-    """Each seat tells the others once a second."""
+    """Each seat tells the others once a second, and with each block of a fold."""
 
     state: State
     height: Number
@@ -113,6 +116,11 @@ class Standing(Message, tag="standing"):
     checkpoints: Annotated[tuple[Signed, ...], Meta(max_length=2)]  # certified, and its next
     fork: Certificate | None = None  # of its last block, if it has stopped for a rival
     used_bytes: Number = 0  # of its books
+    applied: Number = 0  # the height of its books
+    # What it has itself seen to be wrong with others, by their keys: `AWAY` or `LAGGING`
+    faults: Annotated[dict[Bytes32, State], Meta(max_length=MAX_SEATS)] = field(
+        default_factory=dict
+    )
 
 
 class Gossip(Message, tag="gossip"):

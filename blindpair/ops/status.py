@@ -16,22 +16,23 @@ from pathlib import Path
 
 import msgspec
 
-from blindpair.base.codec import Count, Decoder
 from blindpair.base.errors import (
     BadInput,
     BlindpairError,
     ModelFault,
     NotUpgraded,
-    PeerFault,
     Unavailable,
 )
 from blindpair.cover.costs import Costs, dearness_of
+from blindpair.ledger import cover_draws, health
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.calls import Seats
 from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.records import GROUPS
 from blindpair.ledger.reports import HourlyReport, read_reports
 from blindpair.ledger.seat.status import read_status
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.survey import PATIENCE_S as SURVEY_PATIENCE_S
 from blindpair.ledger.survey import serves, survey
 from blindpair.ledger.usage import read_credit
 from blindpair.ledger.wire import Standing, State
@@ -60,7 +61,7 @@ from blindpair.ops import (
 from blindpair.ops.certificates import Validity
 from blindpair.ops.lenders import Lender
 from blindpair.ops.quota import read_usage
-from blindpair.ops.sites import CONFIG_FILE
+from blindpair.ops.sites import CONFIG_FILE, LEDGER_USERS
 from blindpair.ops.tables import table
 from blindpair.protocol.affairs import PAY_STEP, Credit
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
@@ -76,8 +77,6 @@ _COVER_SILENCE_QUESTIONS = 48  # three draws of one cover node
 _LEAST_COVER_SILENCE_S = 60
 _EXPIRY_WARNING_DAYS = 60
 CREDIT_WARNING_DAYS = 14
-
-_decode_time: Decoder[int] = Decoder(Count)
 
 
 class Status(msgspec.Struct):
@@ -185,6 +184,7 @@ async def _of_group(ours: group.GroupFolder) -> Status:
             status.problems[role] = f"The {role} runs, but is not in service."
     if "ledger" in duties:
         await _assess_own_seat(status, ours)
+    await _assess_own_clock(status, ours)
     try:
         ours.require_phrases(config)
     except BadInput as lack:
@@ -305,9 +305,12 @@ async def _of_federation(ours: office.Office) -> Status:
     standings: Sequence[Standing | None] = [None] * len(config.replicas)
     if not config.awaits_upgrade:
         with contextlib.suppress(BadInput):  # The office has no list of the seats.
-            standings = await survey(ours.path, Seats.of(config).members)
+            members = Seats.of(config).members
+            said = await survey(ours.path, members)
+            standings = health.judged(dict(zip((key for _, key in members), said, strict=True)))
     keepers = (each.operator for each in config.replicas)
-    assess_ledger(status, dict(zip(keepers, standings, strict=True)))
+    assess_ledger(status, by_group := dict(zip(keepers, standings, strict=True)))
+    assess_clocks(status, by_group, time.time())
     for role, groups in (await probes.missing(config, roster)).items():
         status.problems[role] = f"No {role} answers at: {', '.join(groups)}."
     if "gateway" in status.problems:
@@ -345,14 +348,18 @@ async def _read_ledger(
             by_group.pop(COVER_ACCOUNT, None)  # `assess_cover` says whether it needs any.
         assess_credit(status, by_group)
         nodes = founding.cover_nodes(config)
-        drew_at_s = 0
-        with contextlib.suppress(PeerFault):  # Any issuer may have written it.
-            drew_at_s = _decode_time(drawn.value if drawn else b"")
+        times = cover_draws.times_in(drawn.value if drawn else None)
+        covering = {each.name for each in config.groups if Role.COVER in each.roles}
+        by_node = {
+            it.name: times.get(cover_draws.name_of(it.cover_code_hash), 0)
+            for it in ours.applications()
+            if it.name in covering and cover_draws.ANY_NODE not in times
+        }
         costs = None
         with contextlib.suppress(ModelFault):  # The office may lack an amendment's model.
             if roster and nodes:
                 costs = Costs.of(roster, dearness_of(model_to_run(config.rules, ours.path)))
-        assess_cover(status, config, nodes, credit, drew_at_s, costs)
+        assess_cover(status, config, nodes, credit, max(times.values(), default=0), costs, by_node)
     except BlindpairError:
         status.problems["ledger"] = "The ledger stopped answering."
 
@@ -369,15 +376,46 @@ def assess_ledger(status: Status, standings: Mapping[str, Standing | None]) -> N
     elif up < seats:
         risk = " One more restart would stop it." if up == quorum(seats) else ""
         status.problems["ledger"] = f"Only {up} of the ledger's {seats} replicas serve.{risk}"
-    for name, standing in standings.items():
-        if not serves(standing):
-            why = (standing.state if standing else State.AWAY).value
-            status.notes.append(f"The replica of {name} does not serve: {why}.")
+    states = {name: it.state if it else State.AWAY for name, it in standings.items()}
+    idle = {name: state for name, state in states.items() if state is not State.SERVING}
+    at_fault = {name: state for name, state in idle.items() if state is not State.NO_QUORUM}
+    for name, state in (at_fault or idle).items():
+        status.notes.append(f"The replica of {name} does not serve: {state.value}.")
+    if camps := health.rival_books(standings, seats):
+        sides = " against ".join(map(", ".join, camps))
+        status.problems["ledger_books"] = f"The books differ: {sides}. {health.BOOKS_DIFFER}."
     if size_bytes >= _LARGE_LEDGER_BYTES:
         status.problems["ledger_size"] = (
             f"The ledger holds {size_bytes / 1e9:.1f} GB. At 4.3 it refuses new questions. "
             "Lower the rule token_key_s, so that it forgets old tokens sooner."
         )
+
+
+def assess_clocks(status: Status, standings: Mapping[str, Standing | None], now_s: float) -> None:
+    """Those of the seats' servers, by their groups, and our own."""
+    if (ledgers_s := health.clock_s(standings.values(), len(standings))) is not None:
+        clocks = {f"the server of {name}": it.clock_s for name, it in standings.items() if it}
+        _assess_clocks(status, {**clocks, "this machine": now_s}, ledgers_s)
+
+
+def _assess_clocks(status: Status, clocks: Mapping[str, float], ledgers_s: float) -> None:
+    wrong = [
+        f"The clock of {name} is {abs(error_s):,.0f} s {'fast' if error_s > 0 else 'slow'}."
+        for name, clock_s in clocks.items()
+        if abs(error_s := clock_s - ledgers_s) > health.MOST_CLOCK_ERROR_S
+    ]
+    if wrong:
+        status.problems["clock"] = " ".join([*wrong, "Have it follow a time server."])
+
+
+async def _assess_own_clock(status: Status, ours: group.GroupFolder) -> None:
+    """If the ledger cannot be asked, its roles are not in service, and that is reported."""
+    for role in [each for each in ours.duties() if each in LEDGER_USERS][:1]:
+        with contextlib.suppress(BlindpairError, OSError, ValueError, TimeoutError):
+            settings = StoreSettings(str(ours.path / role))
+            async with asyncio.timeout(SURVEY_PATIENCE_S), Store(settings) as store:
+                await store.revision()
+                _assess_clocks(status, {"this machine": time.time()}, store.line.clock_s())
 
 
 def assess_backups(status: Status, saved_at_s: int | None, founded_at_s: int) -> None:
@@ -457,7 +495,9 @@ def assess_cover(
     credit: int,
     drew_at_s: int,
     costs: Costs | None = None,
+    by_node: Mapping[str, int] | None = None,
 ) -> None:
+    """`drew_at_s` is the last draw of any node, and `by_node` that of each group's."""
     rules, status.figures["cover_credit"] = config.rules, credit
     if not rules.cover_floor:
         status.notes.append("The rules ask for no cover, so a question may set off alone.")
@@ -467,10 +507,15 @@ def assess_cover(
         status.notes.append(forecasts.for_status(costs))
         floor = min(floor, costs.affordable)
     limit_s = _COVER_SILENCE_QUESTIONS * max(1, nodes) * rules.batch_s / floor
+    since_s = status.at_s - max(limit_s, _LEAST_COVER_SILENCE_S)
     if not credit:
         status.problems["cover"] = f"There is no cover: grant credit to {COVER_ACCOUNT}."
-    elif status.at_s - drew_at_s > max(limit_s, _LEAST_COVER_SILENCE_S):
+    elif drew_at_s < since_s:
         status.problems["cover"] = "There is no cover: no cover node has drawn tokens lately."
+    elif silent := [name for name, at_s in (by_node or {}).items() if at_s < since_s]:
+        status.problems["cover"] = (
+            f"Cover is too thin: no tokens were drawn lately by the node of {', '.join(silent)}."
+        )
 
 
 def assess_answers(status: Status, reports: Sequence[HourlyReport]) -> None:

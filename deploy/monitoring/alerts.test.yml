@@ -54,7 +54,7 @@ tests:
         eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: page, role: ledger}
-            exp_annotations: {summary: "This ledger replica is down, or cut off from the others."}
+            exp_annotations: {summary: "This ledger replica does not serve. `blindpair status` says why."}
   - interval: 1m
     input_series:
       - {series: 'blindpair_ledger_bytes{role="ledger"}', values: '7e8x9 1.2e9x5'}
@@ -149,6 +149,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Only 5 of the ledger's replicas serve, and it needs 5."}
+  - interval: 1m
+    input_series:
+      - {series: blindpair_ledger_books_differ, values: '0x9 1x9'}
+    alert_rule_test:
+      - {alertname: LedgerBooksDiffer, eval_time: 8m}
+      - alertname: LedgerBooksDiffer
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The replicas' books differ, so no checkpoint or backup can be made."}
   - interval: 1m
     input_series:
       - {series: 'blindpair_tls_renew_by_seconds', values: '300x20'}

@@ -30,7 +30,7 @@ groups:
         expr: blindpair_ledger_bytes == 0
         for: 3m
         labels: {severity: page}
-        annotations: {summary: "This ledger replica is down, or cut off from the others."}
+        annotations: {summary: "This ledger replica does not serve. `blindpair status` says why."}
       - alert: LedgerLarge
         expr: blindpair_ledger_bytes > 1e9
         labels: {severity: ticket}
@@ -64,6 +64,10 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "Only {{ $value }} of the ledger's replicas serve, and it needs 5."}
+      - alert: LedgerBooksDiffer
+        expr: max_over_time(blindpair_ledger_books_differ[10m]) == 1
+        labels: {severity: page}
+        annotations: {summary: "The replicas' books differ, so no checkpoint or backup can be made."}
       - alert: NobodyServes
         expr: blindpair_roster_serving == 0
         for: 3m

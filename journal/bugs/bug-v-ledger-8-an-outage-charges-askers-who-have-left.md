@@ -1,6 +1,6 @@
 # V-ledger-8: an outage charged askers who had left
 
-**Status: fixed, but for a gap.**
+**Status: partly fixed.**
 
 **Found by** an independent test of f22a852b.
 

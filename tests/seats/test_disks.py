@@ -20,7 +20,6 @@ from tests.support.ledger_faults import seated
 from tests.support.one_write import VALUE, logged
 from tests.support.seat_trials import assert_stopped
 from tests.support.slow_disks import can_slow_disks, slow_disks, unreadable
-from tests.support.waiting import patiently
 
 
 async def put(rig, key="key", store=None):
@@ -30,9 +29,12 @@ async def put(rig, key="key", store=None):
         await stack.enter_context(store.lane(PATIENCE_S / 5)).put(key, VALUE)
 
 
-async def get(rig, key="key"):
-    async with Store(rig.ledger.settings) as store:
-        return (entry := await patiently(lambda: store.get(key))) and entry.value
+async def get(rig, key="key", serving=None):
+    """In one call, as soon as those seats say that they serve. By default, all that run."""
+    ledger = rig.ledger
+    await ledger.serving(*serving or filter(ledger.is_running, ledger.everyone))
+    async with Store(ledger.settings) as store:
+        return (entry := await store.get(key)) and entry.value
 
 
 async def stop_with_the_write_on_five(rig, *rewound, store=None):
@@ -47,7 +49,7 @@ async def stop_with_the_write_on_five(rig, *rewound, store=None):
 
 
 def set_aside(rig, index):
-    return {each.name.split("-")[1] for each in rig.ledger.folder(index).glob("damaged-*")}
+    return {each.name.split("-")[1] for each in rig.disk(index).root.glob("damaged-*")}
 
 
 async def test_one_sound_holder_among_five_keeps_the_write(tmp_path):

@@ -1,16 +1,20 @@
 """What one caller that runs changed code can take of a seat."""
 
 import asyncio
+import contextlib
 import re
 from pathlib import Path
 from unittest import mock
 
+import pytest
+
 from blindpair.base.codec import encode
 from blindpair.ledger import layout, wire
-from blindpair.ledger.calls import Batch, Call, Part
+from blindpair.ledger.calls import Batch, Call, Denied, Part
 from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.store import Store
 from blindpair.net.member import background
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import EVERYONE, PATIENCE_S, LocalLedger
 from tests.support.waiting import eventually, patiently
 
@@ -72,3 +76,22 @@ async def test_a_link_is_welcomed_once_and_only_when_its_holder_has_paid():
     async with background(*(it.serve(link, bytes, len, mock.AsyncMock()) for it, link in pairs)):
         await eventually(lambda: links[0].receive.call_count > 3)
     assert [link.welcome.call_count for link in links] == [1, 0]
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        Part(writes={"large": bytes(5_000_000)}),
+        pytest.param(
+            Part({layout.COVER_DREW_AT: 1}, {layout.COVER_DREW_AT: bytes(5_000_000)}),
+            marks=known_bug("S-1", "it took a block"),
+        ),
+    ],
+    ids=["forbidden", "allowed"],
+)
+async def test_an_issuers_call_of_5_mb_gets_no_block(ledger, part):
+    """S-1. Such a block holds up every write on a narrow line."""
+    async with ledger.line(ledger.settings_of("issuer")) as line:
+        with contextlib.suppress(Denied):
+            await line.call(Batch([part]), PATIENCE_S)
+        assert not line._confirmed, "it took a block"

@@ -36,7 +36,7 @@ async def test_two_full_disks_beside_a_dead_join_lose_nothing(tmp_path):
         rig.ledger.kill(0, 1, 3, 4, 5, 6)
         with rig.full(0, 1):
             rig.ledger.start(*EVERYONE)
-            assert await get(rig) == VALUE
+            assert await get(rig, serving=EVERYONE[2:]) == VALUE
             await put(rig, "later")
 
 

@@ -62,7 +62,9 @@ _KEY_BYTES = 128
 _HOLDER_BYTES = 8 << 20  # Once a member's calls in a block have cost so much, its others must wait.
 _MOST_KEYS = 1 << 16  # in one batch
 _PAGE_BYTES = 4 << 20
+_CHECKED_ONCE_BYTES = 256 << 10  # A larger call's rights are also checked before its block.
 _FOLDED_KEYS = 100  # with each block, and one more for each KiB of it, so that folds keep up
+_FOLDED_KEYS_IF_LIGHT = 8
 
 _SEEN, _SHARE, _SINCE = OWN + "call/", OWN + "share/", OWN + "since"
 _LOCAL = (Damaged, sqlite3.Error, OSError, MemoryError)
@@ -123,7 +125,7 @@ class Books:
 
     @property
     def due_seats(self) -> Seats:
-        """They take over after a block that names them. Each change is of one seat at most, and
+        """They take over after a block that names them. Each change is of one key at most, and
         has the next version, so that whoever is shown the changes can tell that none is missing."""
         with self._reading() as draft:
             return _next_seats(self._table.state.head.seats, members.members(draft).in_force)
@@ -153,10 +155,21 @@ class Books:
             except Exception as error:
                 return _refusal(error)
 
-    def has_used_share(self, caller: Caller, now_s: int) -> bool:
-        """Whether a block of that time would refuse all its calls."""
+    def foresee(self, call: Call, now_s: int) -> Refusal | None:
+        """A refusal that a block of that time is sure to give, or `PeerFault` if it is unsigned."""
         with self._reading() as draft:
-            return _is_used_up(draft, _written(draft, caller, now_s))
+            name = call.name(self._ledger)
+            caller = members.signer(draft, call.certificate, call.signature, name)
+            if _is_used_up(draft, _written(draft, caller, now_s)):
+                return Refusal(Reason.SHARE_USED)
+            if len(call.request) <= _CHECKED_ONCE_BYTES:
+                return None
+            try:
+                if isinstance(request := calls.decode_request(call.request), Batch):
+                    _check_rights(draft, caller, request, None)
+            except PeerFault as error:
+                return _refusal(error)
+        return None
 
     def apply(self, body: bytes) -> Applied:
         """The next block. Raises `PeerFault` if no honest seat would have voted for it."""
@@ -168,7 +181,8 @@ class Books:
             if block.seats not in (before.seats, self.due_seats):
                 raise PeerFault("no signed amendment has given the block's seats their places")
             applied, costs = Applied(before), Counter[Holder]()
-            self._do_chores(block, _FOLDED_KEYS + len(body) // 1024, applied)
+            keys = _FOLDED_KEYS_IF_LIGHT if block.is_light else _FOLDED_KEYS
+            self._do_chores(block, keys + len(body) // 1024, applied)
             for entry in block.calls:
                 with self._step(block, applied) as draft:
                     self._take_call(draft, calls.decode_call(entry), block.height, costs, applied)
@@ -288,18 +302,29 @@ def _next_seats(seated: Seats, config: Config) -> Seats:
     if seated.members == due.members and seated.version >= due.version:
         return seated
     places = enumerate(zip_longest(seated.members, due.members))
-    at = next((at for at, (old, new) in places if old != new), 0)
-    return Seats(seated.version + 1, (*due.members[: at + 1], *seated.members[at + 1 :]))
+    left = {at: old for at, (old, new) in places if old != new}
+    members, at = list(seated.members), min(left, default=None)
+    while at is not None:  # A seat that moves leaves its old place in the same step.
+        del left[at]
+        members[at : at + 1] = taken = due.members[at : at + 1]
+        keys = [key for _, key in taken]
+        at = next((place for place, old in left.items() if old and old[1] in keys), None)
+    return Seats(seated.version + 1, tuple(members))
 
 
-def _batch(draft: Draft, caller: Caller, batch: Batch, complaints: list[str]) -> Outcomes:
+def _check_rights(draft: Draft, caller: Caller, batch: Batch, now_s: int | None) -> bool:
     if _keys_in(batch) > _MOST_KEYS:
         raise PeerFault("a batch names too many keys")
-    is_checked = rights.check_batch(caller, batch.parts, draft.now_s)
+    is_checked = rights.check_batch(caller, batch.parts, now_s)
     if caller.holder.role == "ledger" and not members.terms(draft).is_for_tests:
         rights.check_size(batch.parts)
         if batch.is_writing:
             raise PeerFault("a replica writes nothing")
+    return is_checked
+
+
+def _batch(draft: Draft, caller: Caller, batch: Batch, complaints: list[str]) -> Outcomes:
+    is_checked = _check_rights(draft, caller, batch, draft.now_s)
     is_full = draft.used_bytes >= members.terms(draft).quota_bytes
     if is_checked and is_full and any(map(needs_room, batch.parts)):
         raise Full

@@ -34,6 +34,8 @@ from blindpair.protocol.privacy_pass import TokenKey
 from blindpair.protocol.roster import Publication, Roster, check_certificate, decode_signed_roster
 
 _TERMS, _MEMBERS, _KEYS, _FLOOR = (OWN + name for name in ("terms", "members", "keys", "floor"))
+_EARLIER_FLOOR = OWN + "earlier-floor"  # one that was still to come when another was published
+_KEEPS_EARLIER_FLOOR = 9  # the first protocol whose blocks do
 
 
 class Terms(Message):
@@ -140,8 +142,12 @@ def _take_publication(draft: Draft, publication: Publication) -> None:
     """No roster takes a key away: the floor does, once charges under way have had their time."""
     known = {**token_keys(draft), **vetting.keys_in(publication)}
     draft.put({_KEYS: encode(sorted((epoch, key.encoded) for (epoch, _), key in known.items()))})
-    if publication.token_key_floor > _coming_floor(draft)[0]:
-        due_s = draft.now_s + int(members(draft).latest.rules.deadline_s)
+    if publication.token_key_floor > _coming_floor(draft, _FLOOR)[0]:
+        rules, floor = members(draft).latest.rules, records.number(draft.value(records.FLOOR))
+        is_reached = _coming_floor(draft, _EARLIER_FLOOR)[0] <= floor
+        if is_reached and rules.protocol_version >= _KEEPS_EARLIER_FLOOR:
+            draft.put({_EARLIER_FLOOR: draft.value(_FLOOR)})
+        due_s = draft.now_s + int(rules.deadline_s)
         draft.put({_FLOOR: encode((publication.token_key_floor, due_s))})
 
 
@@ -153,9 +159,10 @@ def dismiss_leavers(draft: Draft) -> None:
 
 
 def raise_floor(draft: Draft) -> None:
-    floor, due_s = _coming_floor(draft)
-    if due_s <= draft.now_s and floor > records.number(draft.value(records.FLOOR)):
-        draft.put({records.FLOOR: encode(floor)})
+    for key in (_EARLIER_FLOOR, _FLOOR):
+        floor, due_s = _coming_floor(draft, key)
+        if due_s <= draft.now_s and floor > records.number(draft.value(records.FLOOR)):
+            draft.put({records.FLOOR: encode(floor)})
 
 
 def _founded(draft: Draft, key: str) -> bytes:
@@ -164,8 +171,8 @@ def _founded(draft: Draft, key: str) -> bytes:
     return value
 
 
-def _coming_floor(draft: Draft) -> tuple[int, int]:
-    return _decode_floor(stored) if (stored := draft.value(_FLOOR)) else (0, 0)
+def _coming_floor(draft: Draft, key: str) -> tuple[int, int]:
+    return _decode_floor(stored) if (stored := draft.value(key)) else (0, 0)
 
 
 @lru_cache(maxsize=4)

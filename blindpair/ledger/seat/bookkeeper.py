@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger.books import Applied, Damaged, Snapshot
-from blindpair.ledger.calls import Head, Outcomes, Reason, Refusal, Reply, Request, Seats
+from blindpair.ledger.calls import Call, Head, Outcomes, Reply, Request, Seats
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.seat.checkpoints import Checkpoints
 from blindpair.ledger.seat.disk import Part
@@ -74,11 +74,11 @@ class Bookkeeper:
         assert head
         return self._word(name, reply, head, b"")
 
-    def refusal(self, caller: Caller, name: bytes) -> Word | None:
-        """For a call that would only take room in every journal. In the books' thread."""
-        if not (self.books.head and self.books.has_used_share(caller, int(time.time()))):
-            return None
-        return self._word(name, Refusal(Reason.SHARE_USED), self.books.head, b"")
+    def refusal(self, call: Call, name: bytes) -> Word | None:
+        """For a call that would only take room on every link and disk. In the books' thread."""
+        if (head := self.books.head) and (refusal := self.books.foresee(call, int(time.time()))):
+            return self._word(name, refusal, head, b"")
+        return None
 
     async def _next_blocks(self) -> list[bytes]:
         if not self.head:

@@ -25,7 +25,7 @@ from blindpair.protocol.receipts import is_reply_signed
 _HELLO_BYTES = 8192
 _MOST_LINKS = 64  # of one holder: a gateway's workers have one each
 _CALL_BYTE_S = 40e-9  # So a holder may put 4 MB a second into blocks.
-_SMALL_CALL_BYTES = 16 << 10  # A larger one gets no block while its writer's share is used up.
+_SMALL_CALL_BYTES = 16 << 10  # A larger one gets no block if it is sure to be refused.
 _UNCHANGED = encode(Watched(False))
 
 
@@ -94,7 +94,7 @@ class Desk:
         match request:
             case Order(call):
                 guest.allowance.owe(len(call) * _CALL_BYTE_S)
-                return await self._order(caller, holder, certificate, call)
+                return await self._order(holder, certificate, call)
             case Read(request=Watch() as watch):
                 return await self._watch(guest, caller, request, watch)
             case Read():
@@ -106,16 +106,14 @@ class Desk:
                 return await guest.work(shelf.worker, shelf.piece, holder, name, number)
         return self._standing() if holder.role in KEEPERS else None
 
-    async def _order(
-        self, caller: Caller, holder: Holder, certificate: bytes, entry: bytes
-    ) -> Word:
+    async def _order(self, holder: Holder, certificate: bytes, entry: bytes) -> Word:
         if (call := decode_call(entry)).certificate != certificate:
             raise PeerFault("a caller may bring only its own calls")
         name, words = call.name(self._succession.ledger), self._keeper.words
         async with asyncio.timeout(PATIENCE_S):
             await self._progress.until(lambda: self._voting.agreement.is_caught_up)
             keeper, is_large = self._keeper, len(entry) > _SMALL_CALL_BYTES
-            if is_large and (refusal := await keeper.worker.begin(keeper.refusal, caller, name)):
+            if is_large and (refusal := await keeper.worker.begin(keeper.refusal, call, name)):
                 return words.get(name, refusal)
             if name not in words:
                 with self._voting.pool.holding(holder, entry):

@@ -22,12 +22,14 @@ from blindpair.ledger.seat.peers import Peers
 from blindpair.ledger.seat.pulse import Pulse
 from blindpair.ledger.seat.voting import Voting
 from blindpair.ledger.succession import Checkpoint, Signed
+from blindpair.ledger.wire import State
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 
 _NEXT_SOURCE_S = 0.1  # Then another seat is asked as well.
 _USELESS_S = 1.0  # for which a seat that had nothing to give is not asked again
 _REPLY_S = 20.0
+_ASK_SILENT_EVERY_S = 3.0
 
 
 class Copying(Event):
@@ -52,6 +54,20 @@ class Fetcher:
                 self._busy.add(seat := random.choice(self._sources()))
                 fetch = tasks.create_task(self._fetch(self._peers.diallers[seat]))
                 await asyncio.wait([fetch], timeout=_NEXT_SOURCE_S)
+
+    async def keep_asking_the_silent(self) -> None:
+        """Seats that have replaced us dial us no more, so we would never hear of it."""
+
+        async def ask(seat: Dialler) -> None:
+            with contextlib.suppress(TimeoutError, PeerFault):
+                async with asyncio.timeout(_ASK_SILENT_EVERY_S):
+                    await self._learn_seats(seat)
+
+        peers = self._peers
+        while True:
+            await asyncio.sleep(_ASK_SILENT_EVERY_S)
+            silent = (it for key, it in peers.diallers.items() if peers.state_of(key) is State.AWAY)
+            await asyncio.gather(*map(ask, silent))
 
     async def keep_copying_checkpoints(self) -> None:
         """Liars alone may have the latest, so each has its turn, and each lap is more patient."""
@@ -83,10 +99,7 @@ class Fetcher:
         with contextlib.suppress(TimeoutError, PeerFault):
             async with asyncio.timeout(_REPLY_S):
                 if standing and standing.version > version:
-                    changes = await seat.ask(wire.AskChanges(version), wire.decode_decisions)
-                    if holdings.learn_seats(changes or ()):
-                        self._peers.follow()
-                        self._voting.wake()
+                    await self._learn_seats(seat)
                 found = await seat.ask(wire.AskBlocks(height + 1), wire.decode_decisions)
             if found == []:
                 self._gap_below = max((each.height for each in self._useful()), default=0)
@@ -101,6 +114,12 @@ class Fetcher:
         await asyncio.sleep(0 if is_useful else _USELESS_S)
         self._busy.discard(seat.key)
         self._peers.news.beat()
+
+    async def _learn_seats(self, seat: Dialler) -> None:
+        asked = wire.AskChanges(self._holdings.succession.seats.version)
+        if self._holdings.learn_seats(await seat.ask(asked, wire.decode_decisions) or ()):
+            self._peers.follow()
+            self._voting.wake()
 
     def _useful(self) -> list[Signed]:
         """The certified checkpoints that would fill our books or take us forward, latest first."""

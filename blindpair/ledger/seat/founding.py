@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import time
 from pathlib import Path
 
 from blindpair.base.errors import BadInput
@@ -37,8 +36,7 @@ def found_seat(folder: Path, first: Path) -> None:
             raise BadInput("this seat has been founded already; an empty disk refills by itself")
         disk = Disk(folder)
         (folder / SEATS_FILE).unlink(missing_ok=True)
-        with contextlib.suppress(FileNotFoundError):
-            disk.root.rename(folder / f"former-disk-{time.time_ns()}")
+        disk.give_up()
         disk.fork_file.unlink(missing_ok=True)
         sync_folder(folder)
         disk.prepare()

@@ -21,11 +21,11 @@ _SCHEMA = "create table entries (height integer primary key, sum, content);"
 _SETTINGS = "pragma secure_delete = fast; pragma journal_size_limit = 16777216;"
 _FEWEST_KEPT = 64
 _DROPPED_AT_ONCE = 8  # blocks, so that no vote waits for gigabytes to be deleted
-_LAST_UNWANTED = """
-select max(height) from (
-    select height, sum(length(content)) over (order by height desc) as later_bytes
-    from entries where height between 1 and ?
-) where later_bytes > ? and height <= ?
+_WEIGHED_AT_ONCE = 256  # likewise
+_KEPT_SHARE = 1 / 4  # of the checkpoint's size. A block takes longer to apply than rows to load.
+_WEIGHTS = """
+select height, length(content) from entries where height between 1 and ?
+    order by height desc limit ?
 """
 _DROP = """
 delete from entries where height in
@@ -44,8 +44,12 @@ class Journal:
         self._db = open_database(folder / "journal.db", _SCHEMA, _SETTINGS)
         self._ledger = first.hash
         self._unwanted = 0  # the height up to which blocks may go
+        self._unweighed, self._spare_bytes = 0, 0.0  # the last such height, and the room for them
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(self.close)
+            # A sync that failed may have left a hole in SQLite's log, which reads do not show.
+            # After a power cut it would hide all later entries, so none may follow in that log.
+            self._run("pragma wal_checkpoint(truncate)")
             base, saved = self._get(_CHECKPOINT), self._get(_SAVED)
             self.base = _decode_signed(base) if base else Signed(first, {})
             self.saved = _decode_saved(saved) if saved else None  # as it was at the start
@@ -62,14 +66,14 @@ class Journal:
     def append(self, decision: Decision) -> None:
         self._put(height := decision.certificate.height, decision, is_synced=False)
         self.height = max(self.height, height)
+        self._weigh()
         self._run(_DROP, self._unwanted, _DROPPED_AT_ONCE)
 
     def rebase(self, base: Signed) -> None:
         """Blocks before it stay for as long as they are cheaper to fetch than it is."""
         self._put(_CHECKPOINT, base, is_synced=True)
         self.base, self.height = base, max(self.height, base.height)
-        terms = base.height, base.checkpoint.size_bytes, base.height - _FEWEST_KEPT
-        self._unwanted = self._run(_LAST_UNWANTED, *terms)[0] or 0
+        self._unweighed, self._spare_bytes = base.height, _KEPT_SHARE * base.checkpoint.size_bytes
 
     def since(self, height: int, most: int = MOST_DECISIONS) -> list[Decision]:
         """As many in a row as are quickly sent."""
@@ -87,6 +91,19 @@ class Journal:
         heights = range(self.height, max(0, self.height - _FEWEST_KEPT), -1)
         found = itertools.takewhile(bool, (self.since(height, 1) for height in heights))
         return [each for (each,) in found][::-1]
+
+    def _weigh(self) -> None:
+        """Backwards from the checkpoint, until the blocks that stay have used up their room."""
+        if not self._unweighed:
+            return
+        with verdicts():
+            weights = self._db.execute(_WEIGHTS, (self._unweighed, _WEIGHED_AT_ONCE)).fetchall()
+        self._unweighed = weights[-1][0] - 1 if weights else 0
+        for height, size_bytes in weights:
+            self._spare_bytes -= size_bytes or 0
+            if self._spare_bytes < 0:
+                self._unwanted, self._unweighed = min(height, self.base.height - _FEWEST_KEPT), 0
+                return
 
     def _block(self, height: int) -> bytes | None:
         """One that the checkpoint has replaced is kept only for others, and is no loss."""

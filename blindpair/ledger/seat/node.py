@@ -12,6 +12,7 @@ import msgspec
 from blindpair.ledger import wire
 from blindpair.ledger.agreement.messages import is_certified
 from blindpair.ledger.dialling import Dialler
+from blindpair.ledger.health import rival_books
 from blindpair.ledger.seat.bookkeeper import Bookkeeper
 from blindpair.ledger.seat.checkpoints import Checkpoints
 from blindpair.ledger.seat.desk import Desk
@@ -32,6 +33,7 @@ from blindpair.net.metrics import serve_metrics
 _TELL_EVERY_S = 1.0
 _RETRY_S = 0.5
 _OVERDUE_S = 3.0  # A confirmed block that is missing for so long is not merely on its way.
+_STALLED_S = 10.0  # for one write to the journal
 _FAR_BLOCKS = 32
 _STRANGERS_PER_S = 20  # Their handshakes then take a twenty-fifth of a core. Members do not count.
 
@@ -44,7 +46,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class BadDisk(Event):
     reason: str
-    set_aside: tuple[Part, ...]  # none if it has only refused a write
+    set_aside: tuple[Part, ...]  # none if the disk has refused a write, or this too
 
 
 class Forked(Event):
@@ -61,12 +63,14 @@ class Seat:
         self.peers = Peers(links, succession, self._greet)
         idle = State.FULL if disk.has_refused else State.CATCHING_UP
         self._idle: State | None = State.FORKED if disk.is_forked else idle  # while it has no disk
-        self._has_served = False
+        self._has_news = asyncio.Event()
 
     async def run(self) -> None:
         """Raises `DiskFault` or `Fork`."""
         try:
-            async with background(self._raise_fault(), self._keep_telling()):
+            async with background(
+                self._raise_fault(), self._keep_telling(), self._keep_reporting()
+            ):
                 await self._wait_for_disk()
                 async with self.holdings.opened():
                     await self._work()
@@ -78,6 +82,9 @@ class Seat:
         if guest := self.peers.guests.get(link.peer):
             hear, answer = partial(self._hear, link.peer), partial(self._answer, link.peer)
             await guest.serve(link, wire.decode_from_seat, hear, answer, self.holdings.make_room)
+            return
+        if link.peer in self.succession.former_keys:
+            await self.peers.leavers.serve(link, wire.decode_from_seat, _ignore, self._tell_changes)
             return
         try:
             async with asyncio.timeout(_TELL_EVERY_S):
@@ -91,7 +98,13 @@ class Seat:
         height = 0 if self._idle else self.holdings.height
         version, signed = self.succession.seats.version, tuple(filter(None, held))
         fork, used_bytes = self._disk.fork, 0 if self._idle else self.holdings.books.used_bytes
-        return Standing(self._state(), height, version, int(time.time()), signed, fork, used_bytes)
+        state, now_s, faults = self._state(), int(time.time()), self.peers.faults()
+        return Standing(
+            state, height, version, now_s, signed, fork, used_bytes, self._applied(), faults
+        )
+
+    def _applied(self) -> int:
+        return 0 if self._idle else max(0, self.keeper.height)
 
     async def _wait_for_disk(self) -> None:
         while True:
@@ -121,6 +134,7 @@ class Seat:
                 checkpoints.keep_writing(),
                 checkpoints.keep_certifying(),
                 fetcher.keep_fetching_blocks(),
+                fetcher.keep_asking_the_silent(),
                 fetcher.keep_copying_checkpoints(),
             ):
                 await keeper.run(voting.wake)
@@ -144,7 +158,9 @@ class Seat:
 
     def _hear(self, seat: bytes, message: wire.FromSeat) -> None:
         if isinstance(message, Standing):
-            self.peers.hear(seat, message)
+            self.peers.hear(seat, message, self._applied())
+            if not self._idle and self.keeper.is_folding:
+                self.voting.wake()
             ledger, last = self.succession.ledger, message.fork
             if last and not self._idle and is_certified(ledger, self.succession.keys, last):
                 self.voting.confirm(last.height - 1, last.previous)  # So the other side stops too.
@@ -161,11 +177,16 @@ class Seat:
                 return await guest.work(holdings.on_journal, holdings.journal.since, height)
             case wire.AskPiece(name, number):
                 return await guest.work(checkpoints.worker, checkpoints.piece, seat, name, number)
-            case wire.AskChanges(version):
-                return self.succession.changes_after(version)[: wire.MOST_DECISIONS]
+        return await self._tell_changes(request)
+
+    async def _tell_changes(self, request: wire.FromSeat) -> object:
+        if isinstance(request, wire.AskChanges):
+            return self.succession.changes_after(request.version)[: wire.MOST_DECISIONS]
         return None
 
     def _state(self) -> State:
+        if self.holdings.on_journal.busy_s > _STALLED_S:
+            return State.STALLED
         if self._idle:
             return self._idle
         voting, saved = self.voting, self.holdings.journal.saved
@@ -178,6 +199,8 @@ class Seat:
         is_filled = self.keeper.head and self.keeper.height + _FAR_BLOCKS > self.holdings.height
         if not is_filled or not (saved or voting.agreement.is_caught_up):
             return State.REFILLING
+        if fault := self.peers.own_fault():
+            return fault
         if not voting.agreement.is_caught_up:
             return State.CATCHING_UP
         has_quorum = len(self.peers.voters()) >= self.succession.quorum
@@ -185,25 +208,39 @@ class Seat:
 
     async def _keep_telling(self) -> None:
         def news() -> object:
-            return (it := self.standing()).state, it.checkpoints
+            is_folding = not self._idle and self.keeper.is_folding  # Then the others wait for us.
+            return (it := self.standing()).state, it.checkpoints, is_folding and it.applied
 
-        reporter = Reporter(self._disk.folder)
         while True:
-            self.peers.tell(ours := self.standing())
+            told = news()
+            self.peers.tell(self.standing())
+            self._has_news.set()
+            if not self._idle:
+                self.voting.wake()  # A change of seats may have waited for one to return.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_TELL_EVERY_S):
+                    await self.holdings.progress.until(lambda: news() != told)  # noqa: B023
+
+    async def _keep_reporting(self) -> None:
+        """Apart from the telling, since it waits for the disk."""
+        reporter, has_served = Reporter(self._disk.folder), False
+        while True:
+            await self._has_news.wait()
+            self._has_news.clear()
+            ours = self.standing()
             seats = {
                 address: ours.state if key == self._me else self.peers.state_of(key)
                 for address, key in self.succession.seats.members
             }
-            if not self._idle:
-                self.voting.wake()  # A change of seats may have waited for one to return.
-            await asyncio.to_thread(reporter.report, ours, seats)
-            if ours.state is State.SERVING and not self._has_served:
-                self._has_served = True
-                await asyncio.to_thread(self._disk.drop_older_damage)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_TELL_EVERY_S):
-                    told = ours.state, ours.checkpoints
-                    await self.holdings.progress.until(lambda: news() != told)  # noqa: B023
+            camps = rival_books({**self.peers.standings, self._me: ours}, len(seats))
+            await asyncio.to_thread(reporter.report, ours, seats, bool(camps))
+            if ours.state is State.SERVING and not has_served:
+                has_served = True
+                await asyncio.to_thread(self._disk.end_repair)
+
+
+def _ignore(_: object) -> None:
+    pass
 
 
 async def run(settings: Settings, make_seat: type[Seat] = Seat) -> None:
@@ -222,9 +259,9 @@ async def run(settings: Settings, make_seat: type[Seat] = Seat) -> None:
                 try:
                     await seat.run()
                 except DiskFault as fault:
-                    log(BadDisk(fault.reason, fault.damaged))
-                    disk.set_aside(fault.damaged)
-                    disk.has_refused = not fault.damaged
+                    gone = await asyncio.to_thread(disk.set_aside, fault.damaged)
+                    log(BadDisk(fault.reason, gone))
+                    disk.has_refused = not gone or gone != fault.damaged
                 except Fork as fork:
                     log(Forked(fork.height))
                     disk.note_fork(fork.last)

@@ -70,16 +70,17 @@ class Pool:
         unapplied = self.height - self._keeper.height
         if self._seats_to_propose():  # Only books that are up to date can vouch for them.
             return unapplied <= 0
-        is_asked = any(self._waiting.values()) or (self._keeper.is_folding and unapplied <= 0)
-        return is_asked and unapplied <= _MOST_UNAPPLIED
+        has_chores = self._keeper.is_folding and not self._must_spare_books()
+        return has_chores or (any(self._waiting.values()) and unapplied <= _MOST_UNAPPLIED)
 
     def propose(self, head: Place) -> bytes:
         seats = self._seats_to_propose() if self._keeper.height == self.height else None
         calls = [] if seats else self._fair_calls()
-        block = Block(
-            head.height + 1, self._name, int(self._peers.clock_s()), seats or self._seats, calls
+        is_light = self._keeper.is_folding and self._must_spare_books()
+        at_s = int(self._peers.clock_s())
+        return encode(
+            Block(head.height + 1, self._name, at_s, seats or self._seats, calls, is_light)
         )
-        return encode(block)
 
     def is_valid(self, head: Place, block: bytes, late_s: float = 0.0) -> bool:
         """A block that changes the seats has no calls, since every caller must keep it."""
@@ -109,6 +110,10 @@ class Pool:
             self._ordered[key] = it.height
             for waiting in self._waiting.values():
                 waiting.pop(key, None)
+
+    def _must_spare_books(self) -> bool:
+        """A liar can only slow chores to the pace of light blocks, which grows with their calls."""
+        return self._keeper.height < self.height or self._peers.is_any_behind(self.height)
 
     def _next_seats(self) -> Seats | None:
         """Those that the books say are due, if the agreement would take them."""

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 from prometheus_client import Gauge
 
+from blindpair.ledger.health import BOOKS_DIFFER
 from blindpair.ledger.wire import Standing, State
 from blindpair.net.folder import write_if_room
 from blindpair.net.logs import Event, log
@@ -13,12 +14,17 @@ from blindpair.net.member import STATUS_FILE
 
 _SERVES = Gauge("blindpair_ledger_serves", "1 if this seat serves")
 _SERVING = Gauge("blindpair_ledger_seats_serving", "Seats that say that they serve, with this one")
+_DIFFER = Gauge("blindpair_ledger_books_differ", "1 if no quorum have the same books")
 
 
 class SeatChanged(Event):
     state: State
     why: str
     seats: tuple[State, ...]  # in their order, by their own word
+
+
+class BooksDiffer(Event):
+    advice: str
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -43,9 +49,14 @@ class Reporter:
         self._file = folder / STATUS_FILE
         self._logged: SeatChanged | None = None
         self._written: Status | None = None
+        self._did_books_differ = False
 
-    def report(self, ours: Standing, seats: Mapping[str, State]) -> None:
+    def report(self, ours: Standing, seats: Mapping[str, State], do_books_differ: bool) -> None:
         """It may wait for the disk."""
+        if do_books_differ and not self._did_books_differ:
+            log(BooksDiffer(BOOKS_DIFFER))
+        self._did_books_differ = do_books_differ
+        _DIFFER.set(do_books_differ)
         _SERVES.set(ours.state is State.SERVING)
         _SERVING.set([*seats.values()].count(State.SERVING))
         if (event := SeatChanged(ours.state, ours.state.value, (*seats.values(),))) != self._logged:

@@ -28,6 +28,7 @@ from blindpair.ledger.agreement.messages import (
     is_certified,
 )
 from tests.support.agreement.world import LEDGER, Block, World, name_of
+from tests.support.known_bugs import known_bug
 
 OTHER = b"x" * 32
 
@@ -261,3 +262,13 @@ def test_idle_seats_send_nothing_and_set_no_timer(bench):
     bench.world.run(3600)
     assert len(bench.world.sent) == sent
     assert bench.agreement.wake() == []
+
+
+@known_bug("S-11", "nobody is told")
+def test_a_seat_that_signs_rival_votes_is_named(bench):
+    effects = []
+    for number, name in enumerate((OTHER, LEDGER)):
+        content = ballot(LEDGER, Step.PREVOTE, 2, bench.head.name, 0, name)
+        vote = Vote(0, name, bench.proposer.signer.sign(VOTE, content))
+        effects += bench.tell(number=number, progress=Progress(0, Step.PREVOTE, vote))
+    assert [it for it in effects if bench.proposer.public in vars(it).values()], "nobody is told"

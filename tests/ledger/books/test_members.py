@@ -12,7 +12,7 @@ from blindpair.ledger import folding, informing, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import Books, first_checkpoint
-from blindpair.ledger.calls import Amend, Denied, Proof, Refusal, Seats, Versions
+from blindpair.ledger.calls import Amend, Block, Denied, Proof, Refusal, Seats, Versions
 from blindpair.ledger.charging import Void
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Group, Registry, Role
@@ -271,3 +271,42 @@ async def test_what_an_earlier_release_has_folded_is_returned_with_the_next_fold
     await ledger.publish(2)
     ledger.wait(ledger.config.rules.deadline_s)
     assert await Accounts(ledger.office.store).balance("alder") == 16
+
+
+@pytest.mark.parametrize("is_swap", [False, True])
+async def test_a_seat_that_moves_to_an_earlier_place_is_never_named_twice(ledger, is_swap):
+    """V-books-4."""
+    signers, first = ledger.signers.values(), ledger.config.replicas
+    second, chain = amended(ledger.config, signers, replicas=with_new_seat(ledger.config, 5))
+    moved = (*first[:4], first[5], first[4] if is_swap else second.replicas[5], first[6])
+    third, chain = amended(second, signers, chain, replicas=moved)
+    await enforce(ledger, third, chain)
+    seated = [ledger.apply(seats=ledger.books.due_seats).head.seats for _ in range(2)]
+    assert seated == [Seats(version, Seats.of(third).members) for version in (2, 3)]
+
+
+@pytest.mark.parametrize(("is_of_a_later_protocol", "floors"), [(True, {6, 7}), (False, {0})])
+async def test_a_floor_rises_although_later_ones_keep_coming(
+    ledger, is_of_a_later_protocol, floors
+):
+    """V-books-6. Blocks of the earlier protocol must give the same books as they did."""
+    since = ledger.config.rules.protocol_version + (not is_of_a_later_protocol)
+    with mock.patch("blindpair.ledger.books.members._KEEPS_EARLIER_FLOOR", since):
+        for epoch in range(1, 10):
+            await ledger.publish(epoch)
+            ledger.wait(ledger.config.rules.deadline_s / 3)
+    assert (await take_audit(ledger.office.store)).floor in floors
+
+
+async def test_a_light_block_folds_few_records(ledger):
+    """V-limits-1."""
+    await charged(ledger, 250)
+    await ledger.publish(1)
+    ledger.wait(ledger.config.rules.deadline_s)
+    at_s = ledger.now_s + int(ledger.config.rules.token_key_s)
+    for is_light, left in ((True, 242), (False, 142)):
+        head = ledger.head
+        ledger.books.apply(
+            encode(Block(head.height + 1, head.name, at_s, head.seats, [], is_light))
+        )
+        assert len((await take_audit(ledger.office.store)).tokens) == left
