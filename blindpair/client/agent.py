@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client import agent_socket, messages
-from blindpair.client.answer import Answer, Reader, offer_again
+from blindpair.client.answer import Answer, Reader, Readers, offer_again, turned_away
 from blindpair.client.client import Client
 from blindpair.client.messages import Order, Ready, Result, as_line
 from blindpair.client.unanswered import PAID_KEPT_S
@@ -45,7 +45,7 @@ class Agent:
         self._callers = set[asyncio.Task[None]]()
         self._fetching: dict[asyncio.Task[None], str | None] = {}  # each with its `Order.caller`
         self._unread: dict[Answer, float] = {}  # whose readers left, and until when each is kept
-        self._readers: list[Reader] = []
+        self._readers = Readers()
         self._used_at_s = clock.now_s()
         self._may_leave_at_s = math.inf
         self._leaves = asyncio.Event()
@@ -146,7 +146,7 @@ class Agent:
             writer.write(as_line(Result.of(offer)))
             return
         if not (answer := self._kept_for(order) or self._begin(order)):
-            writer.write(as_line(BUSY))
+            writer.write(as_line(turned_away(order, self._client, BUSY)))
             return
         caller, last_word = Reader(order, writer, answer), b""
         self._readers.append(caller)
@@ -166,8 +166,7 @@ class Agent:
         return messages.CHECK if len(self._fetching) < ASKS_AT_ONCE else as_line(BUSY)
 
     def _kept_for(self, order: Order) -> Answer | None:
-        """With a seed there is only one answer, so a retry shares it with a reader that lingers."""
-        shared = [it.answer for it in self._readers if it.shares_with(order)]
+        shared = self._readers.shared_with(order)
         if answer := next((it for it in (*self._unread, *shared) if it.serves(order)), None):
             self._unread.pop(answer, None)
             if answer.task in self._fetching:
@@ -182,17 +181,14 @@ class Agent:
         earlier = [
             task for task, whose in self._fetching.items() if whose and whose == order.caller
         ]
-        like = [it.answer for it in self._readers if it.may_be_retried_by(order)]
-        answer = Answer(self._client, order, earlier, () if order.wish.now else like)
+        like = [] if order.wish.now else self._readers.may_be_retried_by(order)
+        answer = Answer(self._client, order, earlier, like, self._readers.gather)
         self._fetching[answer.task] = order.caller
         answer.task.add_done_callback(self._fetching.pop)
         return answer
 
     def _leave_unread(self, answer: Answer) -> None:
-        """A program that times out hangs up and sends the same again, in either order."""
-        if not answer.has_left:
-            answer.task.cancel()  # A question must not set off after its asker has gone.
-        elif not any(each.takes_over(answer) for each in self._readers):
+        if self._readers.pass_on(answer):
             self._unread[answer] = clock.now_s() + PAID_KEPT_S
         if len(self._unread) > _UNREAD_MAX:
             del self._unread[next(iter(self._unread))]

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import asdict, replace
 
@@ -21,6 +21,7 @@ from blindpair.client.messages import (
     Whole,
     as_line,
 )
+from blindpair.client.refusals import told_truly
 from blindpair.net.logs import log_bug
 from blindpair.protocol import lengths
 from blindpair.protocol.config import Rules
@@ -37,11 +38,13 @@ class Answer:
         order: Order,
         after: Collection[asyncio.Task[None]],
         like: Collection["Answer"] = (),
+        on_leaving: Callable[["Answer"], None] = lambda _: None,
     ) -> None:
         self.order, self.seed = order, order.wish.seed
         self.rules = client.mirror.config.rules  # whose model answers, once the question has left
         self._mirror, self._keepsakes = client.mirror, client.keepsakes
         self.has_left = False  # The question may have reached a gateway.
+        self._on_leaving = on_leaving
         self.last_words = set[bytes]()  # of its readers, some of whom may have left in silence
         self._said: list[Said] = []
         self._said_at_s = 0.0  # the last of those, by the loop's clock
@@ -144,10 +147,15 @@ class Answer:
             on_rules=self._ruled,
             sent=self.order.sent,
         ):
-            self.has_left = True  # A second try may go on with no new attempt.
+            self._note_leaving()  # A second try may go on with no new attempt.
             text += piece.text
             self._say(Text(piece.text, piece.tokens))
         return Whole(wish.seal(text), self.seed, self.rules.model_digest)
+
+    def _note_leaving(self) -> None:
+        if not self.has_left:
+            self.has_left = True
+            self._on_leaving(self)
 
     def _ruled(self, rules: Rules) -> None:
         if self.order.model not in (None, rules.model_digest):
@@ -160,7 +168,7 @@ class Answer:
 
     def _hear(self, event: events.Event) -> None:
         if isinstance(event, events.Attempting):
-            self.has_left = True
+            self._note_leaving()
             if event.number > 1 and self._is_in_a_part:
                 self._say(notes.RETRYING)
         elif isinstance(event, events.PartEnded):
@@ -188,28 +196,67 @@ class Reader:
     """A caller, and the answer that it is being told."""
 
     def __init__(self, order: Order, writer: asyncio.StreamWriter, answer: Answer) -> None:
-        self._order, self._writer, self.answer = order, writer, answer
+        self.order, self._writer, self.answer = order, writer, answer
         self._telling = asyncio.create_task(answer.tell(writer))
 
-    def shares_with(self, order: Order) -> bool:
-        return self.answer.has_left and order.wish.seed is not None
-
-    def may_be_retried_by(self, order: Order) -> bool:
-        """Without a seed, the same again may also be meant for another sample."""
-        return order.wish.seed is None and self.answer.serves(order)
-
-    def takes_over(self, unread: Answer) -> bool:
-        """In place of its own question, if that is the same and has cost nothing yet."""
-        if self.answer.has_left or self.answer.task.done() or not unread.serves(self._order):
-            return False
-        self.answer.task.cancel()
+    def turn_to(self, answer: Answer) -> None:
         self._telling.cancel()
-        self.answer, self._telling = unread, asyncio.create_task(unread.tell(self._writer))
-        return True
+        self.answer, self._telling = answer, asyncio.create_task(answer.tell(self._writer))
 
     def leave(self, last_word: bytes) -> None:
         self._telling.cancel()
         self.answer.hear_last_word(last_word)
+
+
+class Readers(list[Reader]):
+    """Several may share an answer. With a seed there is only one, so it is paid for only once."""
+
+    def shared_with(self, order: Order) -> list[Answer]:
+        """One that is still waiting is shared only by those who would have it wait alike."""
+        return [
+            it.answer
+            for it in self
+            if (it.answer.has_left or it.order.wish == order.wish)
+            and (order.wish.seed is not None or self._is_retried_by(order, it.answer))
+        ]
+
+    def _is_retried_by(self, order: Order, answer: Answer) -> bool:
+        tries = [it.order for it in self._of(answer)]
+        return all(it.request == order.request and it.retries < order.retries for it in tries)
+
+    def may_be_retried_by(self, order: Order) -> list[Answer]:
+        """Without a seed, the same again may also be meant for another sample."""
+        return [it.answer for it in self if order.wish.seed is None and it.answer.serves(order)]
+
+    def gather(self, answer: Answer) -> None:
+        """It has just left, so no other question with its seed need leave."""
+        for reader in self:
+            if reader.order.wish.seed is not None:
+                self._take_over(reader, answer)
+
+    def pass_on(self, answer: Answer) -> bool:
+        """One of its readers has gone without it. Returns whether it must be kept for a retry.
+
+        A program that times out hangs up and sends the same again, in either order.
+        """
+        if self._of(answer):
+            return answer.has_left and answer.order.wish.seed is not None
+        if not answer.has_left:
+            answer.task.cancel()  # A question must not set off after its asker has gone.
+        return answer.has_left and not any(self._take_over(it, answer) for it in self)
+
+    def _take_over(self, reader: Reader, answer: Answer) -> bool:
+        """In place of its own question, if that is the same and has cost nothing yet."""
+        own = reader.answer
+        if own.has_left or own.task.done() or not answer.serves(reader.order):
+            return False
+        own.task.cancel()
+        for each in self._of(own):
+            each.turn_to(answer)
+        return True
+
+    def _of(self, answer: Answer) -> list[Reader]:
+        return [it for it in self if it.answer is answer]
 
 
 def offer_again(order: Order, client: Client, unread: Collection[Answer]) -> events.TooLong | None:
@@ -229,3 +276,11 @@ def offer_again(order: Order, client: Client, unread: Collection[Answer]) -> eve
         return None
     parts = lengths.count_parts(lengths.round_up(length), lengths.round_up(chosen[0]))
     return events.TooLong(chosen[0], 1, parts)
+
+
+def turned_away(order: Order, client: Client, refusal: Result) -> Result:
+    try:
+        with told_truly(lambda: client.has_paid(order.sent, order.wish.seed)):
+            raise refusal.error()
+    except BlindpairError as error:
+        return Result.of(error)

@@ -13,7 +13,7 @@ import asyncio
 import contextlib
 import os
 import secrets
-from collections.abc import AsyncGenerator, Callable, Hashable, Iterator
+from collections.abc import AsyncGenerator, Callable, Hashable
 from dataclasses import replace
 from typing import Self
 
@@ -27,6 +27,7 @@ from blindpair.client.poller import Poller
 from blindpair.client.query import Query
 from blindpair.client.question import Question
 from blindpair.client.reading import Asked
+from blindpair.client.refusals import as_refusal, told_truly
 from blindpair.client.replay import Replay
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.unanswered import Unanswered
@@ -104,6 +105,10 @@ class Client:
 
     # Its questions
 
+    def has_paid(self, sent: Hashable, seed: int | None) -> bool:
+        """Whether an earlier try may have been charged, and waits to go on."""
+        return bool(self.unanswered.paid(sent, seed) or self.keepsakes.paid(sent, seed))
+
     async def ask(
         self,
         prompt: str,
@@ -154,7 +159,7 @@ class Client:
         asked = Asked(prompt, drawn_seed, max_tokens, temperature, is_canary, on_rules, folder)
 
         async def fresh_query() -> Query:
-            with _as_refusal():
+            with as_refusal():
                 await self.mirror.require_fresh()
             rules, paid = self.mirror.config.rules, self.unanswered.paid(sent, seed)
             if paid and paid.query.model.digest != rules.model_digest:
@@ -165,6 +170,7 @@ class Client:
         self.unanswered.forget_old(clock.now_s())
         self.unanswered.renew(prompt, sent, clock.now_s())
         async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(told_truly(lambda: self.has_paid(sent, seed)))
             stack.callback(lambda: self.unanswered.renew(prompt, sent, clock.now_s()))
             stack.enter_context(self.unanswered.awaiting(prompt))
             stack.enter_context(self.keepsakes.awaiting(prompt, sent, seed))
@@ -177,7 +183,7 @@ class Client:
             claim = self.keepsakes.claim(query, sent, seed)
             if paid := None if earlier else stack.enter_context(claim):
                 query = replace(query, seed=int(paid.seed, 16))
-            with _as_refusal():
+            with as_refusal():
                 question = await self._question_for(query, earlier, canary)
             self.unanswered.add(question, sent)
             stack.callback(self._put_down, question)
@@ -233,7 +239,7 @@ class Client:
         credit, book = None, question.book
         async with contextlib.AsyncExitStack() as undo:
             if question.needs_credit:
-                with _as_refusal():
+                with as_refusal():
                     credit = await self.wallet.take(self.mirror.roster, clock.now_s() - began_at_s)
                 if book and book.is_void and book.credit == credit:
                     raise BadToken("the wallet has only a credit token that is spent")
@@ -299,12 +305,3 @@ class Client:
             return None
         poller.carry(question.request, on_change, departure.is_hurried)
         return poller
-
-
-@contextlib.contextmanager
-def _as_refusal() -> Iterator[None]:
-    """What an ask lacks before anything is sent costs nothing, and may come at any time."""
-    try:
-        yield
-    except Unavailable as error:
-        raise Refused(str(error), _RETRY_S) from None

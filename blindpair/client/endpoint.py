@@ -43,7 +43,9 @@ from blindpair.client.messages import (
     hear_check,
 )
 from blindpair.client.parameters import BadParameter, Json, TooMuchText, UnknownModel
+from blindpair.client.refusals import is_paid_in, told_truly
 from blindpair.client.responses import Response
+from blindpair.client.retries import Retries
 from blindpair.client.wallet import OutOfCredit
 from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.net.links import BACKLOG, listen_on
@@ -98,6 +100,7 @@ class Endpoint:
         self._folder, self._now, self._trims = folder, now, trims
         self._in_parts, self._widens = in_parts, widens
         self._room = asyncio.Semaphore(ASKS_AT_ONCE)
+        self._retries = Retries()
         self._standing: Line | None = None  # While it is open, the agent stays online.
 
     @contextlib.asynccontextmanager
@@ -180,9 +183,10 @@ class Endpoint:
             return await self._describe(path.removeprefix(_MODELS).removeprefix("/"))
         if path == _HEALTH:
             return await self._health()
-        self._require_room()
-        async with self._room:
-            return await self._complete(request)
+        with self._retries.of(request) as retries:
+            self._require_room()
+            async with self._room:
+                return await self._complete(request, retries)
 
     def _require_room(self) -> None:
         if self._room.locked():
@@ -205,12 +209,13 @@ class Endpoint:
             return _reply(HTTPStatus.SERVICE_UNAVAILABLE, "unavailable", str(error))
         return web.json_response({"status": "ok", "model": ready.rules.model_name})
 
-    async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
-        kind = _INQUIRIES[request.path]
-        body, ready = await _read_body(request), await self.hold_agent()
+    async def _complete(self, request: web.BaseRequest, retries: int) -> web.StreamResponse:
+        kind, body = _INQUIRIES[request.path], await _read_body(request)
+        name = digest("a request to serve", request.path.encode(), body or b"")
+        with told_truly(lambda: is_paid_in(self._folder, name, None)):
+            ready = await self.hold_agent()
         if body is None:
             raise TooMuchText(kind.source, ready.rules, "the request is far longer")
-        name = digest("a request to serve", request.path.encode(), body)
         read = partial(
             kind, body, trims=self._trims, in_parts=self._in_parts, folder=Path(ready.folder)
         )
@@ -227,7 +232,9 @@ class Endpoint:
                 inquiry = read(widest, time.time())
             else:
                 raise
-        order = Order(inquiry.wish(self._now), model=rules.model_digest, request=name)
+        order = Order(
+            inquiry.wish(self._now), model=rules.model_digest, request=name, retries=retries
+        )
         async with self._telling_agent(as_line(order)) as (line, reader):
             reply = _stream if inquiry.is_streamed else _whole
             async with contextlib.aclosing(_texts(reader, order, inquiry)) as texts:

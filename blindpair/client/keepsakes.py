@@ -43,6 +43,8 @@ class Paid(Message, tag="book"):
     book: KeptBook
     model: bytes
     max_tokens: int
+    part_exchanges: int = 0  # as in `Question`
+    words: bytes = b""  # by `_mark_of`, since another request may come to the same question
 
     @property
     def name(self) -> str:
@@ -50,6 +52,11 @@ class Paid(Message, tag="book"):
 
     def has(self, seed: int | None) -> bool:
         return seed in (None, int(self.seed, 16))
+
+    def is_for(self, query: Query) -> bool:
+        """Another model may have another usual length."""
+        is_as_long = self.max_tokens == query.max_tokens or self.model != query.model.digest
+        return is_as_long and self.words == _mark_of(query.prompt)
 
 
 class _PaidUnder060(Message, tag="paid"):
@@ -137,8 +144,9 @@ class Keepsakes:
             self._erase(_name(book.credit.token.id))
         elif book.has_signed:
             until_s = now_s + book.wait_s(now_s) + PAID_KEPT_S + _RENEW_EVERY_S
-            seed, model = hex(query.seed), query.model.digest
-            entry = Paid(until_s, _digest(sent), seed, _brief(book), model, query.max_tokens)
+            asked = query.model.digest, query.max_tokens, question.part_exchanges
+            paid = _digest(sent), hex(query.seed), _brief(book)
+            entry = Paid(until_s, *paid, *asked, _mark_of(query.prompt))
             self._put(entry.name, entry)
 
     def named(self, prompt: str) -> tuple[Named, ...]:
@@ -157,16 +165,19 @@ class Keepsakes:
 
     @contextlib.contextmanager
     def claim(self, query: Query, sent: Hashable, seed: int | None) -> Iterator[Paid | None]:
-        """That, or else one that was asked again in vain, and is now made to fit a new model.
+        """That, or one of the same words, or one that was refused and is now cut to fit a new model.
 
         No like question is given the same, while this one gets ready for `hand_over`.
         """
         fitted = (
             it
             for name, it in self._unclaimed(seed).items()
-            if name in self._prompts
-            and it.model != query.model.digest
-            and query.is_fitted_from(self._prompts[name], it.max_tokens)
+            if it.is_for(query)
+            or (
+                name in self._prompts
+                and it.model != query.model.digest
+                and query.is_fitted_from(self._prompts[name], it.max_tokens)
+            )
         )
         paid = self.paid(sent, seed) or next(fitted, None)
         self._claimed |= (names := {paid.name} if paid else set())
@@ -202,7 +213,7 @@ class Keepsakes:
         """Raises if no committee may be named yet."""
         if paid:
             self._inherited.discard(paid.name)
-            question.inherit(Book.of(paid.book))
+            question.inherit(Book.of(paid.book), paid.part_exchanges)
         if wait_s := question.shortlist.wait_for_a_place_s(clock.now_s()):
             kind = Paused if question.can_continue else Refused
             raise kind("these words have been offered to enough volunteers for now", wait_s)
@@ -280,6 +291,10 @@ def name_of_sent(sent: Hashable) -> bytes:
 
 def _digest(value: Hashable) -> bytes:
     return digest("a keepsake", encode(value))
+
+
+def _mark_of(prompt: str) -> bytes:
+    return _digest(prompt)[:8]
 
 
 def _name(value: Hashable) -> str:

@@ -18,6 +18,7 @@ from blindpair.client.events import Paused, TooLong
 from blindpair.client.line import Line
 from blindpair.client.messages import ENOUGH, RECEIPT, Hearing, Note, Order, Wish, as_line
 from blindpair.client.notes import PILOT
+from blindpair.client.refusals import is_paid_in, told_truly
 
 __all__ = [
     "BadInput",
@@ -118,7 +119,9 @@ class Connection:
         caller = f"{self._name} {(pid := os.getpid())} {threading.get_native_id()}"
         order = Order(wish, caller, in_place_of=in_place_of)
         hearing = Hearing(order)
-        with self._new_line() as line:
+        with told_truly(lambda: is_paid_in(self._folder, order.sent, wish.seed)):
+            line = self._new_line()
+        with line:
             try:
                 self._under_way[line] = False
                 self._require_open()  # Another thread's `close` may have missed this line.

@@ -22,7 +22,7 @@ from blindpair.model.reference import check_temperature
 from blindpair.protocol.config import Rules
 from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 
-RELEASE = f"{version('blindpair')}, messages 4"
+RELEASE = f"{version('blindpair')}, messages 5"
 
 BEAT_S = 5.0
 """An agent that owes a result sends an empty line so often, to show that it is not stuck."""
@@ -84,6 +84,7 @@ class Order(Message):
     model: bytes | None = None  # the digest of the only one that may answer
     request: bytes = b""  # the digest of what `serve` made the wish of, by that model's rules
     in_place_of: int = 0  # the length that was asked for, if the asker chose a shorter answer
+    retries: int = 0  # so many earlier tries at this very request, of which one may still be open
 
     @property
     def sent(self) -> object:

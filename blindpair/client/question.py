@@ -3,6 +3,7 @@
 There is no I/O here. Each try calls `begin`, `next_piece` as replies come, and `stop`.
 """
 
+import math
 from collections.abc import Callable
 
 from blindpair.client import events
@@ -12,8 +13,9 @@ from blindpair.client.query import Query
 from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
+from blindpair.protocol import lengths
 from blindpair.protocol.privacy_pass import Credit
-from blindpair.protocol.tickets import MARK_BYTES, own_mark
+from blindpair.protocol.tickets import MARK_BYTES, open_by, own_mark
 
 
 class Question:
@@ -24,6 +26,7 @@ class Question:
     ) -> None:
         self.query, self.shortlist = query, shortlist
         self._entropy, self._replay = entropy, replay
+        self._rules = shortlist.roster.config.rules  # that its request was made under
         self._given = 0  # output tokens that the reader has had, in this try
         self._is_given_up = False
         self.is_answered = False
@@ -50,15 +53,32 @@ class Question:
         is_of_use = request and (request.output or request.book.has_signed)
         return bool(is_of_use) and not self._is_given_up
 
+    @property
+    def part_exchanges(self) -> int:
+        """What its longest part takes. Unlike a length, that means the same under any model."""
+        longest, each = self.request.longest, self._rules.exchanges_per_token
+        is_whole = longest == self.query.length
+        return each * max(longest, lengths.always_whole(each) if is_whole else 0)
+
     def change_model(self, query: Query, shortlist: Shortlist, replay: Replay) -> None:
         """Between two tries. Another model gives another answer, on the next tickets."""
+        part_exchanges = self.part_exchanges if self.book else 0
         self.query, self.shortlist, self._replay = query, shortlist, replay
         if self.book:
-            self.inherit(self.book)
+            self.inherit(self.book, part_exchanges)
 
-    def inherit(self, book: Book) -> None:
-        """Before a try from the start."""
+    def inherit(self, book: Book, part_exchanges: int = 0) -> None:
+        """Before a try from the start.
+
+        Admission takes a later ticket with no test of pace, so a part may take no more than the
+        earlier try's did, while there are tickets enough.
+        """
         self._request = Request(self.query, book, self.shortlist, self._entropy, self._replay)
+        rules = self._rules = self.shortlist.roster.config.rules
+        length, each = self.query.length, rules.exchanges_per_token
+        if part_exchanges and length > max(part_exchanges // each, lengths.always_whole(each)):
+            least = lengths.round_up(math.ceil(length / open_by(rules.deadline_s)))
+            self._request.longest = max(lengths.round_down(part_exchanges // each), least)
 
     def begin(
         self,

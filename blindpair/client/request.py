@@ -121,7 +121,7 @@ class Request:
         self._submission: _Submission | None = None
         self._attempt: Attempt | None = None  # the last that was saved, until its part ends
         self._last_failed: Attempt | None = None
-        self._longest = query.length  # of a part
+        self.longest = query.length  # of a part
         self._attempts, self._in_parts = 0, False
         self._is_carried = False  # The last poll brought that attempt's stream, and no decision.
 
@@ -157,7 +157,7 @@ class Request:
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
         if self.book.is_free:
-            self._longest = self._query.length
+            self.longest = self._query.length
         self._parts_done = 0
         self._accepted_stop: int | None = None  # of the part whose deadline is running
         self._unavailable = set[int]()  # places on the shortlist
@@ -204,7 +204,7 @@ class Request:
         """Where the present part ends."""
         have = len(self.output)
         missing = self._query.length - have
-        return self._accepted_stop or have + lengths.first_part(missing, self._longest)
+        return self._accepted_stop or have + lengths.first_part(missing, self.longest)
 
     # What it says
 
@@ -448,7 +448,7 @@ class Request:
         if parts > tickets.open_by(self._rules.deadline_s):
             parts = 0
         if parts and self._in_parts and not 0 < self._most_parts < parts:
-            self._longest = longest
+            self.longest = longest
             self._events.append(events.InParts(parts, self._stop - have))
         elif parts and not self.book.is_free:
             slowed = f"the network has slowed, so the answer would come in {parts} parts"

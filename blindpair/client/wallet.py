@@ -57,6 +57,10 @@ class OutOfCredit(BlindpairError):
     """The member's group cannot pay for another token."""
 
 
+class _Capped(OutOfCredit):
+    """Issuers say so without asking the ledger, and so also of a draw that is paid for."""
+
+
 class _Disputed(Refused):
     """Some issuers say that the group cannot pay. One may lie, while another was paid unheard."""
 
@@ -255,14 +259,14 @@ class Wallet:
         draw = contents.pending or await self._begin(roster, self._next_batch(contents, roster))
         while draw.count > 1:
             try:
-                return await self._complete(roster, draw)
+                return await self._complete(roster, draw, is_new=draw != contents.pending)
             except OutOfCredit:  # Only all the issuers together can make a wallet keep less.
                 fewer = max(1, draw.count // _GROWTH)
                 await self._purse.edit(lambda contents: replace(contents, most_held=0))
             except _Disputed:
                 fewer = 1
             draw = await self._begin(roster, fewer)
-        return await self._complete(roster, draw)
+        return await self._complete(roster, draw, is_new=draw != contents.pending)
 
     def _next_batch(self, contents: Contents, roster: Roster) -> int:
         # Or batches would pile up unpaid, and all be bought when the group is next granted credit.
@@ -282,12 +286,15 @@ class Wallet:
         await self._purse.edit(with_draw)
         return draw
 
-    async def _complete(self, roster: Roster, draw: Draw) -> None:
+    async def _complete(self, roster: Roster, draw: Draw, *, is_new: bool = False) -> None:
+        """A draw that `is_new` has never been sent."""
         try:
             drawn = await self._from_any_issuer(roster, draw)
-        except OutOfCredit:
-            # Every issuer said so, and the ledger says it only of a draw that is not paid for.
-            await self._purse.edit(lambda contents: _settled(contents, draw, []))
+        except OutOfCredit as refusal:
+            if isinstance(refusal, _Capped) and not is_new:
+                await self._purse.edit(_with_draw_aside)
+            else:  # Every issuer refused its first try, or the ledger says that it is unpaid.
+                await self._purse.edit(lambda contents: _settled(contents, draw, []))
             raise
         await self._purse.edit(lambda contents: _settled(contents, draw, drawn))
 
@@ -305,6 +312,9 @@ class Wallet:
                 return draw.finalize(await self._post(url, draw, requests, bearer))
             except BlindpairError as failure:
                 failures.append(failure)
+            # Each sells only its part of a cap, so the next may have some left.
+            if sum(not _is_cap(it) for it in failures) == _ISSUERS_TRIED_MAX:
+                break
         raise _most_telling(failures)
 
     async def _post(self, url: str, draw: Draw, requests: bytes, bearer: str) -> bytes:
@@ -405,17 +415,19 @@ def _settled(contents: Contents, draw: Draw, drawn: list[Credit]) -> Contents:
 
 def _issuer_urls(roster: Roster) -> list[str]:
     issuers = in_turns(roster, roster.listed(Role.ISSUER), random.SystemRandom())
-    return [issuer.url for issuer in issuers[:_ISSUERS_TRIED_MAX]]
+    return [issuer.url for issuer in issuers]
+
+
+def _is_cap(failure: BlindpairError) -> bool:
+    return privacy_pass.AT_ITS_CAP in str(failure)
 
 
 def _most_telling(failures: list[BlindpairError]) -> BlindpairError:
     statuses = [failure.status for failure in failures if isinstance(failure, Rejected)]
     if HTTPStatus.PAYMENT_REQUIRED in statuses:
         if statuses.count(HTTPStatus.PAYMENT_REQUIRED) == len(failures):
-            if any(privacy_pass.AT_ITS_CAP in str(failure) for failure in failures):
-                return OutOfCredit(
-                    "your code has no credit left this month: your group has capped it"
-                )
+            if any(map(_is_cap, failures)):
+                return _Capped("your code has no credit left this month: your group has capped it")
             return OutOfCredit("your group has no credit left")
         return _Disputed("the issuers do not agree that your group has credit", _ISSUER_TIMEOUT_S)
     if refusal := next((failure for failure in failures if isinstance(failure, Refused)), None):

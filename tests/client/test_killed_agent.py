@@ -187,7 +187,7 @@ async def test_a_try_that_fails_early_renews_what_an_earlier_agent_left(front, h
     for _ in range(3):
         monkeypatch.setattr(clock, "now_s", lambda now_s=clock.now_s: now_s() + 3000)
         offline = mock.patch.object(client.mirror, "require_fresh", side_effect=Unavailable)
-        with offline, pytest.raises(Refused):
+        with offline, pytest.raises(Paused):
             await answer(client, [])
     assert client.keepsakes.paid(("why", 100, 1), 1)
 

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.client import Client
-from blindpair.client.events import Failed
+from blindpair.client.events import Failed, Paused
 from blindpair.model import catalogue
 from blindpair.model.model import Model
 from blindpair.net import clock
@@ -138,7 +138,7 @@ async def test_after_tries_that_found_no_roster_for_over_an_hour(front, monkeypa
         for _ in range(4):
             monkeypatch.setattr(clock, "now_s", lambda now_s=clock.now_s: now_s() + 3000)
             offline = mock.patch.object(client.mirror, "require_fresh", side_effect=Unavailable)
-            with offline, pytest.raises(Refused):
+            with offline, pytest.raises(Paused):
                 await text_of(client)
         assert await text_of(client) == ANSWER
         client.hang_up()

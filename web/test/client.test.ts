@@ -15,7 +15,7 @@ import type { Request } from "../src/client/request.ts";
 import { Session } from "../src/client/session.ts";
 import { OutOfCredit, Wallet } from "../src/client/wallet.ts";
 import type { Rules } from "../src/protocol/config.ts";
-import { Credit, TokenKey } from "../src/protocol/tokens.ts";
+import { Credit, type Draw, TokenKey } from "../src/protocol/tokens.ts";
 import { config, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
@@ -211,3 +211,75 @@ for (const leftS of [DAY_S + 1, DAY_S]) {
     assert.equal(token.keyId, leftS > DAY_S ? earlier.id : credit.token.keyId);
   });
 }
+
+test("a shorter answer with the same repeat number takes the longer one's token", async (t) => {
+  const { ask, drawn } = unlucky(t);
+  for (const maxTokens of [300, 100]) await assert.rejects(ask({ maxTokens }), Paused);
+  assert.equal(drawn.length, 1);
+});
+
+test("an answer that starts afresh keeps its parts, or shorter ones if it must", async (t) => {
+  const mirror = mirrorWith(t, { exchangesPerToken: 9, modelDigest: "fast" });
+  const { ask, carry } = unlucky(t, mirror);
+  const last = () => carry.mock.calls.at(-1)?.arguments[0] as Request;
+  const askLong = (seed: bigint) =>
+    assert.rejects(ask({ seed, maxTokens: 1000, isSeedDrawn: true }), Paused);
+  await askLong(1n);
+  last().longest = 500;
+  await askLong(2n);
+  assert.equal(last().longest, 500);
+  Object.assign(mirror, mirrorWith(t, { exchangesPerToken: 18, modelDigest: "slow" }));
+  await askLong(2n);
+  assert.equal(last().longest, 250);
+});
+
+/** Each issuer answers as `statusFor` says. `sizes` are those of the draws that were signed. */
+function withIssuers(t: TestContext, count: number, statusFor: (at: number, n: number) => number) {
+  const [roster, sizes] = [rosterOf(), [] as number[]];
+  const issuers = Array.from({ length: count }, (_, at) => ({
+    ...item(roster.listing.machines, 0),
+    operator: `${at}`,
+    url: `http://127.0.0.1:${at + 1}`,
+  }));
+  t.mock.method(roster, "listed", () => issuers);
+  t.mock.method(
+    TokenKey.prototype,
+    "requests",
+    ({ blanks }: Draw) => new Uint8Array(blanks.length),
+  );
+  t.mock.method(TokenKey.prototype, "finalize", async ({ blanks }: Draw) => {
+    sizes.push(blanks.length);
+    return blanks.map(() => ({ ...credit }));
+  });
+  t.mock.method(globalThis, "fetch", async (url: string, { body }: RequestInit) => {
+    const status = statusFor(Number(new URL(url).port) - 1, (body as Uint8Array).length);
+    return new Response("", { status });
+  });
+  return { roster, sizes, wallet: new Wallet(new Purse("code")) };
+}
+
+test("a group's last credits are drawn while one issuer is down", async (t) => {
+  const { roster, sizes, wallet } = withIssuers(t, 2, (at, n) => (at ? 502 : n > 1 ? 402 : 200));
+  for (const _ of [1, 2]) await wallet.take(roster, 1);
+  assert.deepEqual(sizes, [1, 1]);
+});
+
+test("a draw whose reply was lost comes once its code's cap is lifted", async (t) => {
+  let status = 502;
+  const { roster, sizes, wallet } = withIssuers(t, 2, () => status);
+  const made = t.mock.method(TokenKey.prototype, "newDraw");
+  await assert.rejects(wallet.topUp(roster, 1));
+  status = 402;
+  for (const _ of [1, 2]) await assert.rejects(wallet.topUp(roster, 1), OutOfCredit);
+  status = 200;
+  const count = made.mock.callCount();
+  await wallet.topUp(roster, 1);
+  assert.deepEqual([sizes, made.mock.callCount()], [[2], count]);
+});
+
+test("the last issuer with some of a cap left is found", async (t) => {
+  let calls = 0;
+  const { roster, sizes, wallet } = withIssuers(t, 7, () => (++calls < 7 ? 402 : 200));
+  await wallet.topUp(roster, 1);
+  assert.deepEqual(sizes, [2]);
+});

@@ -23,7 +23,7 @@ import type { Choice, Shortlist } from "./shortlist.ts";
 /** What the attempts at one answer have in common. */
 export interface Occasion {
   readonly query: Query;
-  readonly model: Pick<Rules, "modelDigest" | "alphabet">;
+  readonly model: Rules;
   /** Of this query. It is null only if the rules say that the model is too large. */
   readonly replay: Replay;
   readonly shortlist: Shortlist;

@@ -150,6 +150,8 @@ export class Client {
     );
     const mayFollow = ({ occasion: { query, model } }: Question) =>
       wish.isSeedDrawn ||
+      // The asker was offered a shorter answer for the same credit.
+      (query.seed === wish.seed && wish.maxTokens < query.maxTokens) ||
       // Under another model, the temperature may have had to change.
       (model.modelDigest !== rules.modelDigest &&
         query.seed === wish.seed &&

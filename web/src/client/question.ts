@@ -5,7 +5,8 @@
  */
 
 import { item } from "../base/bytes.ts";
-import { MARK_BYTES, ownMark } from "../protocol/tickets.ts";
+import { alwaysWhole, roundDown, roundUp } from "../protocol/lengths.ts";
+import { MARK_BYTES, openBy, ownMark } from "../protocol/tickets.ts";
 import type { Credit } from "../protocol/tokens.ts";
 import type { Occasion } from "./attempt.ts";
 import { Book } from "./book.ts";
@@ -31,10 +32,23 @@ export class Question {
     return !this.#isGivenUp && Boolean(this.request?.output || this.request?.book.hasSigned);
   }
 
-  /** Between two tries. Another model or seed gives another answer, on the next tickets. */
+  /**
+   * Between two tries. Another model or seed gives another answer, on the next tickets.
+   *
+   * Admission takes those with no test of pace, so a part may take no more exchanges than the
+   * earlier try's did, while there are tickets enough.
+   */
   startAfresh(occasion: Occasion): void {
+    const [earlier, { model, query }] = [this.request, this.occasion];
     this.occasion = occasion;
-    this.request &&= new Request(occasion, this.request.book);
+    if (!earlier) return;
+    this.request = new Request(occasion, earlier.book);
+    const whole = earlier.longest === query.length ? alwaysWhole(model.exchangesPerToken) : 0;
+    const exchanges = model.exchangesPerToken * Math.max(earlier.longest, whole);
+    const [{ length }, { exchangesPerToken, deadlineS }] = [occasion.query, occasion.model];
+    if (length <= Math.max(exchanges / exchangesPerToken, alwaysWhole(exchangesPerToken))) return;
+    const least = roundUp(length / openBy(deadlineS));
+    this.request.longest = Math.max(roundDown(exchanges / exchangesPerToken), least);
   }
 
   /** `taken` are the `creditsNeeded`. Without `inParts`, a long answer may be `TooLong`. */

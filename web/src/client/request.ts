@@ -93,6 +93,7 @@ export class Request {
   error: BlindpairError | null = null; // why the last try stopped
   hasLeft = false; // for a committee, in this try
   hasSetOff = false; // A committee has it, in this try.
+  longest: number; // of a part
   readonly #occasion: Occasion;
   readonly #rules: Rules;
   readonly #events: Event[] = [];
@@ -111,13 +112,13 @@ export class Request {
   #beganAtS = 0;
   #readAtS = 0; // when output last came
   #endsAtS = 0;
-  #longest = 0; // of a part
   #partsDone = 0;
   #acceptedStop: number | null = null; // of the part whose deadline is running
   readonly #unavailable = new Set<number>(); // places on the shortlist
 
   constructor(occasion: Occasion, book: Book) {
     this.book = book;
+    this.longest = occasion.query.length;
     this.#occasion = occasion;
     this.#rules = occasion.shortlist.roster.config.rules;
   }
@@ -146,7 +147,7 @@ export class Request {
     this.#beganAtS = this.#readAtS = nowS;
     this.#endsAtS = nowS + acceptanceS(this.#rules);
     // Parts keep their length, since admission takes a later ticket with no time to spare.
-    if (this.book.isFree || !this.#longest) this.#longest = this.#length;
+    if (this.book.isFree) this.longest = this.#length;
     this.#partsDone = 0;
     this.#acceptedStop = null;
     this.#unavailable.clear();
@@ -194,7 +195,7 @@ export class Request {
   /** Where the present part ends. */
   get #partStop(): number {
     const have = this.output.length;
-    return this.#acceptedStop ?? have + firstPart(this.#length - have, this.#longest);
+    return this.#acceptedStop ?? have + firstPart(this.#length - have, this.longest);
   }
 
   // What it says
@@ -482,7 +483,7 @@ export class Request {
     let parts = maySplit ? this.#partsDone + countParts(this.#length - have, longest) : 0;
     if (parts > openBy(this.#rules.deadlineS)) parts = 0;
     if (parts && this.#inParts) {
-      this.#longest = longest;
+      this.longest = longest;
       this.#events.push({ tag: "inParts", count: parts, length: this.#partStop - have });
     } else if (parts) this.#findNoRoom(errorFor(refusal, parts));
     // It is too long for this committee, but the next may be faster.

@@ -3,7 +3,8 @@
  *
  * A draw is saved before it is sent, and deleted in the same write that saves its token. So a
  * draw whose reply was lost is sent again, to any issuer, and the ledger charges for it only once.
- * One whose key has been succeeded is *set aside*: it is still tried, but that key may be lost.
+ * One that may never succeed, for want of its key or of credit, is *set aside*: it is still tried,
+ * but holds up no other.
  * A token whose key the roster lacks is passed over and kept, since a later roster may list it.
  */
 
@@ -106,20 +107,30 @@ export class Wallet {
     return this.#drawing;
   }
 
-  async #drawSome(roster: Roster, count = BATCH): Promise<void> {
+  async #drawSome(roster: Roster): Promise<void> {
     const ring = new Keyring(roster.listing.publication);
     if (await this.#completeSetAside(roster, ring)) return;
-    const draw = this.#purse.read().pending ?? ring.current.newDraw(count);
+    // Or batches would pile up unpaid, and all be bought when the group is next granted credit.
+    const isInDoubt = [...this.#setAside].some(({ keyId }) => keyId === ring.current.id);
+    await this.#drawBatch(roster, ring.current, isInDoubt ? 1 : BATCH);
+  }
+
+  /** A group that cannot pay for several tokens is asked for one, on any issuer's word. */
+  async #drawBatch(roster: Roster, key: TokenKey, count: number): Promise<void> {
+    const { pending } = this.#purse.read();
+    const draw = pending ?? key.newDraw(count);
     this.#purse.write({ ...this.#purse.read(), pending: draw });
     try {
-      this.#settle(await this.#buy(roster, ring.current, draw));
+      this.#settle(await this.#buy(roster, key, draw));
       this.isRationed = draw.blanks.length < BATCH;
     } catch (error) {
-      if (!(error instanceof OutOfCredit)) throw error;
-      // Every issuer said so, and the ledger says it only of a draw that is not paid for.
+      const [isSingle, isRefused] = [draw.blanks.length === 1, error instanceof OutOfCredit];
+      if (!isRefused && (isSingle || !(error instanceof CreditInDoubt))) throw error;
+      // At a cap, issuers also refuse a draw that an earlier try has paid for.
+      if (pending || !isRefused) this.#setAside.add(draw);
       this.#settle([]);
-      if (draw.blanks.length === 1) throw error;
-      await this.#drawSome(roster, 1);
+      if (isSingle) throw error;
+      await this.#drawBatch(roster, key, 1);
     }
   }
 
@@ -168,16 +179,21 @@ export class Wallet {
 }
 
 async function fromAnyIssuer<T>(roster: Roster, ask: (url: string) => Promise<T>): Promise<T> {
-  const issuers = inTurns(roster, roster.listed("issuer"));
   const failures: BlindpairError[] = [];
-  for (const { url } of issuers.slice(0, ISSUERS_TRIED_MAX)) {
+  for (const { url } of inTurns(roster, roster.listed("issuer"))) {
     try {
       return await ask(url);
     } catch (error) {
       failures.push(expected(error));
     }
+    // Each sells only its part of a cap, so the next may have some left.
+    if (failures.length - countOf(402, failures) === ISSUERS_TRIED_MAX) break;
   }
   throw mostTelling(failures);
+}
+
+function countOf(status: number, failures: readonly BlindpairError[]): number {
+  return failures.filter((each) => each instanceof Rejected && each.status === status).length;
 }
 
 /** A draw that takes longer goes on, for the next try. */
@@ -190,8 +206,7 @@ function inTime(drawing: Promise<void>): Promise<void> {
 }
 
 function mostTelling(failures: readonly BlindpairError[]): BlindpairError {
-  const count = (status: number) =>
-    failures.filter((each) => each instanceof Rejected && each.status === status).length;
+  const count = (status: number) => countOf(status, failures);
   const refusal = failures.find((each) => each instanceof Refused);
   if (count(402)) {
     // One may lie, while another was paid and its reply was lost.

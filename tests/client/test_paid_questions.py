@@ -1,0 +1,128 @@
+"""A question that was paid for is never called free, and keeps the length of its parts."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.errors import Refused, Unavailable
+from blindpair.client import agent
+from blindpair.client.client import Client
+from blindpair.client.endpoint import Endpoint
+from blindpair.client.events import Accepted, Event, Paused
+from blindpair.client.question import Question
+from tests.client import test_killed_agent, test_paying_once
+from tests.client.test_keepsakes import OUTAGE_S, Keyring, cut_short, start_anew
+from tests.client.test_leaving import Line, ask_at
+from tests.support.agents import process_of
+from tests.support.front import Front, run, stock, withhold
+from tests.support.person import ANSWER
+from tests.support.waiting import eventually
+
+home, folder = test_paying_once.home, test_killed_agent.home
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+@pytest.mark.parametrize("trouble", ["the line is down", "the roster has expired", "no crowd"])
+def test_whatever_stops_its_next_try_says_that_it_is_paid(trouble: str, is_inherited: bool) -> None:
+    async def scene(client: Any) -> None:
+        await cut_short(client, keyring := Keyring())
+        if is_inherited:
+            start_anew(client, keyring)
+        if trouble == "the roster has expired":
+            client.mirror.require_fresh.side_effect = Unavailable(trouble)
+        options = {"min_crowd": 5, "patience_s": 1, "now": True} if trouble == "no crowd" else {}
+        with pytest.raises(Paused, match="on this credit"):
+            await ask_at(client, 200, **options)
+        with pytest.raises(Refused):
+            await ask_at(client, 240, "another question", **options)
+
+    assert Line(OUTAGE_S).play(scene).gateway.charges == 1
+
+
+async def test_so_does_an_agent_that_is_full(home: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    await home.cut_short(home.ask())
+    monkeypatch.setattr(agent, "ASKS_AT_ONCE", 0)
+    with pytest.raises(Paused, match="too many questions"):
+        await home.ask()
+    with pytest.raises(Refused, match="too many questions"):
+        await home.ask("another question")
+
+
+async def test_so_does_a_caller_whose_new_agent_cannot_get_online(
+    front: Front, folder: Path
+) -> None:
+    async def post(prompt: str) -> int:
+        body = {"prompt": prompt, "max_tokens": 100}
+        async with session.post(f"{url}/completions", json=body) as reply:
+            return reply.status
+
+    await stock(front, folder, 4)
+    ask = ("ask", "--dir", folder, "--max-tokens", 100)
+    async with Endpoint(folder).listen(0) as url, aiohttp.ClientSession() as session:
+        put_off = withhold(front, from_index=1)
+        asking = asyncio.gather(run(*ask, "why"), post("who"))
+        await eventually(lambda: len({poll.fetch.manifest for poll in put_off if poll.fetch}) == 2)
+        front.registries = (0, 0)  # So no roster is valid.
+        process_of(folder).kill()
+        await asking
+        ends = [(await run(*ask, prompt)).returncode for prompt in ("why", "when")]
+        assert (ends, [await post("who"), await post("when")]) == ([1, 75], [502, 429])
+
+
+def test_after_a_crash_another_request_for_the_same_question_takes_its_credit() -> None:
+    """As when a program names the new model, or no longer streams."""
+
+    async def scene(client: Client) -> None:
+        await cut_short(client, keyring := Keyring())
+        start_anew(client, keyring)
+        await ask_at(client, 400, sent=b"another request")
+
+    assert Line(OUTAGE_S).play(scene).gateway.charges == 1
+
+
+async def long_answer(client: Client, told: list[Event]) -> str:
+    pieces = client.ask("why", seed=1, max_tokens=1000, on_progress=told.append)
+    return "".join([piece.text async for piece in pieces])
+
+
+def test_an_answer_in_parts_comes_in_the_same_parts_after_a_crash() -> None:
+    async def scene(client: Client) -> None:
+        start_anew(client, keyring := Keyring())
+        with pytest.raises(Paused):
+            await long_answer(client, [])
+        await asyncio.sleep(200)
+        start_anew(client, keyring)
+        # A later ticket is admitted if it could only just finish.
+        line.gateway.fits, line.gateway.lost = 1023, set(line.gateway.accepted)
+        assert await long_answer(client, told) == ANSWER[:1000]
+
+    line, told = Line((10, 200)), list[Event]()
+    line.gateway.answer, line.gateway.fits = ANSWER[:1000], 330
+    assert line.play(scene).gateway.charges == 1
+    assert [it.stop for it in told if isinstance(it, Accepted)] == [250, 500, 750, 1000]
+
+
+@pytest.mark.parametrize(
+    ("fits", "slowing", "longest"), [(330, 1, 300), (1000, 1, 1000), (1000, 2, 500), (330, 9, 150)]
+)
+def test_under_a_slower_model_its_parts_are_shorter(fits: int, slowing: int, longest: int) -> None:
+    async def scene(client: Client) -> None:
+        with contextlib.suppress(Paused):
+            await long_answer(client, [])
+        question = client.unanswered.paid(("why", 1000, 1), 1)
+        assert isinstance(question, Question)
+        roster = question.shortlist.roster
+        rules = roster.config.rules
+        slower = replace(rules, exchanges_per_token=slowing * rules.exchanges_per_token)
+        roster.config = replace(roster.config, rules=slower)
+        question.change_model(question.query, question.shortlist, question._replay)
+        assert question.request.longest == longest
+
+    line = Line((10, 200))
+    line.gateway.answer, line.gateway.fits = ANSWER[:1000], fits
+    line.play(scene)
