@@ -21,8 +21,9 @@ def server_tls(pem_file: str) -> ssl.SSLContext | None:
     if not pem_file:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    # A resumed session would tell us that two connections are the same person.
-    context.options |= ssl.OP_NO_TICKET | ssl.OP_NO_RENEGOTIATION
+    # A resumed session would tell us that two connections are the same person. TLS 1.2 resumes
+    # even without tickets, by an id that it sends in the clear.
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.num_tickets = 0
     prefer_a_cheap_curve(context)
     try:
