@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import tempfile
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Collection
 from pathlib import Path
@@ -19,13 +20,17 @@ from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.client.pocket import Pocket
 from blindpair.client.remains import credits_in, draws_in
-from blindpair.net.folder import write_atomically
+from blindpair.net.folder import remove_drafts, write_atomically
 from blindpair.protocol.privacy_pass import Credit, Draw
 
 T = TypeVar("T")
 
 _LOCK_WAIT_S = 60.0
 _LOCK_POLL_S = 0.01
+
+
+class BadFolder(BadInput):
+    """No question can be asked until the person mends the client's folder."""
 
 
 class Contents(Message):
@@ -68,6 +73,10 @@ def _contents_in(data: bytes) -> Contents:
         return left
 
 
+def _holds_tokens(data: bytes) -> bool:
+    return bool(credits_in(data)) or any(draws_in(data))
+
+
 class Purse:
     def __init__(self, path: Path | None) -> None:
         self._path = path
@@ -86,7 +95,9 @@ class Purse:
         except FileNotFoundError:
             return Contents()
         except BadInput:
-            raise BadInput(f"the wallet {self._path} is damaged; move it aside") from None
+            assert self._path
+            damaged = self._path.absolute()
+            raise BadFolder(f"the wallet {damaged} is damaged; move it aside") from None
 
     async def look(self) -> Contents:
         async with self._locks["edit"]:
@@ -116,6 +127,7 @@ class Purse:
             if not self._path:
                 self._contents = after
                 return before
+            self._remove_copies(self._path)
             if after != saved:
                 write_atomically(self._path, encode(after))
             Pocket(self._path).empty()
@@ -126,6 +138,23 @@ class Purse:
             before = await self._off_the_loop(rewrite)
             self.unsaved = tuple(it for it in self.unsaved if it not in returned)
         return before
+
+    @staticmethod
+    def _remove_copies(path: Path) -> None:
+        """Those that killed writes have left. The wallet itself may have any name."""
+        is_named_alike = path.name.startswith(".")
+        remove_drafts(path.parent, None if is_named_alike else _holds_tokens)
+
+    async def require_usable(self) -> None:
+        """Raises what the next edit would."""
+
+        def try_room(path: Path) -> None:
+            with tempfile.TemporaryFile(dir=path.parent) as file:
+                file.write(bytes(len(encode(contents))))
+
+        contents = await self.edit(lambda contents: contents)
+        if path := self._path:
+            await self._off_the_loop(lambda: try_room(path))
 
     @contextlib.asynccontextmanager
     async def lock(self, purpose: str) -> AsyncIterator[None]:

@@ -1,23 +1,37 @@
 """A node's folder: its keys and whatever else must survive a restart or a power cut."""
 
 import contextlib
+import errno
+import fcntl
 import hashlib
 import os
+import re
 import shutil
+import stat
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
 
 SECRET_BYTES = 32
 
+_DRAFT = ".blindpair-draft-"
+_EARLIER_DRAFT = re.compile("[.][a-z0-9_]{8}")  # up to release 0.6.0. A person's file may be too.
+
 
 class Folder:
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path)
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        try:
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        except FileExistsError as error:
+            if not (there := Path(error.filename)).is_symlink() or there.exists():
+                raise NotADirectoryError(errno.ENOTDIR, "it is no folder", str(there)) from None
+            cause = f"it is a link to {there.readlink()}, which is missing; is that disk away?"
+            raise FileNotFoundError(errno.ENOENT, cause, str(there)) from None
 
     def signer(self, name: str = "signing") -> Signer:
         return Signer(self.secret(name))
@@ -34,20 +48,67 @@ class Folder:
 
 
 def write_atomically(path: Path, data: bytes, *, durable: bool = True) -> None:
-    """A reader sees the old file or the new, never a part. Only the owner may read it."""
-    descriptor, draft = tempfile.mkstemp(dir=path.parent, prefix=".")
-    try:
-        with os.fdopen(descriptor, "wb") as file:
-            file.write(data)
-            file.flush()
-            if durable:
-                os.fsync(file.fileno())
-        Path(draft).replace(path)
-    except OSError:
-        Path(draft).unlink(missing_ok=True)
-        raise
+    """A reader sees the old file or the new, never a part. Only the owner may read it.
+
+    A kill leaves a draft, whose secrets must not outlive those of the file. So each write first
+    removes its folder's dead drafts.
+    """
+    remove_drafts(path.parent)
+    with _new_draft(path.parent) as (file, draft):
+        file.write(data)
+        file.flush()
+        if durable:
+            os.fsync(file.fileno())
+        draft.replace(path)
     if durable:  # The new name is safe only once its folder is.
         sync_folder(path.parent)
+
+
+@contextlib.contextmanager
+def _new_draft(folder: Path) -> Iterator[tuple[BinaryIO, Path]]:
+    """It is alive while it is locked. Until then another writer may remove it, and we make more."""
+    while True:
+        descriptor, name = tempfile.mkstemp(dir=folder, prefix=_DRAFT)
+        try:
+            with os.fdopen(descriptor, "wb") as file:
+                if try_lock(descriptor) and os.path.lexists(name):
+                    yield file, Path(name)
+                    return
+        except BaseException:
+            Path(name).unlink(missing_ok=True)
+            raise
+
+
+def remove_drafts(folder: Path, earlier: Callable[[bytes], object] | None = None) -> None:
+    """Those whose writers have died. It fails in no way, and others' files are left alone.
+
+    An earlier release's are removed too, if `earlier` knows them by their content.
+    """
+    with contextlib.suppress(OSError):
+        for name in os.listdir(folder):  # noqa: PTH208 (it makes no object for each of many files)
+            if name.startswith(_DRAFT):
+                _remove_if_dead(folder / name)
+            elif earlier and _EARLIER_DRAFT.fullmatch(name):
+                _remove_if_dead(folder / name, earlier)
+
+
+def _remove_if_dead(path: Path, knows: Callable[[bytes], object] | None = None) -> None:
+    """In a shared folder, any user can put a link or a pipe under such a name."""
+    flags = os.O_RDWR | os.O_NOFOLLOW | os.O_NONBLOCK
+    with contextlib.suppress(OSError), os.fdopen(os.open(path, flags), "rb") as file:
+        found = os.fstat(file.fileno())
+        is_ours = stat.S_ISREG(found.st_mode) and found.st_uid == os.geteuid()
+        if is_ours and try_lock(file.fileno()) and (not knows or knows(file.read())):
+            path.unlink()
+
+
+def try_lock(descriptor: int) -> bool:
+    """The kernel frees it when its holder dies."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
 
 
 def sync_folder(folder: Path) -> None:
@@ -82,6 +143,14 @@ def read_file(path: str | Path) -> bytes:
         return Path(path).read_bytes()
     except OSError as error:
         raise BadInput(f"cannot read {path}: {error.strerror}") from None
+
+
+def decode_text(data: bytes, what: object) -> str:
+    """For a file that a person has saved. Windows' editors begin one with a byte order mark."""
+    try:
+        return data.decode("utf-8-sig")
+    except UnicodeDecodeError:
+        raise BadInput(f"{what} is not valid UTF-8; save it in that encoding") from None
 
 
 def add_page(folder: Path, page: bytes) -> None:

@@ -23,7 +23,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.net import clock
-from blindpair.net.folder import SECRET_BYTES, Folder, write_atomically
+from blindpair.net.folder import SECRET_BYTES, Folder, remove_drafts, write_atomically
 from blindpair.protocol.assignment import COMMITTEE_LIFE_S
 from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.heartbeat import MAX_SEALING_KEYS
@@ -67,6 +67,7 @@ class SealingKeys:
         self._offset_s = time.time() - clock.now_s()
         self.secrets: dict[bytes, bytes] = {}  # by public key, from the listed one. Kept in place.
         self._hold(self._read())
+        remove_drafts(memory, earlier=self._can_open)
 
     @property
     def newest(self) -> bytes:
@@ -112,6 +113,11 @@ class SealingKeys:
             if self._path.lstat().st_uid == os.geteuid():
                 return _decode_keys(self._box.decrypt(self._path.read_bytes()))
         return []
+
+    def _can_open(self, sealed: bytes) -> bool:
+        with contextlib.suppress(CryptoError):
+            return bool(self._box.decrypt(sealed))
+        return False
 
     def _save(self) -> None:
         try:
