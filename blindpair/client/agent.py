@@ -161,7 +161,7 @@ class Agent:
     async def _check(self) -> bytes:
         try:
             await self._client.check()
-        except BlindpairError as error:
+        except (BlindpairError, OSError) as error:
             return as_line(Result.of(error))
         return messages.CHECK if len(self._fetching) < ASKS_AT_ONCE else as_line(BUSY)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import io
 import os
 import signal
@@ -69,14 +68,15 @@ async def _online(loaded: settings.Settings, caller: Caller) -> AsyncIterator[Cl
             mirror = await stack.enter_async_context(follow(config, caller, loaded.config))
         except Unavailable as error:
             raise Refused(str(error), _RETRY_S) from None
-        await _warm_up(worker, mirror)
         client = Client(
             mirror, wallet, caller, replay_by=worker, keepsakes=Keepsakes.of_folder(Path())
         )
         await client.keepsakes.refill(wallet)
         await stack.enter_async_context(client)
         stack.callback(client.hang_up)
-        async with background(client.stay_online(), _keep_stocked(client)):
+        async with background(
+            client.stay_online(), _keep_stocked(client), _warm_up(worker, mirror)
+        ):
             yield client
 
 
@@ -86,9 +86,11 @@ def _latest_code() -> str:
 
 
 async def _warm_up(worker: Worker, mirror: Mirror) -> None:
-    """A first replay loads the model, which a question has no time for on a slow device."""
+    """A first replay loads the model, which would hold a question up on a slow device."""
     if (rules := mirror.config.rules).is_replayed:
-        with contextlib.suppress(BlindpairError):  # A question will meet the same, and say so.
+        with contextlib.suppress(
+            BlindpairError, OSError
+        ):  # A question will meet the same, and say so.
             file = await mirror.model_file(rules.model_digest)
             await worker(file, Query(model_card(rules, mirror.folder), "?", 0, 1))
 
@@ -132,11 +134,22 @@ async def _run(loaded: settings.Settings, mark: int, first: socket.socket) -> No
             loop.add_signal_handler(number, work.cancel)
         async with background(_stop_with_the_folder(work, ours)):
             await asyncio.wait([work])
-    with contextlib.suppress(OSError):
-        if os.path.samestat(Path(SOCKET_FILE).stat(), ours):  # noqa: ASYNC240
-            Path(SOCKET_FILE).unlink()  # noqa: ASYNC240
+        with contextlib.suppress(OSError):
+            if os.path.samestat(Path(SOCKET_FILE).stat(), ours):  # noqa: ASYNC240
+                Path(SOCKET_FILE).unlink()  # noqa: ASYNC240
+        if not work.cancelled() and isinstance(error := work.exception(), BlindpairError | OSError):
+            _tell_the_waiting(listener, error)
     if not work.cancelled():
         work.result()
+
+
+def _tell_the_waiting(listener: socket.socket, error: BlindpairError | OSError) -> None:
+    """Otherwise each would start an agent in its turn, to learn the same."""
+    with contextlib.suppress(OSError):  # None is left.
+        listener.setblocking(False)
+        while True:
+            with listener.accept()[0] as caller, contextlib.suppress(ConnectionError):
+                caller.sendall(as_line(Result.of(error)))
 
 
 def _enter(folder: Path) -> settings.Settings:
@@ -158,16 +171,11 @@ def _main(folder: Path, mark: int, first: socket.socket) -> None:
     traces.forbid_core_files()
     try:
         loaded = _enter(folder)
-        with Path(LOCK_FILE).open("a") as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:  # Our caller will find the agent that has it.
-                return
-            asyncio.run(_run(loaded, mark, first))
-    except BlindpairError as error:
+        with settings.lock(Path(LOCK_FILE)) as is_ours:
+            if is_ours:  # Or else our caller will find the agent that has it.
+                asyncio.run(_run(loaded, mark, first))
+    except (BlindpairError, OSError) as error:
         first.sendall(as_line(Result.of(error)))
-    except OSError as error:
-        first.sendall(as_line(Result(f"the client's folder cannot be used: {error}")))
 
 
 # The first process ends at once, so that the caller is left with no child to wait for.

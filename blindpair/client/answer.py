@@ -123,10 +123,8 @@ class Answer:
                 self._say(notes.AFTER_A_LIKE_ONE)
                 await earlier._outwait_reader()
             self._say(await self._fetch(client))
-        except BlindpairError as error:
+        except (BlindpairError, OSError) as error:
             self._say(Result.of(error))
-        except OSError as error:
-            self._say(Result(f"the client's folder cannot be used: {error}"))
         except Exception as bug:
             log_bug(bug)
             self._say(Result(f"internal error, logged in the client's {LOG_FILE}"))

@@ -183,8 +183,10 @@ class Client:
             claim = self.keepsakes.claim(query, sent, seed)
             if paid := None if earlier else stack.enter_context(claim):
                 query = replace(query, seed=int(paid.seed, 16))
+            used_s = clock.now_s() - began_at_s
             with as_refusal():
                 question = await self._question_for(query, earlier, canary)
+            began_at_s = clock.now_s() - used_s  # A slow device's replay is no part of the try.
             self.unanswered.add(question, sent)
             stack.callback(self._put_down, question)
             self.keepsakes.hand_over(paid, question)

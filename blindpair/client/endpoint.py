@@ -43,10 +43,11 @@ from blindpair.client.messages import (
     hear_check,
 )
 from blindpair.client.parameters import BadParameter, Json, TooMuchText, UnknownModel
+from blindpair.client.purse import BadFolder
 from blindpair.client.refusals import is_paid_in, told_truly
 from blindpair.client.responses import Response
 from blindpair.client.retries import Retries
-from blindpair.client.wallet import OutOfCredit
+from blindpair.client.wallet import OutOfCredit, UnknownCode
 from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.net.links import BACKLOG, listen_on
 from blindpair.net.logs import log_bug
@@ -54,6 +55,7 @@ from blindpair.net.member import background
 
 SOCKET_FILE = "serve.socket"
 
+_LOCK = "serve.lock"
 _LOOPBACK = "127.0.0.1"
 _BODY_MAX_BYTES = 2**20  # A program sends the whole of a long chat, and may have it trimmed.
 _CROWDED = 256  # connections. A process may usually have only 1,024 files open.
@@ -69,8 +71,10 @@ _SILENCE = logging.Logger("aiohttp", logging.CRITICAL + 1)  # its messages quote
 _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
     (UnknownModel, HTTPStatus.NOT_FOUND, "model_not_found"),
     (OtherModel, HTTPStatus.NOT_FOUND, "model_not_found"),
+    (UnknownCode, HTTPStatus.UNAUTHORIZED, "unknown_code"),
+    (BadFolder, HTTPStatus.SERVICE_UNAVAILABLE, "unavailable"),
     (BadInput, HTTPStatus.BAD_REQUEST, "invalid_request"),
-    (TooLong, HTTPStatus.BAD_REQUEST, "max_tokens_too_large"),  # even on an idle network
+    (TooLong, HTTPStatus.BAD_REQUEST, "max_tokens_too_large"),  # unless it `may_pass`
     (Refused, HTTPStatus.TOO_MANY_REQUESTS, "rate_limit_exceeded"),
     (OutOfCredit, HTTPStatus.PAYMENT_REQUIRED, "insufficient_quota"),
     (Unavailable, HTTPStatus.SERVICE_UNAVAILABLE, "unavailable"),
@@ -116,10 +120,12 @@ class Endpoint:
     @contextlib.asynccontextmanager
     async def listen_in_folder(self) -> AsyncIterator[str]:
         """No proxy can be sent there, and no other user can listen there while we do not."""
-        with settings.private(self._folder) as checked:
-            listener = agent_socket.listen(checked, SOCKET_FILE)
-        async with self._serving(listener):
-            yield f"http://localhost/v1 on the socket {self._folder / SOCKET_FILE}"
+        path = self._folder / SOCKET_FILE
+        with settings.private(self._folder) as checked, settings.lock(checked / _LOCK) as is_ours:
+            if not is_ours:
+                raise BadInput(f"another `serve` listens on {path}; end it, or use --port")
+            async with self._serving(agent_socket.listen(checked, SOCKET_FILE)):
+                yield f"http://localhost/v1 on the socket {path}"
 
     @contextlib.asynccontextmanager
     async def _serving(self, listener: socket.socket) -> AsyncIterator[None]:
@@ -146,13 +152,19 @@ class Endpoint:
 
     async def hold_agent(self) -> Ready:
         """Starts one if need be. It says the rules, in which an amendment may change the model."""
-        line, ready = await asyncio.to_thread(agent_socket.open_line, self._folder)
+        line, ready = await self._open_line()
         if self._widens:
             ready = await asyncio.to_thread(agent_socket.widen, line)
         if self._standing:
             self._standing.close()
         self._standing = line
         return ready
+
+    async def _open_line(self) -> tuple[Line, Ready]:
+        try:
+            return await asyncio.to_thread(agent_socket.open_line, self._folder)
+        except BadInput as error:  # It is no fault of any request.
+            raise BadFolder(str(error)) from None
 
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
         try:
@@ -252,7 +264,7 @@ class Endpoint:
     async def _telling_agent(
         self, message: bytes
     ) -> AsyncIterator[tuple[Line, asyncio.StreamReader]]:
-        line, _ = await asyncio.to_thread(agent_socket.open_line, self._folder)
+        line, _ = await self._open_line()
         reader, writer = await asyncio.open_unix_connection(sock=line.socket.dup())
         with line, contextlib.closing(writer):
             line.send(message)
@@ -404,10 +416,14 @@ def _explain(error: BlindpairError) -> tuple[HTTPStatus, Json]:
     status, code = next((s, code) for kind, s, code in _ERRORS if isinstance(error, kind))
     if isinstance(error, BadParameter):
         return status, _error(status, error.code, str(error), error.name)
+    message = str(error)
     if isinstance(error, TooLong):
         remedy = '; for the whole, which takes longer, send "in_parts": true' if error.parts else ""
-        return status, _error(status, code, error.reason + remedy)
-    explanation = _error(status, code, str(error))
+        message = error.reason + remedy
+        if not error.may_pass:
+            return status, _error(status, code, message)
+        status = HTTPStatus.TOO_MANY_REQUESTS
+    explanation = _error(status, code, message)
     if isinstance(error, Refused | Paused):  # A stream that has begun has no header for it.
         explanation["retry_after_s"] = max(1, math.ceil(error.retry_after_s))
     return status, explanation

@@ -128,10 +128,16 @@ class TooLong(Refused):
     """`fits` tokens would finish in time. The whole could come in so many `parts`, unless 0.
 
     Where none would, a prompt of `prompt_fits` bytes could be answered, unless that is 0 too.
+    It `may_pass` if only the present load, or the time that this try has lost, is in the way.
     """
 
     def __init__(
-        self, fits: int, retry_after_s: float, parts: int = 0, prompt_fits: int = 0
+        self,
+        fits: int,
+        retry_after_s: float,
+        parts: int = 0,
+        prompt_fits: int = 0,
+        may_pass: bool = False,
     ) -> None:
         what = (
             f"a prompt of up to {prompt_fits} bytes"
@@ -140,6 +146,7 @@ class TooLong(Refused):
         )
         super().__init__(f"only {what} would finish in time", retry_after_s)
         self.fits, self.parts, self.prompt_fits = fits, parts, prompt_fits
+        self.may_pass = may_pass
 
 
 _LONGEST_HINT_S = 3600
@@ -157,7 +164,8 @@ def error_for(refusal: Refusal, parts: int = 0) -> Refused:
     """What a refusal means to a question that cannot have been charged."""
     retry_after_s = min(max(refusal.retry_after_s, 1), _LONGEST_HINT_S)
     if refusal.reason is Reason.TOO_LONG:
-        return TooLong(lengths.round_down(refusal.fits), retry_after_s, parts, refusal.prompt_fits)
+        fits = lengths.round_down(refusal.fits)
+        return TooLong(fits, retry_after_s, parts, refusal.prompt_fits, refusal.may_pass)
     return Refused(_COMPLAINTS[refusal.reason], retry_after_s)
 
 
@@ -171,7 +179,8 @@ def error_in_tokens(error: BlindpairError, token_bytes: int) -> BlindpairError:
     if token_bytes == 1 or not isinstance(error, TooLong):
         return error
     if error.fits:
-        return TooLong(error.fits // token_bytes, error.retry_after_s, error.parts)
+        fits = error.fits // token_bytes
+        return TooLong(fits, error.retry_after_s, error.parts, may_pass=error.may_pass)
     most = error.prompt_fits // token_bytes
     what = f"only a prompt of up to {most} tokens" if most else "no answer to this prompt"
     return Refused(f"{what} would finish in time", error.retry_after_s)

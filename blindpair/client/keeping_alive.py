@@ -8,6 +8,7 @@ answer. So it gets interim responses (RFC 9110, 15.2), which leave the status op
 import asyncio
 import contextlib
 import re
+import sys
 
 from aiohttp import HttpVersion11, web
 
@@ -15,10 +16,12 @@ EVERY_S = 5.0  # A busy network refuses sooner, so a stream too can still get a 
 
 # Every client should pass over any number of these. But Python's `http.client` passes over only
 # 100, and Node's `fetch` fails on that. One that we have not tried gets none
-# (journal/decisions/serve.md).
+# (journal/decisions/serve.md). Newer versions of `http.client` fail at the hundredth.
+_ANY_NUMBER, _FEW = sys.maxsize, 90
 _INTERIM = (
-    (re.compile(r"python|litellm|curl|^$", re.IGNORECASE), b"100 Continue"),
-    (re.compile(r"OpenAI/JS|^node|^undici"), b"102 Processing"),
+    (re.compile(r"(?i)OpenAI/Python|httpx|aiohttp|litellm|curl"), b"100 Continue", _ANY_NUMBER),
+    (re.compile(r"(?i)python|^$"), b"100 Continue", _FEW),
+    (re.compile(r"OpenAI/JS|^node|^undici"), b"102 Processing", _ANY_NUMBER),
 )
 
 
@@ -32,8 +35,8 @@ async def send_comments(request: web.BaseRequest, stream: web.StreamResponse) ->
 
 async def send_interim_responses(request: web.BaseRequest) -> None:
     caller = request.headers.get("User-Agent", "")
-    status = next((status for name, status in _INTERIM if name.search(caller)), None)
+    status, most = next((it[1:] for it in _INTERIM if it[0].search(caller)), (b"", 0))
     with contextlib.suppress(ConnectionError):
-        while status and request.version == HttpVersion11:
+        for _ in range(most if request.version == HttpVersion11 else 0):
             await asyncio.sleep(EVERY_S)
             await request.writer.write(b"HTTP/1.1 %b\r\n\r\n" % status)

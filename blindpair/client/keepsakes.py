@@ -165,7 +165,7 @@ class Keepsakes:
 
     @contextlib.contextmanager
     def claim(self, query: Query, sent: Hashable, seed: int | None) -> Iterator[Paid | None]:
-        """That, or one of the same words, or one that was refused and is now cut to fit a new model.
+        """That, or one of the same words, or one that was refused and is now cut to fit.
 
         No like question is given the same, while this one gets ready for `hand_over`.
         """

@@ -16,7 +16,8 @@ from blindpair.base.codec import Message
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.client.events import Paused, TooLong
-from blindpair.client.wallet import OutOfCredit
+from blindpair.client.purse import BadFolder
+from blindpair.client.wallet import OutOfCredit, UnknownCode
 from blindpair.model import tokenizer
 from blindpair.model.reference import check_temperature
 from blindpair.protocol.config import Rules
@@ -139,9 +140,12 @@ class Result(Message, tag="result"):
     fits: int = 0
     parts: int = 0
     prompt_fits: int = 0
+    may_pass: bool = False
 
     @classmethod
-    def of(cls, error: BlindpairError) -> Self:
+    def of(cls, error: BlindpairError | OSError) -> Self:
+        if isinstance(error, OSError):
+            return cls(f"the client's folder cannot be used: {error}")
         if isinstance(error, TooLong):
             return cls(
                 error.reason,
@@ -150,6 +154,7 @@ class Result(Message, tag="result"):
                 error.fits,
                 error.parts,
                 error.prompt_fits,
+                error.may_pass,
             )
         if isinstance(error, Refused | Paused):
             kind = "Refused" if isinstance(error, Refused) else "Paused"
@@ -158,16 +163,17 @@ class Result(Message, tag="result"):
 
     def error(self) -> BlindpairError:
         if self.kind == "TooLong":
-            return TooLong(self.fits, self.retry_after_s, self.parts, self.prompt_fits)
+            return TooLong(
+                self.fits, self.retry_after_s, self.parts, self.prompt_fits, self.may_pass
+            )
         if self.kind in ("Refused", "Paused"):
             kind = Refused if self.kind == "Refused" else Paused
             return kind(self.complaint, self.retry_after_s)
         return _PLAIN.get(self.kind, BlindpairError)(self.complaint)
 
 
-_PLAIN = {
-    kind.__name__: kind for kind in (OtherModel, BadInput, OutOfCredit, Unavailable, BlindpairError)
-}
+_KINDS = (OtherModel, UnknownCode, BadFolder, BadInput, OutOfCredit, Unavailable, BlindpairError)
+_PLAIN = {kind.__name__: kind for kind in _KINDS}
 
 Said = Text | Note | Whole | Result
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.errors import BadInput
-from blindpair.net.folder import read_file
+from blindpair.net.folder import decode_text, read_file, try_lock
 
 SETTINGS_FILE = "client.toml"
 WALLET_FILE = "wallet"
@@ -79,11 +79,18 @@ def pinned(path: Path) -> Iterator[Path]:
         os.close(descriptor)
 
 
+@contextlib.contextmanager
+def lock(path: Path) -> Iterator[bool]:
+    """Says whether we are its one holder. The kernel frees it if we die."""
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        yield try_lock(file.fileno())
+
+
 def _decode(content: bytes, path: Path) -> Settings:
     """A folder that holds its own configuration is complete, even if it was moved or copied."""
     try:
-        loaded = msgspec.toml.decode(content, type=Settings)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        loaded = msgspec.toml.decode(decode_text(content, path), type=Settings)
+    except msgspec.DecodeError as error:
         raise BadInput(f"{path}: {error}") from None
     config, folder = Path(loaded.config), path.parent.absolute()
     if config.parent == Path(loaded.dir) and (folder / config.name).is_file():

@@ -57,6 +57,10 @@ class OutOfCredit(BlindpairError):
     """The member's group cannot pay for another token."""
 
 
+class UnknownCode(BadInput):
+    """Issuers do not know the member's code. It may be mistyped, or revoked."""
+
+
 class _Capped(OutOfCredit):
     """Issuers say so without asking the ledger, and so also of a draw that is paid for."""
 
@@ -246,6 +250,7 @@ class Wallet:
 
     async def require_credit(self, roster: Roster) -> None:
         """With no token left, it raises what the last draw did. To try one would tell an issuer."""
+        await self._purse.require_usable()
         if self._failed_draw and not _usable(await self._purse.look(), roster):
             raise self._failed_draw.with_traceback(None)
 
@@ -433,6 +438,6 @@ def _most_telling(failures: list[BlindpairError]) -> BlindpairError:
     if refusal := next((failure for failure in failures if isinstance(failure, Refused)), None):
         return refusal
     if HTTPStatus.UNAUTHORIZED in statuses:
-        return BadInput("the member's code is not known")
+        return UnknownCode("the member's code is not known")
     cause = next((f": {it}" for it in failures if isinstance(it, CertificateExpired)), "")
     return Refused(f"no issuer gave us tokens{cause}", _ISSUER_TIMEOUT_S)

@@ -13,7 +13,7 @@ import msgspec
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import BadInput
 from blindpair.ledger.store import StoreSettings
-from blindpair.net.folder import read_file, write_atomically
+from blindpair.net.folder import decode_text, read_file, write_atomically
 
 T = TypeVar("T")
 
@@ -115,8 +115,8 @@ def write_settings(path: Path, settings: msgspec.Struct) -> None:
 
 def read_settings(path: Path, kind: type) -> Any:
     try:
-        return msgspec.toml.decode(read_file(path), type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        return msgspec.toml.decode(decode_text(read_file(path), path), type=kind)
+    except msgspec.DecodeError as error:
         raise BadInput(f"{path}: {error}") from None
 
 

@@ -13,7 +13,7 @@ import msgspec
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.mpc.job import ENGINE_VERSION
-from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.net.folder import Folder, decode_text, read_file, write_atomically
 from blindpair.net.links import split_address
 from blindpair.net.member import read_config
 from blindpair.ops import sites
@@ -134,8 +134,8 @@ def _saved(folder: Path, given: Mapping[str, object]) -> dict[str, object]:
 
 def _read(file: Path) -> dict[str, object]:
     """Nothing, if it is missing or garbled."""
-    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        return msgspec.toml.decode(file.read_bytes(), type=dict[str, object])
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, BadInput):
+        return msgspec.toml.decode(decode_text(file.read_bytes(), file), type=dict[str, object])
     return {}
 
 

@@ -288,6 +288,7 @@ class Refusal(Message, tag="refusal"):
     removals: PackedRemovals | None = None  # with `UNAVAILABLE`, if the client's roster is older
     part: Count | None = None  # with `TOO_LONG`: the longest part, if not `fits`; 0 if none can be
     prompt_fits: Count = 0  # with `TOO_LONG` and no `fits`: the longest prompt that would do
+    may_pass: bool = False  # with `TOO_LONG`: it would fit, but for the load or the time lost
 
 
 Decision = Offer | Refusal | NotNow

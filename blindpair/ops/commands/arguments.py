@@ -11,6 +11,7 @@ import typer
 
 from blindpair.base.errors import BadInput
 from blindpair.model.tokenizer import MOST_PROMPT_BYTES
+from blindpair.net.folder import decode_text
 from blindpair.ops.commands import keyboard
 
 Prompt = Annotated[str, typer.Argument(help="The question, or - for standard input.")]
@@ -49,10 +50,7 @@ def read_prompt(
             os.set_blocking(sys.stdin.fileno(), True)
         if len(given := sys.stdin.buffer.read(most_bytes + 1)) > most_bytes:
             raise BadInput(f"{what} may not pass {most_bytes} bytes")
-    try:
-        return given.decode()
-    except UnicodeDecodeError:
-        raise BadInput(f"{what} is not valid UTF-8") from None
+    return decode_text(given, what)
 
 
 def is_piped() -> bool:
