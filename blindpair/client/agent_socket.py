@@ -139,12 +139,10 @@ def end_agent(home: Path) -> bool:
 
 def listen(home: Path, name: str = SOCKET_FILE) -> socket.socket:
     """In place of any other. Nobody can connect before `listen`, so the mode is set in time."""
+    listener = socket.socket(socket.AF_UNIX)
     with _short_path(home, name) as path:
         if path.is_socket():
             path.unlink()
-        elif os.path.lexists(path):
-            raise BadInput(f"{home.resolve() / name} is in the way; move it aside")
-        listener = socket.socket(socket.AF_UNIX)
         listener.bind(str(path))
         path.chmod(0o600)
     listener.listen(1024)

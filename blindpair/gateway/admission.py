@@ -54,6 +54,7 @@ class Objection(NamedTuple):
     fits: int = 0
     part: int | None = None
     prompt_fits: int = 0
+    may_pass: bool = False
 
 
 NO_ROOM = Objection(Reason.UNAVAILABLE)
@@ -86,7 +87,8 @@ def objection_to_newcomer(
     # The last part reads all the others. If it could not, the first would be paid for in vain.
     end = given + ask.answer_length
     part = _longest(fits, lambda length: trial.fits_alone(Job(end - length, length)))
-    return Objection(Reason.TOO_LONG, fits, None if part == fits else part)
+    may_pass = trial.fits_when_idle(ask.job)
+    return Objection(Reason.TOO_LONG, fits, None if part == fits else part, may_pass=may_pass)
 
 
 def _is_pressed(host: Volunteer, now_s: float) -> bool:
@@ -166,6 +168,13 @@ class _Trial(NamedTuple):
         lines_s = max(map(Volunteer.line_s, self.members, needs))
         has_memory = all(map(Volunteer.has_memory_to_spare, self.members, needs))
         return START_S + lines_s <= left_s and has_memory
+
+    def fits_when_idle(self, job: Job) -> bool:
+        """As `fits_now` would judge its pace with no other answer, and a whole deadline."""
+        if job.answer_length <= self.whole:
+            return self.fits_alone(job)
+        idle_s = self._takes_s(job, lambda host: (1 + host.heartbeat.hosting) / 2)
+        return idle_s <= _LONG_SHARE * self.span_s
 
     def spares_the_others(self, job: Job) -> bool:
         """Whether the pair's longest answer stays in time. It waits while a prompt is sent."""

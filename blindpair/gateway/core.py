@@ -573,9 +573,15 @@ class Core:
                 forwarder.streams.append((members[side], name))
 
     def _refusal(
-        self, reason: Reason, fits: int = 0, part: int | None = None, prompt_fits: int = 0
+        self,
+        reason: Reason,
+        fits: int = 0,
+        part: int | None = None,
+        prompt_fits: int = 0,
+        may_pass: bool = False,
     ) -> Refusal:
-        return Refusal(reason, self._random.randint(*_RETRY_HINT_S), fits, None, part, prompt_fits)
+        hint_s = self._random.randint(*_RETRY_HINT_S)
+        return Refusal(reason, hint_s, fits, None, part, prompt_fits, may_pass)
 
     def _enqueue(self, attempt: Submitted) -> None:
         earlier = self._latest.get(attempt.holder)
