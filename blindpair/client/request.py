@@ -108,6 +108,7 @@ class Request:
         self.output = ""  # with the padding
         self.error: BlindpairError | None = None  # why the last try stopped
         self.has_left = False  # for a committee, in this try
+        self.last_refusal: Refusal | None = None  # in this try
         self._query, self._shortlist = query, shortlist
         self._entropy, self._replay = entropy, replay
         self._rules = shortlist.roster.config.rules
@@ -150,7 +151,7 @@ class Request:
         One that is paid for is paused instead, unless an earlier try chose parts. An asker who
         agreed to `most_parts` is given no more without being asked again.
         """
-        self.error, self.has_left = None, False
+        self.error, self.has_left, self.last_refusal = None, False, None
         self._in_parts = in_parts or (self._in_parts and not self.book.is_free)
         self._most_parts, self._draft = most_parts, None
         self._began_at_s = self._read_at_s = now_s
@@ -236,9 +237,15 @@ class Request:
         left_s = self._left_s(now_s)
         if self._submission:
             return self._submit(self._submission, left_s)
+        fetch = attempt.fetch(have) if attempt and not attempt.is_spoilt else None
+        objection = attempt.objection if attempt else None
+        claim = attempt.claim(self._gateway) if attempt and fetch and not self._is_carried else None
+        self._is_carried = False
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
+        # A claim needs an ask too. If there is no fallback, that names the claim's own committee,
+        # which tells nothing new, and no decision on it is taken up.
         ask = None
-        if choice := self._choose(now_s):
+        if choice := self._choose(now_s) or (attempt.choice if attempt and claim else None):
             roster, number = choice.roster, self.book.number(now_s)
             missing, given = self._stop - have, self._query.input_length(self.output)
             ask = Ask(
@@ -246,10 +253,6 @@ class Request:
             )
             shown = None if number else self.book.acceptance
             ask = replace(ask, model=self._query.model.digest, acceptance=shown)
-        fetch = attempt.fetch(have) if attempt and not attempt.is_spoilt else None
-        objection = attempt.objection if attempt else None
-        claim = attempt.claim(self._gateway) if attempt and fetch and not self._is_carried else None
-        self._is_carried = False
         room = self._rules.poll_request_bytes - polls.AROUND_EARLY_FRAGMENT_BYTES
         room -= sum(len(encode(it)) for it in (objection, ask.acceptance if ask else None, claim))
         fragment = self._early_fragment(room, is_growing=fetch is not None) if ask else None
@@ -417,6 +420,7 @@ class Request:
 
     def _take_refusal(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         self._change(_Change.DECIDED)
+        self.last_refusal = refusal
         self.book.is_called_expired |= refusal.reason is Reason.TOKEN_EXPIRED
         has_newer_epoch = choice.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch

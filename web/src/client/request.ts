@@ -254,7 +254,13 @@ export class Request {
 
   /** Beside a fetch this names the fallback, so that an offer comes with the news of a loss. */
   #ask(nowS: number): Poll | null {
-    const [have, attempt, choice] = [this.output.length, this.#attempt, this.#choose(nowS)];
+    const [have, attempt] = [this.output.length, this.#attempt];
+    const fetch = attempt && !attempt.isSpoilt ? attempt.fetch(have) : null;
+    const claim = attempt && fetch && !this.#isCarried ? attempt.claim(this.#gateway) : null;
+    this.#isCarried = false;
+    // A claim needs an ask too. If there is no fallback, that names the claim's own committee,
+    // which tells nothing new, and no decision on it is taken up.
+    const choice = this.#choose(nowS) ?? (claim && attempt ? attempt.choice : null);
     const number = this.book.number(nowS);
     const step = choice && {
       tag: "ask" as const,
@@ -269,12 +275,9 @@ export class Request {
       acceptance: number ? null : this.book.acceptance,
       token: null,
     };
-    const fetch = attempt && !attempt.isSpoilt ? attempt.fetch(have) : null;
     const objection = attempt?.objection ?? null;
     const around = AROUND_EARLY_FRAGMENT_BYTES + encode(optional(TagMismatch), objection).length;
     const shown = encode(optional(Acceptance), step?.acceptance ?? null);
-    const claim = attempt && fetch && !this.#isCarried ? attempt.claim(this.#gateway) : null;
-    this.#isCarried = false;
     const claimed = encode(optional(Claim), claim);
     const room = this.#rules.pollRequestBytes - around - shown.length - claimed.length;
     const fragment = step && this.#earlyFragment(room, fetch !== null);
