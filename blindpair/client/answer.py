@@ -21,7 +21,7 @@ from blindpair.client.messages import (
     Whole,
     as_line,
 )
-from blindpair.client.refusals import told_truly
+from blindpair.client.refusals import is_paid_by, told_truly
 from blindpair.net.logs import log_bug
 from blindpair.protocol import lengths
 from blindpair.protocol.config import Rules
@@ -278,7 +278,7 @@ def offer_again(order: Order, client: Client, unread: Collection[Answer]) -> eve
 
 def turned_away(order: Order, client: Client, refusal: Result) -> Result:
     try:
-        with told_truly(lambda: client.has_paid(order.sent, order.wish.seed)):
+        with told_truly(lambda: is_paid_by(client, order.sent, order.wish.seed)):
             raise refusal.error()
     except BlindpairError as error:
         return Result.of(error)

@@ -27,7 +27,7 @@ from blindpair.client.poller import Poller
 from blindpair.client.query import Query
 from blindpair.client.question import Question
 from blindpair.client.reading import Asked
-from blindpair.client.refusals import as_refusal, told_truly
+from blindpair.client.refusals import as_refusal, is_paid_by, told_truly
 from blindpair.client.replay import Replay
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.unanswered import Unanswered
@@ -105,10 +105,6 @@ class Client:
 
     # Its questions
 
-    def has_paid(self, sent: Hashable, seed: int | None) -> bool:
-        """Whether an earlier try may have been charged, and waits to go on."""
-        return bool(self.unanswered.paid(sent, seed) or self.keepsakes.paid(sent, seed))
-
     async def ask(
         self,
         prompt: str,
@@ -170,7 +166,7 @@ class Client:
         self.unanswered.forget_old(clock.now_s())
         self.unanswered.renew(prompt, sent, clock.now_s())
         async with contextlib.AsyncExitStack() as stack:
-            stack.enter_context(told_truly(lambda: self.has_paid(sent, seed)))
+            stack.enter_context(told_truly(lambda: is_paid_by(self, sent, seed)))
             stack.callback(lambda: self.unanswered.renew(prompt, sent, clock.now_s()))
             stack.enter_context(self.unanswered.awaiting(prompt))
             stack.enter_context(self.keepsakes.awaiting(prompt, sent, seed))
@@ -183,13 +179,14 @@ class Client:
             claim = self.keepsakes.claim(query, sent, seed)
             if paid := None if earlier else stack.enter_context(claim):
                 query = replace(query, seed=int(paid.seed, 16))
-            used_s = clock.now_s() - began_at_s
             with as_refusal():
+                used_s = clock.now_s() - began_at_s
                 question = await self._question_for(query, earlier, canary)
             began_at_s = clock.now_s() - used_s  # A slow device's replay is no part of the try.
             self.unanswered.add(question, sent)
             stack.callback(self._put_down, question)
             self.keepsakes.hand_over(paid, question)
+            stack.enter_context(asked.minding_its_model(question, lambda: self.mirror.config.rules))
             if seed is None:
                 on_seed(question.query.seed)
             given = 0

@@ -11,7 +11,7 @@ import math
 import os
 import socket
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -120,12 +120,19 @@ class Endpoint:
     @contextlib.asynccontextmanager
     async def listen_in_folder(self) -> AsyncIterator[str]:
         """No proxy can be sent there, and no other user can listen there while we do not."""
+        with self._own_socket() as listener:
+            async with self._serving(listener):
+                yield f"http://localhost/v1 on the socket {self._folder / SOCKET_FILE}"
+
+    @contextlib.contextmanager
+    def _own_socket(self) -> Iterator[socket.socket]:
         path = self._folder / SOCKET_FILE
         with settings.private(self._folder) as checked, settings.lock(checked / _LOCK) as is_ours:
             if not is_ours:
                 raise BadInput(f"another `serve` listens on {path}; end it, or use --port")
-            async with self._serving(agent_socket.listen(checked, SOCKET_FILE)):
-                yield f"http://localhost/v1 on the socket {path}"
+            if os.path.lexists(path) and not path.is_socket():
+                raise BadInput(f"{path} is in the way; move it aside")
+            yield agent_socket.listen(checked, SOCKET_FILE)
 
     @contextlib.asynccontextmanager
     async def _serving(self, listener: socket.socket) -> AsyncIterator[None]:

@@ -5,13 +5,16 @@ model is owed an answer, though it may be too long for the new one, or have a te
 """
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from blindpair.base.errors import BadInput, ModelFault
+from blindpair.client.events import Paused
 from blindpair.client.query import Query
+from blindpair.client.question import Question
 from blindpair.protocol.config import TOO_LARGE_TO_CHECK, Rules, model_card
+from blindpair.protocol.polls import Reason
 
 _CREDIT_IS_KEPT = (
     "The model has changed since this question was paid for. It goes on with that credit at a "
@@ -54,4 +57,22 @@ class Asked:
                     return self.under(paid_under)
             if type(objection) is BadInput:
                 raise BadInput(f"{objection}. {_CREDIT_IS_KEPT}") from None
+            raise
+
+    @contextlib.contextmanager
+    def minding_its_model(self, question: Question, rules: Callable[[], Rules]) -> Iterator[None]:
+        """Around a try. Gateways may forget an earlier model before we do, as at a restart.
+
+        To ask the same again would then never help, if the model in force cannot read it.
+        """
+        try:
+            yield
+        except Paused:
+            request, is_earlier = (
+                question.request,
+                question.query.model.digest != rules().model_digest,
+            )
+            refusal = None if request.has_left else request.last_refusal
+            if is_earlier and refusal and refusal.reason is Reason.OLD_EPOCH:
+                self.under_either(rules(), None)
             raise

@@ -7,12 +7,16 @@ through `told_truly`, which turns it into `Paused` if an earlier try may have be
 import contextlib
 from collections.abc import Callable, Hashable, Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import settings
 from blindpair.client.events import Paused, TooLong
 from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.vault import Vault
+
+if TYPE_CHECKING:
+    from blindpair.client.client import Client
 
 _RETRY_S = 10
 
@@ -34,6 +38,11 @@ def told_truly(is_paid: Callable[[], object]) -> Iterator[None]:
         if isinstance(refusal, TooLong) or not is_paid():  # An offer is of another question.
             raise
         raise Paused(refusal.reason, refusal.retry_after_s) from None
+
+
+def is_paid_by(client: "Client", sent: Hashable, seed: int | None) -> bool:
+    """Whether an earlier try may have been charged, and waits to go on."""
+    return bool(client.unanswered.paid(sent, seed) or client.keepsakes.paid(sent, seed))
 
 
 def is_paid_in(folder: Path, sent: Hashable, seed: int | None) -> bool:

@@ -1,5 +1,6 @@
 """A token names a question, so no kill may leave one on the disk once it is spent."""
 
+import functools
 import itertools
 import os
 import subprocess
@@ -28,19 +29,23 @@ async def main(purse):
 
 asyncio.run(main(Purse(pathlib.Path(sys.argv[1]))))
 """
-HELD = Contents(tuple(mint(issuer_key()) for _ in range(2)))
+
+
+@functools.cache
+def held() -> Contents:
+    return Contents(tuple(mint(issuer_key()) for _ in range(2)))
 
 
 async def traces_once_all_is_spent(wallet: Path) -> list[str]:
     await Purse(wallet).edit(lambda it: it.without(it.credits))
     files = {name: (wallet.parent / name).read_bytes() for name in os.listdir(wallet.parent)}  # noqa: PTH208
-    nonces = [it.token.nonce for it in HELD.credits]
+    nonces = [it.token.nonce for it in held().credits]
     return [name for name, data in files.items() if any(it in data for it in nonces)]
 
 
 async def test_a_kill_at_each_write_leaves_no_spent_token(tmp_path: Path) -> None:
     for writes in itertools.count():
-        await Purse(wallet := tmp_path / f"{writes}/wallet").edit(lambda _: HELD)
+        await Purse(wallet := tmp_path / f"{writes}/wallet").edit(lambda _: held())
         command = [sys.executable, "-c", KILLED, str(wallet), str(writes)]
         code = subprocess.run(command, check=False).returncode  # noqa: ASYNC221
         assert await traces_once_all_is_spent(wallet) == []
@@ -52,7 +57,7 @@ async def test_a_kill_at_each_write_leaves_no_spent_token(tmp_path: Path) -> Non
 async def test_an_earlier_releases_copy_is_removed_and_a_persons_file_is_not(
     tmp_path: Path,
 ) -> None:
-    (tmp_path / ".k3_x9a0b").write_bytes(encode(HELD))
+    (tmp_path / ".k3_x9a0b").write_bytes(encode(held()))
     (own := tmp_path / ".zprofile").write_bytes(b"a person's own")
     assert await traces_once_all_is_spent(tmp_path / "wallet") == []
     assert own.exists()

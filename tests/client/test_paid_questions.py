@@ -9,15 +9,19 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from blindpair.base.errors import Refused, Unavailable
+from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import agent
 from blindpair.client.client import Client
 from blindpair.client.endpoint import Endpoint
 from blindpair.client.events import Accepted, Event, Paused
 from blindpair.client.question import Question
+from blindpair.model import reference
+from blindpair.protocol.polls import Ask, Poll, Reason, Refusal, Reply
 from tests.client import test_killed_agent, test_paying_once
 from tests.client.test_keepsakes import OUTAGE_S, Keyring, cut_short, start_anew
 from tests.client.test_leaving import Line, ask_at
+from tests.client.test_paying_once import LETTER
+from tests.client.test_second_try import OTHER, amend
 from tests.support.agents import process_of
 from tests.support.front import Front, run, stock, withhold
 from tests.support.person import ANSWER
@@ -83,6 +87,23 @@ def test_after_a_crash_another_request_for_the_same_question_takes_its_credit() 
         await ask_at(client, 400, sent=b"another request")
 
     assert Line(OUTAGE_S).play(scene).gateway.charges == 1
+
+
+async def test_words_whose_model_the_gateways_have_forgotten_are_told_the_way_on(home: Any) -> None:
+    def say(poll: Poll) -> Reply:
+        is_known = not isinstance(poll.step, Ask) or poll.step.model == OTHER.digest
+        return home.front.honest.say(poll) if is_known else Reply(None, Refusal(Reason.OLD_EPOCH))
+
+    await home.cut_short(home.ask(LETTER))
+    await amend(home.front, home.client)
+    home.front.say = say
+    asking = asyncio.create_task(home.ask(LETTER))
+    await eventually(lambda: any(it.request.last_refusal for it in home.client.unanswered._sent))
+    home.client.hang_up()  # in place of the wait until its time is up
+    with pytest.raises(BadInput, match="goes on with that credit"):
+        await asking
+    assert await home.ask(LETTER[500:]) == reference.answer(OTHER, LETTER[500:], 1, 100)
+    assert home.front.honest.charges == 1
 
 
 async def long_answer(client: Client, told: list[Event]) -> str:

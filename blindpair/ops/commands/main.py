@@ -19,7 +19,7 @@ from blindpair.ops.commands.arguments import read_prompt
 EXIT_FAILED = 1
 EXIT_BAD_INPUT = 2
 EXIT_REFUSED = 75
-_OF_DISKS = (errno.EDQUOT, errno.EFBIG, errno.EIO, errno.EROFS, errno.ESTALE)
+_OF_DISKS = (errno.EFBIG, errno.EIO, errno.EROFS, errno.ESTALE)
 
 
 class _Private(TyperCommand):
@@ -100,11 +100,11 @@ def main() -> None:
         typer.echo(f"blindpair: cannot use {error.filename}: {error.strerror}", err=True)
         sys.exit(EXIT_BAD_INPUT)
     except OSError as error:
-        if error.errno == errno.ENOSPC:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
             sys.exit("blindpair: the disk is full; free some space, and run this again")
         if not (error.filename or error.errno in _OF_DISKS):
             raise
-        sys.exit(f"blindpair: cannot use {error.filename or 'a file'}: {error.strerror}")
+        sys.exit(f"blindpair: cannot use {error.filename or 'the disk'}: {error.strerror}")
 
 
 def _exit_code(error: BlindpairError) -> int:

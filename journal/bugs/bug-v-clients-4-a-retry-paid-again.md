@@ -1,0 +1,18 @@
+# V-clients-4: a retry paid again if its first try was still waiting
+
+**Status: fixed.**
+
+**Found by** an independent test of f22a852b.
+
+**How it showed.** A program sent `serve` a request with a seed, and the same again while the first still waited to be hidden. Both left, for two credits.
+
+**Cause.** A retry shared an answer only if that had left, and nothing looked again once it had.
+
+**Fix.** Equal orders with a seed share one answer from the start, and it is taken back only when its last reader goes. Orders that would wait differently, as one with `--now` does, each wait for themselves. The first to leave takes the others over (`Readers`, in `blindpair/client/answer.py`).
+
+**A retry with no seed.** OpenAI's libraries number their tries in `x-stainless-retry-count`. A later try now shares an open, earlier try of the same body, and each answer takes one try of each number.
+The header alone is not enough. A program may want several samples, and retry one that was refused while another is under way. So `serve` remembers for 90 s the size and number of each request that failed, and treats its next try as new (`blindpair/client/retries.py`).
+
+**Cost.** None on the wire. A program that sends no such header still pays again ([N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md)).
+
+**Test.** `tests/client/test_retries.py` holds the first question back until the second has come.
