@@ -152,8 +152,8 @@ BROWSERS := chromium firefox-esr webkit2gtk-driver xvfb
 	ln -sf "$$(command -v chromium)" .tools/chromium
 	@touch $@
 
-# Valgrind looks for secrets in the kernel's branches and addresses. QEMU runs its ARM path.
-CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aarch64-linux-gnu libc6-dev-arm64-cross)
+# Strace slows disks. Valgrind looks for secrets in the kernel's branches and addresses. QEMU runs its ARM path.
+CHECKERS := strace valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aarch64-linux-gnu libc6-dev-arm64-cross)
 .tools/kernel-checkers: | .tools/browsers # apt installs one thing at a time
 	mkdir -p .tools
 	dpkg -s $(CHECKERS) >/dev/null 2>&1 \

@@ -19,6 +19,7 @@ pytest_plugins = [
     "tests.support.scale",
     "tests.support.stories",
     "tests.support.suite.runner",
+    "tests.support.suite.skips",
     "tests.support.traps",
 ]
 

@@ -101,6 +101,19 @@ class Notes:
     def withholdings(self) -> frozenset[str]:
         return frozenset(self.lines("withholdings"))
 
+    def note_desertion(self, manifest: bytes) -> None:
+        self.append("desertions", manifest.hex(), durable=True)
+        self.note_corruption(manifest)
+
+    def desertions(self) -> frozenset[str]:
+        return frozenset(self.lines("desertions"))
+
+    def note_failed_check(self, manifest: bytes) -> None:
+        self.append("failed-checks", manifest.hex())
+
+    def failed_checks(self) -> frozenset[str]:
+        return frozenset(self.lines("failed-checks"))
+
     def corruptions(self) -> list[tuple[float, str]]:
         """Each one's Unix time, and its manifest in hexadecimal."""
         return self._timed("corruptions")

@@ -118,6 +118,8 @@ class Program:
             lambda: notes.orders, notes.note_corruption, Random(), notes.note_false_output
         )
         cheater.on_withholding = notes.note_withholding
+        cheater.on_desertion = notes.note_desertion
+        cheater.on_failed_check = notes.note_failed_check
 
         def committee_of(manifest: bytes) -> Committee:
             return node._switchboard.core._requests[manifest].manifest.terms.committee

@@ -7,6 +7,7 @@ journal/bugs/bug-n-pace-3-any-fault-excused-every-failure.md.
 
 import copy
 import math
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass
 from itertools import pairwise
@@ -179,9 +180,11 @@ class Chances:
         )
 
     def _can_link(self, well: Set[str]) -> bool:
-        """A closed host needs two open machines: its partner, and its dealer or forwarder."""
-        has_closed = Reach.CLOSED in map(self._hidden.get, well)
-        return not has_closed or len(well - self._hidden.keys()) >= 2
+        """Whether any four can. A closed machine links only to an open one, or through it."""
+        reaches = Counter(self._hidden.get(each, Reach.OPEN) for each in well)
+        # One open host can have one closed dealer. Its partner and the other dealer then punch.
+        usable = len(well) - reaches[Reach.CLOSED] + min(reaches[Reach.CLOSED], reaches[Reach.OPEN])
+        return reaches[Reach.OPEN] >= 2 or usable >= MEMBERS
 
     def _had_no_honest_one_rested(self) -> "Chances":
         chances, volunteers = copy.copy(self), self._history.volunteers

@@ -227,6 +227,7 @@ class Scenario:
             forgeries=volunteer.forgeries,
             colludes=bool(volunteer.keys & self._world.ring.members()),
             dealings=volunteer.dealings,
+            failed_checks=frozenset(volunteer.failed_checks),
             receipts=volunteer.receipts,
         )
 

@@ -73,6 +73,7 @@ class Machine:
     corruptions: list[Corruption] = field(default_factory=list)
     forgeries: list[Corruption] = field(default_factory=list)
     dealings: list[tuple[float, str]] = field(default_factory=list)
+    failed_checks: set[str] = field(default_factory=set)
     receipts: list[tuple[float, str]] = field(default_factory=list)
     stopped_at_s: float | None = None  # for good
 
@@ -166,6 +167,8 @@ class World:
             note_output = functools.partial(note_lie, is_output=True)
             cheater = Cheater(lambda: machine.orders, note_lie, self.random, note_output)
             cheater.on_withholding = functools.partial(note_lie, is_withheld=True)
+            cheater.on_desertion = functools.partial(note_lie, is_desertion=True)
+            cheater.on_failed_check = lambda it: machine.failed_checks.add(it.hex())
             engine = Colluder(self.ring, committee_of, note_forgery, cheater).engine
         else:
             engine = sketch_engine(self.schedule.tokens_per_exchange, is_forged=is_forged)

@@ -8,7 +8,7 @@ for as long as that one does.
 
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from itertools import pairwise, permutations
 
 from blindpair_lab.trial.history import Attempt, Blow, Conduct, Corruption, History, Rest
@@ -91,7 +91,7 @@ def _until_evicted_s(
 
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
     """They hear only a host's first conflict, and none against a convict's partner."""
-    if _had_forging_dealers(history, liar, lie):
+    if _had_forging_dealers(history, liar, lie) or _was_outrun(history, liar, lie):
         return True
     hosts = set(_committee(history, liar, lie)[:2])
     partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
@@ -102,6 +102,23 @@ def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> b
     return bool(hosts & liar.keys) and (
         any(each.at <= lie.at + CHECKED_WITHIN_S for each in theirs)
         or any(liar.keys.intersection(committee[:2]) for committee in earlier)
+    )
+
+
+def _was_outrun(history: History, liar: Conduct, lie: Corruption) -> bool:
+    """Its partner ended their link first, by an unsigned lie in another attempt, and both rest.
+
+    No honest machine has then seen the signed lie.
+    """
+    hosts = _committee(history, liar, lie)[:2]
+    if liar.keys.isdisjoint(hosts):
+        return False
+    is_resting = any(it.until_at == math.inf and _is_between(it, hosts) for it in liar.rests)
+    return is_resting and any(
+        abs(other.at - lie.at) <= CHECKED_WITHIN_S and _couple(history, each, other) == set(hosts)
+        for each in history.volunteers
+        if not (each is liar or each.signs_its_lies or each.only_drops)
+        for other in each.corruptions
     )
 
 
@@ -207,7 +224,22 @@ def _was_cut_short(history: History, attempt: Attempt, liar: Conduct, lie: Corru
         or (lie.is_withheld and _counted_s(history, lie.at, lie.at + EXCLUSION_S) < EXCLUSION_S - 1)
         or any(_silences_gateway(blow, attempt, lie) for blow in near)
         or any(_forestalls(history, member, lie) for member in members if member is not liar)
+        or _was_overtaken(members, lie)
     )
+
+
+def _was_overtaken(members: list[Conduct], lie: Corruption) -> bool:
+    """No host saw anything amiss in its attempt, which was ended as a member went out just then."""
+    seen = (each.failed_checks for each in members)
+    if lie.is_output or lie.is_withheld or any(it is None or lie.manifest in it for it in seen):
+        return False
+    out_at = (at for it in members for at in (it.evicted_at, *(rest.at for rest in it.rests)))
+    return any(at is not None and abs(at - lie.at) <= CHECKED_WITHIN_S for at in out_at)
+
+
+def _is_between(rest: Rest, keys: Collection[str]) -> bool:
+    is_among = (any(key.startswith(each) for key in keys) for each in rest.parties)
+    return len(rest.parties) == len(keys) and all(is_among)
 
 
 def _was_displaced(history: History, lie: Corruption) -> bool:
@@ -351,7 +383,8 @@ def _lacks_its_denial(
         if all(each.keys.intersection(_committee(history, liar, lie)) for each in parties)
     }
     # One that has said the same of this committee's attempt has nothing to deny.
-    agrees = any(it.manifest in accusations and it.at <= rest.at for it in parties[1].corruptions)
+    said = (it for it in parties[1].corruptions if it.at <= rest.at and not it.is_desertion)
+    agrees = any(it.manifest in accusations for it in said)
     is_false = all(it.only_drops for it in cheaters) and parties[1] not in cheaters and not agrees
     blows = (each for each in history.blows if each.fault.do not in _HARMLESS)
     could_answer = parties[1].stopped_at is None and all(

@@ -164,6 +164,7 @@ class Corruption:
     manifest: str
     is_output: bool = False  # then the committee's own check passes, and only the gateway can tell
     is_withheld: bool = False  # then its partner must first ask for the opening, and wait
+    is_desertion: bool = False  # then it has only given the attempt up, and accused nobody
 
 
 @dataclass(frozen=True)
@@ -197,6 +198,8 @@ class Conduct:
     router: Router | None = None  # of its home, if it has one
     forwarded_bytes: int = 0
     receipts: list[tuple[float, str]] = field(default_factory=list)  # as `dealings`, of those taken
+    # The manifests in which, as a host, it saw one. None if that was not recorded.
+    failed_checks: frozenset[str] | None = None
 
     @property
     def group(self) -> str:

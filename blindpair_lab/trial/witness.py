@@ -119,9 +119,9 @@ class Witness:
         notes = Notes(self._network.layout, node.name)
         keys = notes.known_keys()
         origin_s, outputs = self._origin_unix_s, notes.false_outputs()
-        withheld = notes.withholdings()
+        withheld, deserted = notes.withholdings(), notes.desertions()
         lies = [
-            Corruption(at - origin_s, lie, lie in outputs, lie in withheld)
+            Corruption(at - origin_s, lie, lie in outputs, lie in withheld, lie in deserted)
             for at, lie in notes.corruptions()
         ]
         return Conduct(
@@ -139,6 +139,7 @@ class Witness:
             colludes=any(key.hex() in keys for key in Ring(self._network.layout.ring).members()),
             dealings=[(at - origin_s, manifest) for at, manifest in notes.dealings()],
             receipts=[(at - origin_s, manifest) for at, manifest in notes.receipts()],
+            failed_checks=notes.failed_checks(),
             router=notes.router,
             forwarded_bytes=notes.forwarded_bytes,
         )

@@ -587,7 +587,12 @@ def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
 
 @pytest.mark.parametrize(
     ("lie", "is_allowed"),
-    [(Corruption(5, "m0"), True), (Corruption(7, "m0"), False), (Corruption(5, "m1"), False)],
+    [
+        (Corruption(5, "m0"), True),
+        (Corruption(7, "m0"), False),
+        (Corruption(5, "m1"), False),
+        (Corruption(5, "m0", is_desertion=True), False),
+    ],
 )
 def test_two_hosts_that_both_call_a_check_failed_may_hold_two_dealers(lie, is_allowed) -> None:
     rests = rest(6, "xbcd")
@@ -693,6 +698,54 @@ def test_a_signed_lie_beside_two_forging_dealers_needs_its_eviction(
     ring = [Conduct(key, frozenset(key), [], None, forgeries=forgery) for key in forgers]
     found = found_in(replace(clean(), volunteers=among(liar, *ring)))
     assert found == {"K-33" if is_known else Kind.LATE_EXCLUSION}
+
+
+@pytest.mark.parametrize(
+    ("other", "lied_at", "committee", "worked_at", "is_known"),
+    [
+        ("b", 5.0, "xbef", 6.0, True),
+        ("b", 5.0, "xbef", 35.1, False),  # It must still get no work.
+        ("b", 8.1, "xbef", 6.0, False),  # The signed lie was checked by then.
+        ("b", 5.0, "efbg", 6.0, False),  # As a dealer elsewhere, it ended no link of the pair's.
+        ("e", 5.0, "xbef", 6.0, False),
+    ],
+)
+def test_a_signed_lie_needs_no_eviction_only_if_its_partners_unsigned_one_came_beside_it(
+    other: str, lied_at: float, committee: str, worked_at: float, is_known: bool
+) -> None:
+    """B-2. It is then reported as K-33."""
+    rests = rest(9, "x" + other)
+    liar = replace(CHEATER, evicted_at=None, rests=rests)
+    lies = [Corruption(lied_at, "m2")]
+    second = replace(UNSIGNED, name=other, keys=frozenset(other), corruptions=lies, rests=rests)
+    attempts = [Attempt(0.5, "m2", [*committee]), Attempt(worked_at, "m3", [*"xhij"])]
+    history = replace(clean(), volunteers=among(liar, second), cover_attempts=attempts)
+    found = found_in(history, "cheater") - {Kind.HONEST_SUSPENDED}
+    assert found == {"K-33" if is_known else Kind.LATE_EXCLUSION}
+
+
+@pytest.mark.parametrize(
+    ("committee", "rested_at", "is_seen", "is_allowed"),
+    [
+        ("bfeg", 5.1, False, True),
+        ("bfeg", 5.1, True, False),  # Its partner saw the lie all the same.
+        ("bfeg", 8.1, False, False),  # The lie should have been checked by then.
+        ("afeg", 5.1, False, False),  # Nobody in its own attempt went out.
+    ],
+)
+def test_a_signed_lie_goes_unchecked_if_a_rest_for_another_lie_ends_its_attempt(
+    committee: str, rested_at: float, is_seen: bool, is_allowed: bool
+) -> None:
+    """B-4. Dealer e lies to its host in another attempt, and both rest."""
+    rests, lies = rest(rested_at, committee[0] + "e"), [Corruption(4.9, "m2")]
+    dealer = replace(UNSIGNED, name="e", keys=frozenset("e"), corruptions=lies, rests=rests)
+    volunteers = [
+        replace(it, failed_checks=frozenset(["m0"] * (is_seen and it.name == "b")))
+        for it in among(replace(CHEATER, evicted_at=None), dealer, resting(committee[0], rests))
+    ]
+    attempts = [Attempt(0.5, "m2", [*committee])]
+    history = replace(clean(), volunteers=volunteers, cover_attempts=attempts)
+    assert (found_in(history, "cheater") == set()) == is_allowed
 
 
 @pytest.mark.parametrize(("forgers", "is_allowed"), [("cd", True), ("c", False)])

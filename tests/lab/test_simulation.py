@@ -9,6 +9,7 @@ from unittest import mock
 
 import pytest
 
+from blindpair.protocol.routes import Reach
 from blindpair_lab.simulation.chances import Chances, Named, Played
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.scenario import Scenario
@@ -141,6 +142,24 @@ def test_an_ask_may_fail_only_if_it_had_no_way_for_long_enough(
         asks=[Ask("?", tokens, 0, 0)], records=[record], volunteers=[], roster_outages=[]
     )
     assert bool([*Chances(history, played, machines, []).needless_failures()]) != may_fail
+
+
+@pytest.mark.parametrize(
+    ("reaches", "may_fail"),
+    [("ppppcc", False), ("oppccc", False), ("oocccc", False), ("pppccc", True), ("opcccc", True)],
+)
+def test_closed_machines_excuse_a_failure_only_if_no_four_could_link(
+    reaches: str, may_fail: bool
+) -> None:
+    classes = {f"volunteer-{at}": it for at, it in enumerate(reaches)}
+    kinds = {"p": Reach.PUNCHABLE, "c": Reach.CLOSED}
+    hidden = {name: kinds[it] for name, it in classes.items() if it in kinds}
+    record = Record(0, 0, 2, 88, "failed")
+    history = mock.Mock(
+        asks=[Ask("?", 100, 0, 0)], records=[record], volunteers=[], roster_outages=[]
+    )
+    chances = Chances(history, [], ["gateway-0", "relay-0", *classes], [], hidden)
+    assert bool([*chances.needless_failures()]) != may_fail
 
 
 @pytest.mark.parametrize(

@@ -101,6 +101,23 @@ def test_a_passing_run_ends_as_any_other_and_leaves_nothing(suite):
     assert not list(suite.temporary.iterdir())
 
 
+def test_in_ci_a_test_that_cannot_run_fails_and_says_why(suite):
+    source = """
+        import pytest
+        @pytest.mark.skipif(True, reason="needs root")
+        def test_marked(): pass
+        def test_skips(): pytest.skip("needs strace")
+        def test_trains(): pytest.skip("needs PyTorch")
+        @pytest.mark.xfail(strict=True)
+        def test_known(): assert False
+    """
+    suite.write("test_new.py", source, cost=None)
+    code, counts, said = suite.run("-p", "tests.support.suite.skips", "--no-skips")
+    assert (code, counts) == (1, "1 failed, 1 skipped, 1 xfailed, 1 error"), said
+    assert "may not be skipped. Skipped: needs root" in said
+    assert "may not be skipped. Skipped: needs strace" in said
+
+
 def test_a_failure_is_shown_while_the_run_goes_on_and_its_files_are_kept(suite):
     source = """
         import os, time
