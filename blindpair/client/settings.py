@@ -73,8 +73,13 @@ def private(path: Path, called: Path | None = None) -> Iterator[Path]:
 def pinned(path: Path) -> Iterator[Path]:
     """A short path to what `path` is now, whatever is renamed or put in its place."""
     descriptor = os.open(path, os.O_PATH)
+    short = Path(f"/proc/self/fd/{descriptor}")
     try:
-        yield Path(f"/proc/self/fd/{descriptor}")
+        yield short
+    except OSError as error:  # That path would mean nothing to the person who reads the error.
+        if isinstance(error.filename, str | Path) and Path(error.filename).is_relative_to(short):
+            error.filename = str(short.readlink() / Path(error.filename).relative_to(short))
+        raise
     finally:
         os.close(descriptor)
 

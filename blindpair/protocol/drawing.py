@@ -35,8 +35,8 @@ _AMONG_WORDS = re.compile(
 _LABEL = re.compile("(?s)^.*:(?=.*[0-9A-Za-z])")
 # One word, a few groups of letters, or as many letters as a code has, however they are spaced.
 _ALONE = re.compile(
-    "[0-9A-Za-z]{1,200}|[0-9A-Za-z]{1,8}(-[0-9A-Za-z]{1,8}){1,9}|([0-9A-Za-z]{4}( +|$)){1,10}"
-    "|([0-9A-Za-z][ -]*){20}|([0-9A-Za-z][ -]*){40}"
+    "[0-9A-Za-z]{1,200}|[0-9A-Za-z]{1,8}(-[0-9A-Za-z]{1,8}){1,9}"
+    "|(?=.*[0-9])([0-9A-Za-z]{4}( +|$)){1,10}|([0-9A-Za-z][ -]*){20}|([0-9A-Za-z][ -]*){40}"
 )
 _SEED_BYTES = 16
 _PURPOSE, _WARRANT = "draw", "drawer"

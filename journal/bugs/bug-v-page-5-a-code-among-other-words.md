@@ -12,4 +12,4 @@
 
 **The same kind.** Settings and piped questions may begin with a byte order mark. One in UTF-16 is told to be saved as UTF-8. A file that cannot be used gets a sentence that names it, for any error of the disk.
 
-**Test.** Both clients read `tests/protocol/pasted_codes.json`. The last three tests of `tests/client/test_true_causes.py` have the files.
+**Test.** Both clients read `tests/protocol/pasted_codes.json`. The last tests of `tests/client/test_true_causes.py` have the files.

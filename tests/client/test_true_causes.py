@@ -176,3 +176,9 @@ def test_a_file_that_cannot_be_used_gets_a_sentence(
     monkeypatch.setattr(main, "traces", mock.Mock())
     with pytest.raises(SystemExit, match=f"cannot use .*{error.strerror}"):
         main.main()
+
+
+def test_and_it_is_named_as_its_owner_knows_it(tmp_path: Path) -> None:
+    (tmp_path / settings.SETTINGS_FILE).mkdir(0o700)
+    with pytest.raises(BlindpairError, match=f"{tmp_path / settings.SETTINGS_FILE}"):
+        agent_socket.open_line(tmp_path)

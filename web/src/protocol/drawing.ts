@@ -12,7 +12,7 @@ const AMONG_WORDS = /(?:^| )([\da-z]{4}(?:- *[\da-z]{4}){9}|[\da-z]{40})(?![^ ])
 const LABEL = /^.*:(?=.*[\da-z])/is;
 // One word, a few groups of letters, or as many letters as a code has, however they are spaced.
 const ALONE =
-  /^([\da-z]{1,200}|[\da-z]{1,8}(-[\da-z]{1,8}){1,9}|([\da-z]{4}( +|$)){1,10}|([\da-z][ -]*){20}|([\da-z][ -]*){40})$/i;
+  /^([\da-z]{1,200}|[\da-z]{1,8}(-[\da-z]{1,8}){1,9}|(?=.*\d)([\da-z]{4}( +|$)){1,10}|([\da-z][ -]*){20}|([\da-z][ -]*){40})$/i;
 
 /** The code in a text that a person typed or pasted, unless it has none, or several. */
 export function plainCode(pasted: string): string | null {
