@@ -23,6 +23,7 @@ from blindpair.ledger.credentials import Credentials, consent
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.etcd import exports, replica
 from blindpair.ledger.seat.founding import seat_key
+from blindpair.ledger.succession import Succession
 from blindpair.net import sealing_keys
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.keeper import Keeper
@@ -235,6 +236,8 @@ class GroupFolder(Anchored):
         """Before a role starts. One that is running follows amendments by itself."""
         folder, config = self.path / role, self.config
         mending.hand_config(folder, config)
+        with contextlib.suppress(BadInput):  # The role will say which file is damaged.
+            Succession.mend(folder, self.bundle().ledger_seats)
         if not (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
             sites.write_settings(folder / SETTINGS_FILE, self._settings(role, config))
 
