@@ -33,7 +33,7 @@ class Save:
 
     uses: dict[TokenId, Use]
     at_s: int  # the boundary, in Unix time
-    counts: dict[TokenId, Mapping[FinalCount, bytes]] = field(default_factory=dict)
+    counts: dict[TokenId, Mapping[FinalCount, tuple[bytes, int]]] = field(default_factory=dict)
 
 
 class Queue:

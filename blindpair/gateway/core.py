@@ -624,7 +624,7 @@ class Core:
             attempt.leave(now_s)
             self.writer.add(attempt)
         if save := self.writer.next_batch(self._rules.batch_s, boundary_s):
-            save.counts.update(self.postbag.take(busy=save.uses))
+            save.counts.update({} if self.writer.lacks_ledger else self.postbag.take(save.uses))
             self._effects.append(save)
         if self.writer.lacks_ledger or self.queue.was_frozen:
             self._records.clear()  # Meanwhile the ledger may have been restored from a backup.
@@ -693,7 +693,7 @@ class Core:
     ) -> None:
         """The ledger's answer to a `Save`, or `None`."""
         self._rests.update(now_s)
-        self.postbag.take_back(save.counts, found)
+        self._effects += (Send(*each) for each in self.postbag.take_back(save.counts, found))
         for attempt in self.writer.take_back(save, is_answered=found is not None):
             if found is None:
                 self.writer.add(attempt)
@@ -706,12 +706,16 @@ class Core:
                 self._start(attempt, receipt, save.at_s - record.charged_at_s, now_s)
             elif refusal := submissions.ledger_refusal(record, attempt.use, save.at_s):
                 if record is Void.NO_ROOM:
-                    self._ledger_full_until_s = now_s + submissions.NO_ROOM_S
+                    self.note_full_ledger(now_s)
                 else:
                     self._records.note(attempt.token, record)
                 self._refuse(attempt, refusal, now_s)
             else:
                 self.writer.add(attempt)  # Another gateway was changing the record.
+
+    def note_full_ledger(self, now_s: float) -> None:
+        """Newcomers must hear of it before they sign, since only then is a refusal free."""
+        self._ledger_full_until_s = now_s + submissions.NO_ROOM_S
 
     def _start(self, attempt: Submitted, receipt: LedgerReceipt, age_s: int, now_s: float) -> None:
         attempt.start(now_s, age_s)

@@ -27,8 +27,9 @@ from blindpair.gateway.stragglers import Stragglers
 from blindpair.gateway.submissions import objection_to_token
 from blindpair.gateway.workers import Post
 from blindpair.ledger import reports
-from blindpair.ledger.charging import Found, write_batch
-from blindpair.ledger.records import TokenId
+from blindpair.ledger.charging import Found, resend, write_batch
+from blindpair.ledger.copybook import Copybook
+from blindpair.ledger.records import TokenId, token_key
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.bursts import busy_s, collect_seldom, work_in_bursts
@@ -43,6 +44,7 @@ from blindpair.protocol.dispatch import Tell
 from blindpair.protocol.evidence import Canary, Finding, decode_findings
 from blindpair.protocol.notices import Attestation, Conviction, Logged, Verdict, check_notice
 from blindpair.protocol.polls import encode_reply
+from blindpair.protocol.tickets import Record
 
 MAX_WORKERS = 32
 _CANARIES_PER_JUDGE = 2  # at once: a judge hears one of ours at a time, and keeps a short line
@@ -90,6 +92,7 @@ async def run(settings: Settings) -> None:
             serving,
             belong(member, settings.metrics_listen),
             background(gateway.keep_ticking(), gateway.keep_following(), work_in_bursts()),
+            background(gateway.copybook.run(lambda: member.follower.roster)),
         ):
             collect_seldom()
             try:
@@ -124,6 +127,7 @@ class Gateway:
         self._tasks = tasks
         directory = member.follower.directory
         self.core = Core(directory, random.SystemRandom(), member.signer, int(time.time()))
+        self.copybook = Copybook(member.folder.path, store.line.ledger, partial(resend, store))
         self._fragments = Fragments(partial(objection_to_token, directory))
         self._intake = Intake(self.core, time.monotonic, busy_s)
         # A link is named by its server and that server's number for it.
@@ -246,9 +250,16 @@ class Gateway:
             self.core.read(save, found, time.monotonic())
             self._carry_out()
 
+        def note_full() -> None:
+            self.core.note_full_ledger(time.monotonic())
+
         found = None
         with self._store.lane() as store, contextlib.suppress(BlindpairError):
-            found = await write_batch(store, save.uses, save.at_s, read, save.counts)
+            await self.copybook.settle([*map(token_key, save.uses)])
+            found = await write_batch(store, save.uses, save.at_s, read, save.counts, note_full)
+            # The committees have started. No receipt lets their output go until this is synced.
+            records = (each for each in found.items() if isinstance(each[1], Record))
+            await self.copybook.keep({token_key(token): encode(it) for token, it in records})
         receipts = {token: self._store.receipt(use.entry) for token, use in save.uses.items()}
         self.core.saved(save, found, receipts, time.monotonic())
         self._carry_out()

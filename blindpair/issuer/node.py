@@ -13,6 +13,7 @@ from blindpair.issuer.keys import Voter
 from blindpair.issuer.service import Issuer
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.copybook import Copybook
 from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
@@ -45,7 +46,9 @@ async def run(settings: Settings) -> None:
     async with Store(settings.store) as store:
         copier = CodeCopier(Codes(store, with_signatures=True), member.folder.path)
         folder, key = copier.copy, member.signer.public
-        issuer = Issuer(folder, Accounts(store), lambda: member.follower.roster, copier, key)
+        copybook = Copybook(member.folder.path, store.line.ledger, Accounts(store).resend)
+        accounts = Accounts(store, copybook)
+        issuer = Issuer(folder, accounts, lambda: member.follower.roster, copier, key)
         desk = Desk(key, folder, store, lambda: member.follower.roster, copier)
         routes = issuer.routes() + desk.routes()
         async with (
@@ -54,6 +57,7 @@ async def run(settings: Settings) -> None:
             background(
                 _keep_voting(member, store), _report_cover(issuer, store), _keep_saving(folder)
             ),
+            background(copybook.run(lambda: member.follower.roster)),
         ):
             collect_seldom()
             await copier.run()

@@ -1,18 +1,21 @@
 """The groups' credit: what the federation grants, and what issuers draw as tokens."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from functools import partial
+from itertools import compress
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, Unavailable
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.ledger import records
 from blindpair.ledger.calls import PATIENCE_S, Full
-from blindpair.ledger.records import Group, NoConsent, NoCredit, Transfer
+from blindpair.ledger.copybook import Copybook
+from blindpair.ledger.records import Group, NoConsent, NoCredit, TokenExpired, TokenId, Transfer
 from blindpair.ledger.store import ABSENT, Store, Transaction
 
 COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
@@ -27,8 +30,9 @@ class _Draw:
     epoch: int
     is_sparing: bool
     on_new: Callable[[], object]
-    is_decided: bool = False
-    refusal: BadInput | Full | None = None
+    refusal: Exception | None = None
+    stored: bytes = b""
+    is_decided: asyncio.Event = field(default_factory=asyncio.Event)  # or given up by its caller
 
 
 class Accounts:
@@ -37,10 +41,10 @@ class Accounts:
     A little is kept of each group, so its name must come from a member's code or from the office.
     """
 
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, copybook: Copybook | None = None) -> None:
+        self._store, self._copybook = store, copybook
         # A batch writes a key only once, so the draws on one group take turns.
-        self._turns: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._payers: dict[str, asyncio.Task[None]] = {}
         self._waiting: defaultdict[str, list[_Draw]] = defaultdict(list)
 
     async def balance(self, group: str) -> int:
@@ -99,23 +103,66 @@ class Accounts:
         consent = (draw_id, signature) if signature else None
         transfer = replace(_transfer(group, count), consent=consent)
         draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing, on_new)
-        self._waiting[group].append(draw)
+        await self._pay(draw)
+        if self._copybook:
+            await self._copybook.keep({draw.key: draw.stored})
+
+    async def is_paid(self, group: str, draw_id: bytes, epoch: int) -> bool:
+        """The ledger hears only a hash, which names no group."""
+        return await self._store.get(records.draw_key(group, draw_id, epoch)) is not None
+
+    async def resend(self, rows: Mapping[str, bytes]) -> list[str]:
+        """Draws that an earlier ledger confirmed. Returns those that need no further try.
+
+        One that the group cannot pay for yet waits, since its tokens have been given out.
+        """
+
+        async def is_settled(key: str, stored: bytes) -> bool:
+            try:
+                transfer, epoch = records.decode_transfer(stored), TokenId.from_key(key).epoch
+            except (BlindpairError, ValueError):
+                return True
+            with contextlib.suppress(BlindpairError):
+                with contextlib.suppress(TokenExpired):
+                    await self._pay(_Draw(key, transfer, epoch, False, lambda: None))
+                return True
+            return False
+
+        await self._store.revision()  # An outage raises here, and costs no row its turn.
+        settled = await asyncio.gather(*(is_settled(*row) for row in rows.items()))
+        return list(compress(rows, settled))
+
+    async def _pay(self, draw: _Draw) -> None:
+        """The group's write has a task of its own. If it ran within one caller's patience, that
+        caller's end would abandon it for all, and a backlog would never clear."""
+        self._waiting[group := draw.transfer.group].append(draw)
+        if group not in self._payers or self._payers[group].done():
+            self._payers[group] = asyncio.create_task(self._pay_waiting(group))
         try:
-            async with asyncio.timeout(2 * PATIENCE_S), self._turns[group]:
-                while not draw.is_decided:
-                    await self._draw_waiting(group)
+            async with asyncio.timeout(2 * PATIENCE_S):
+                await draw.is_decided.wait()
         except TimeoutError:
             raise Unavailable("the ledger is too busy with this group's draws") from None
         finally:
+            draw.is_decided.set()
             self._waiting[group].remove(draw)
         if draw.refusal:
             raise draw.refusal
 
-    async def _draw_waiting(self, group: str) -> None:
+    async def _pay_waiting(self, group: str) -> None:
         """A group's balance is one key, so its draws share a write: singly, a distant ledger
         takes about ten a second, and a meeting that lets out asks for many more."""
-        await asyncio.sleep(0)  # for those that have come in the same turn of the loop
-        draws = [draw for draw in self._waiting[group] if not draw.is_decided][:_DRAWS_AT_ONCE]
+        waiting = self._waiting[group]
+        while draws := [it for it in waiting if not it.is_decided.is_set()][:_DRAWS_AT_ONCE]:
+            try:
+                await self._write(draws)
+            except Exception as error:  # Each caller raises it.
+                for draw in draws:
+                    draw.refusal = error
+            for draw in draws:
+                draw.is_decided.set()
+
+    async def _write(self, draws: list[_Draw]) -> None:
         try:
             await self._store.transact(partial(_draw_all, draws))
         except Full as full:  # A repeat needs no room, though it shared this write.
@@ -123,8 +170,6 @@ class Accounts:
             for draw in draws:
                 if not saved[keys.index(draw.key)]:
                     draw.refusal = full
-        for draw in draws:
-            draw.is_decided = True
 
 
 async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
@@ -134,7 +179,7 @@ async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
     transaction.shown = (records.FLOOR, records.MANDATES + group)
     floor, stored, *_ = await transaction.read(*transaction.shown, *sorted(keys))
     mandate = records.mandate(stored)
-    for draw in draws:
+    for draw in (each for each in draws if not each.is_decided.is_set()):
         try:
             records.require_current(draw.epoch, floor)
             if not mandate.allows(draw.transfer, draw.epoch):
@@ -147,7 +192,7 @@ async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
             if await transaction.read(draw.key) == [None]:
                 draw.on_new()
             await _move(draw.key, kept, transaction, is_grant=False, spared=spared)
-            draw.refusal = None
+            draw.refusal, draw.stored = None, encode(kept)
         except BadInput as refusal:
             draw.refusal = refusal
 

@@ -15,7 +15,7 @@ from blindpair.base.merkle import Tree, root_above
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES, Transcript, fingerprints_of
-from blindpair.protocol import envelopes
+from blindpair.protocol import envelopes, tickets
 from blindpair.protocol.envelopes import (
     SEALED_TOKEN_BYTES,
     Manifest,
@@ -313,6 +313,12 @@ class Counted(Message, tag="counted"):
     count: FinalCount
 
 
+class Filed(Message, tag="filed"):
+    """The ledger has the member's count for that entry, or has no use for it."""
+
+    entry: tickets.Nonce
+
+
 class Voucher(Message):
     """Where an attempt's pay is kept. A gateway that lies about it can only leave that too high."""
 
@@ -403,7 +409,7 @@ class Dispute(Message, tag="dispute"):
 
 
 FromVolunteer = AdvertisedCapacity | Tokens | Ended | Tell | Counted | Adopted
-FromGateway = Run | Forgone | Paid | Cancel | Adopt | Dispute
+FromGateway = Run | Forgone | Paid | Cancel | Adopt | Dispute | Filed
 
 
 class Bundle(Message, tag="bundle"):

@@ -114,7 +114,7 @@ class Volunteer:
         self._linger_until_s: dict[Channel, float] = {}
         self.take_summons = self._dealing.take_summons
         self.take_dealers_conflict = self._disputes.take_dealers_conflict
-        self.earned = self._tabs.earned
+        self.earned, self.unfiled = self._tabs.earned, self._tabs.unfiled
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
@@ -291,6 +291,8 @@ class Volunteer:
                 self._trust.take(gateway, message)
             case dispatch.Cancel(manifest):
                 self._trust.cancel(gateway, manifest)
+            case dispatch.Filed(entry):
+                self.unfiled.note_filed(gateway, entry)
             case dispatch.Adopt():
                 self._custody.take(gateway, message)
 

@@ -30,6 +30,7 @@ from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.bursts import collect_seldom, work_in_bursts
 from blindpair.net.calls import Caller
+from blindpair.net.folder import Folder
 from blindpair.net.member import Member, background
 from blindpair.ops.odds import signed_roster
 from blindpair.ops.sites import SETTINGS_FILE, read_settings
@@ -71,6 +72,7 @@ async def measure(folder: Path, rates: Sequence[int], volunteers: int, stolen: f
             follower = SimpleNamespace(directory=directory)
             member = SimpleNamespace(follower=follower, config=directory.config, publish_again=list)
             member.signer, member.sealing_secrets = Signer.generate(), {}
+            member.folder = Folder(folder / "measured-gateway")
             gateway = node.Gateway(cast(Member, member), store, tasks)
             return await _run(gateway, scripts, network, stolen)
 

@@ -18,6 +18,7 @@ from unittest import mock
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.calls import Listing, Page, Watch, Watched
+from blindpair.ledger.charging import NO_RECORD
 from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.records import TOKENS
 from blindpair.ledger.seat.desk import Desk
@@ -29,7 +30,7 @@ from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.ports import LOOPBACK
 
 _CALLS, _WRITES = "calls", "ledger-writes"
-_TOKEN_KEY = re.compile(rb"%b[0-9]+/[0-9a-f]{64}" % TOKENS.encode())
+_TOKEN_KEY = re.compile(rb"(?!%b)%b[0-9]+/[0-9a-f]{64}" % (NO_RECORD.encode(), TOKENS.encode()))
 _LOOK_EVERY_S = 0.05
 _TRY_AGAIN_S = 1.0
 _CALL_TIMEOUT_S = 2.0

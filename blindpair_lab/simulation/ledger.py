@@ -21,6 +21,7 @@ from blindpair.ledger import calls, records
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.books import Books, Terms, first_checkpoint
 from blindpair.ledger.calls import Batch, Block, Call, Listing, Page, Refusal, Reply, Request
+from blindpair.ledger.charging import NO_RECORD
 from blindpair.ledger.credentials import OFFICE, holders
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.store import span_of
@@ -68,6 +69,7 @@ class Ledger:
         height, certificate = self._books.head.height, process.encode()
         call = Call.signed(self._name, request, height, certificate, lambda _: b"")
         parts = request.parts if isinstance(request, Batch) else ()
+        parts = [part for part in parts if NO_RECORD not in part.writes]
         written = {
             key: part for part in parts for key in part.writes if key.startswith(records.TOKENS)
         }
@@ -130,6 +132,7 @@ class Line:
     def __init__(self, ledger: Ledger, *_settings: object) -> None:
         self._ledger, self._process = ledger, cast(Process, asyncio.get_running_loop())
         self.name = _certificate_name(self._process.name)
+        self.ledger = ledger._name
         self._trees: dict[bytes, receipts.Tree] = {}  # by each stamp's work
 
     def receipt(self, entry: Entry) -> receipts.LedgerReceipt | None:

@@ -9,7 +9,7 @@ from blindpair.client.book import Book
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.counts import Postbag
 from blindpair.protocol import tickets
-from blindpair.protocol.dispatch import Counted, Forgone, Run
+from blindpair.protocol.dispatch import Counted, Filed, Forgone, Run
 from blindpair.protocol.tickets import TICKETS, FinalCount, Ticket, paid_output
 from tests.support.mishaps import record_of, restart, send, submission
 from tests.support.rehearsal import Rehearsal, midway
@@ -138,6 +138,46 @@ def test_counts_outlast_an_outage_and_a_flood_of_false_ones():
         world.given(each.manifest) for each in person.attempts
     ]
     assert max(sum(map(len, save.counts.values())) for _, save in count_writes(world)) < 20
+
+
+def filings(world):
+    return {it.volunteer for _, it in world.sent if isinstance(it.message, Filed)}
+
+
+def stopped_short():
+    person = midway(world := Rehearsal(volunteers=40))
+    members = {each.key for each in world.committee_of(person)}
+    world.kill(lost := world.committee_of(person)[1])
+    world.finish()
+    return world, members - {lost.key}
+
+
+def test_members_are_told_once_the_ledger_has_their_counts_and_no_sooner():
+    world, members = stopped_short()
+    world.ledger.is_up = False
+    world.hand_in_counts()
+    world.run(60)
+    assert not filings(world)
+    world.ledger.is_up = True
+    world.run(6)
+    assert filings(world) == members
+
+
+def test_they_are_not_told_so_while_a_restored_ledger_lacks_the_record():
+    world, _ = stopped_short()
+    world.ledger.records.clear()
+    world.count_up()
+    assert count_writes(world)
+    assert not filings(world)
+
+
+def test_a_count_that_the_ledger_keeps_refusing_is_left_to_its_member():
+    """R-6."""
+    world, _ = stopped_short()
+    before, save = dict(world.ledger.records), world.ledger.save
+    world.ledger.save = lambda *batch: dict.fromkeys(save(*batch)) | before
+    world.count_up()
+    assert not filings(world)
 
 
 def require_an_answer(world, person):

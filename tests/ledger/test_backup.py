@@ -37,7 +37,6 @@ from tests.support.backups import (
 )
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, raise_floor
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 from tests.support.waiting import PATIENCE_S, eventually, patiently
 
@@ -183,16 +182,6 @@ async def test_an_unfinished_answer_is_charged_once(store: Store) -> None:
     assert isinstance(record, Record)
     audit = await take_audit(store)
     assert (len(record.entries), audit.charged, audit.paid) == (2, 1, 2 * LENGTH)
-
-
-@known_bug("U-record-5", "the charge is lost")
-async def test_a_charge_that_came_after_the_backup_outlives_the_loss_of_every_disk(
-    store: Store,
-) -> None:
-    copy = await copy_of(store)
-    await enter(store, Book.made_up())
-    await restored(store, copy)
-    assert (await take_audit(store)).charged == 1, "the charge is lost"
 
 
 async def test_a_draw_that_is_repeated_after_a_restore_is_debited_once(store: Store) -> None:

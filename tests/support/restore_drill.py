@@ -1,6 +1,6 @@
 """Loses a real federation's ledger under load, and restores it by the runbook.
 
-    python -m tests.support.restore_drill FOLDER [--registries-lost] [--late] [--pending] [--killed]
+    python -m tests.support.restore_drill FOLDER [OPTIONS]
 
 Before the backup and again after it, the token key changes by an amendment, credit is granted, a
 code is revoked, one volunteer is withdrawn, and another is evicted. The options may be combined.
@@ -23,6 +23,7 @@ from pathlib import Path
 
 from blindpair.base.errors import Unavailable
 from blindpair.client.purse import Purse
+from blindpair.ledger.audit import Audit
 from blindpair.model import catalogue, reference
 from blindpair.ops.office import Office
 from blindpair.protocol import lengths
@@ -35,6 +36,7 @@ from tests.support.network import COMMAND
 
 _OPTIONS = {
     "registries-lost": "the four registries' servers come back from the founding's copies",
+    "alone": "every seat's disk is lost, so the backup is all that the office has",
     "late": "one registry's group takes the last step only once the others serve",
     "pending": "an amendment is published while the ledger is lost",
     "killed": "the commands are killed at one write after another, and run again",
@@ -73,7 +75,7 @@ class Drill:
                 self._change_everything(0)
                 self._apart.office("backup", self._root / "accounts.backup")
                 self._change_everything(1)
-                before = self._roster()
+                before, confirmed = self._roster(), audit(self._apart)
                 self._lose_ledger()
                 self._restore()
                 self._await_answers()
@@ -81,7 +83,7 @@ class Drill:
                 self._is_over.set()
             for each in load:
                 each.result()
-        self._check(before)
+        self._check(before, confirmed)
 
     def _found(self) -> None:
         apart = self._apart
@@ -116,13 +118,14 @@ class Drill:
 
     def _lose_ledger(self) -> None:
         lost = _REGISTRIES if self._options.registries_lost else KEEPERS[:3]
+        lost = KEEPERS if self._options.alone else lost
         for process in [self._apart.running.pop(group) for group in lost]:
             process.kill()
             process.wait()
         self._until("the ledger is lost", lambda: not has_ledger(self._apart))
         for group in lost:
             shutil.rmtree(self._root / group / "ledger/disk")
-            if self._options.registries_lost:
+            if self._options.registries_lost and group in _REGISTRIES:
                 shutil.rmtree(self._root / group)
                 shutil.copytree(self._root / "copies" / group, self._root / group)
 
@@ -135,7 +138,7 @@ class Drill:
         apart.supervise(*KEEPERS)
         if self._options.pending:
             apart.amend("aim_s=50")
-        for group in KEEPERS[3:]:
+        for group in () if self._options.alone else KEEPERS[3:]:
             self._step(group, "group", "salvage", f"{group}.salvage")
         self._step("office", "office", "restore", "accounts.backup", *self._root.glob("*.salvage"))
         late = _REGISTRIES[-1:] * self._options.late
@@ -146,7 +149,7 @@ class Drill:
             apart.accept(group)
         self._until("the status is good", lambda: not apart.status().problems)
 
-    def _check(self, before: Roster) -> None:
+    def _check(self, before: Roster, confirmed: Audit) -> None:
         version = before.config.version + self._options.pending
         self._until("no amendment is lost", lambda: self._roster().config.version == version)
         epoch = self._roster().epoch
@@ -161,7 +164,13 @@ class Drill:
         self._say(f"{answers} answers, {accounts.charged} charges, {accounts.drawn} tokens drawn")
         assert accounts.violations() == []
         assert (accounts.granted, accounts.drawn) == (3 * _GRANT, answers + held)
-        assert (accounts.charged, accounts.paid) == (answers, answers * lengths.round_up(_TOKENS))
+        for token, record in confirmed.tokens.items():
+            tickets = [each.uncounted for each in accounts.tokens[token].entries]
+            assert tickets[: len(record.entries)] == [each.uncounted for each in record.entries]
+        assert accounts.charged == answers
+        due = answers * lengths.round_up(_TOKENS)
+        self._say(f"{accounts.paid} output tokens are paid so far, and {due} were given")
+        self._until("the final counts are in", lambda: audit(self._apart).paid == due)
         self._say("nothing is lost or counted twice, and nobody is back")
 
     def _step(self, folder: str, *words: object) -> None:

@@ -19,6 +19,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
     AdvertisedCapacity,
     Counted,
+    Filed,
     FromVolunteer,
     Tell,
     decode_from_volunteer,
@@ -149,6 +150,7 @@ class Rig:
         self.machines = {key: Machine(self, key, Engine()) for key in self.sealing_secrets}
         self.adverts: dict[tuple[bytes, bytes], AdvertisedCapacity] = {}  # by gateway and volunteer
         self.counts: list[tuple[bytes, Counted]] = []  # with the gateway that got each
+        self.has_ledger = True  # Then a gateway files each count at once.
         self.heard: list[tuple[int, bytes, FromVolunteer]] = []  # by which gateway, from whom
         self._gateway_ends: dict[tuple[bytes, bytes], End] = {}
         self._askings: dict[bytes, Asking] = {}
@@ -268,6 +270,8 @@ class Rig:
                         self.adverts[gateway, volunteer] = message
                     elif isinstance(message, Counted):
                         self.counts.append((gateway, message))
+                        if self.has_ledger:
+                            end.outbox.append(encode(Filed(message.count.nonce)))
                     elif isinstance(message, Tell):
                         continue
                     elif asking := self._askings.get(message.manifest):

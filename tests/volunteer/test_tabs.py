@@ -1,22 +1,30 @@
 """The final counts of real members. The test is the gateway, and may lie."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
+from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import CHUNKS_AHEAD
 from blindpair.mpc.job import LONG_LOT_TOKENS, Job
+from blindpair.net.folder import Folder
+from blindpair.net.member import background
 from blindpair.protocol import counts
-from blindpair.protocol.dispatch import NONCE_LIFE_S, Cancel, Forgone, Outcome
+from blindpair.protocol.dispatch import NONCE_LIFE_S, Cancel, Filed, Forgone, Outcome
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.protocol.receipts import nonce_for
 from blindpair.protocol.tickets import Entry, Record, Ticket
-from blindpair.volunteer import tabs
+from blindpair.volunteer import tabs, unfiled
 from blindpair.volunteer.channels import TICK_S
+from blindpair.volunteer.node import Node
 from tests.support.asking import MODEL, paid_run
 from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
+from tests.support.waiting import PATIENCE_S, eventually
 
 LENGTH, SOON_S = 300, 10
 
@@ -81,10 +89,14 @@ def test_so_is_one_whose_gateway_dies_with_some_members(rig, dead):
     )
 
 
-def test_counts_that_die_with_their_gateway_are_handed_to_another_once(rig):
+@pytest.mark.parametrize("held_s", [0, 4 * SOON_S])
+def test_counts_that_die_with_their_gateway_are_handed_to_another_once(rig, held_s):
+    rig.has_ledger = False
     tell_all(rig, Cancel((asking := midway(rig)).id))
     rig.until(lambda: len(rig.counts) == 4)
+    rig.wait(held_s)
     rig.counts.clear()
+    rig.has_ledger = True
     for machine in rig.machines.values():
         machine.unreachable |= {it for it in machine.ends if it.key == rig.gateways[0]}
     tell_all(rig, None)
@@ -92,6 +104,51 @@ def test_counts_that_die_with_their_gateway_are_handed_to_another_once(rig):
     assert [gateway for gateway, _ in rig.counts] == [rig.gateways[1]] * 4
     assert given(asking) <= paid(rig, asking) <= given(asking) + LONG_LOT_TOKENS
     assert not any(any(it.core._tabs._tabs.values()) for it in rig.machines.values())
+
+
+def test_a_count_is_handed_in_until_its_bearer_says_that_the_ledger_has_it(rig):
+    rig.has_ledger = False
+    tell_all(rig, Cancel(midway(rig).id))
+    rig.until(lambda: len(rig.counts) == 4)
+    tell_all(rig, Filed(rig.counts[0][1].count.nonce), gateway=1)
+    rig.wait(20)
+    rig.has_ledger = True
+    rig.wait(240)
+    assert [rig.gateways.index(gateway) for gateway, _ in rig.counts] == [0] * 8 + [1] * 4
+    assert not any(it.core.unfiled for it in rig.machines.values())
+
+
+def test_but_not_without_end(rig, monkeypatch):
+    monkeypatch.setattr(unfiled, "_MOST_TRIES", 2)
+    rig.has_ledger = False
+    tell_all(rig, Cancel(midway(rig).id))
+    rig.wait(120)
+    assert len(rig.counts) == 2 * 4
+    assert not any(it.core.unfiled for it in rig.machines.values())
+
+
+async def test_counts_outlast_a_kill_of_every_member_before_they_were_due(rig, tmp_path):
+    def node_of(key):
+        folder = Folder(tmp_path / key.hex())
+        return SimpleNamespace(core=rig.machines[key].core, member=SimpleNamespace(folder=folder))
+
+    def saving():
+        return background(*(Node._keep_counts(node_of(key)) for key in asking.committee.members))
+
+    asking = midway(rig)
+    async with saving():
+        await asyncio.sleep(0)
+        tell_all(rig, Cancel(asking.id))
+        rig.wait(1)
+        await eventually(lambda: len([*tmp_path.glob("*/counts")]) == 4, PATIENCE_S)
+        for key in asking.committee.members:
+            rig.restart(key)
+    assert not rig.counts
+    async with saving():
+        await asyncio.sleep(0)
+        rig.wait(1)
+    assert given(asking) <= paid(rig, asking) <= given(asking) + LONG_LOT_TOKENS
+    assert {it.read_bytes() for it in tmp_path.glob("*/counts")} == {encode([])}
 
 
 @known_bug("U-pay-1", "it is paid for its whole ticket")
