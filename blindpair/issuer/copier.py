@@ -6,19 +6,22 @@ from collections.abc import Callable
 from pathlib import Path
 
 from blindpair.base.errors import Unavailable
-from blindpair.issuer.folder import IssuerFolder, copy_members
+from blindpair.issuer.folder import IssuerFolder
+from blindpair.ledger.calls import CALL_TIMEOUT_S
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.layout import CODES_CHANGED
 from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT
 
 _LOOK_EVERY_S = 2.0
+_LONGEST_TRY_S = 64.0
 _CATCH_UP_S = 5.0  # A wallet waits for 8.
 
 
 class CodeCopier:
     def __init__(self, codes: Codes, folder: Path) -> None:
-        self._codes, self._folder, self.copy = codes, folder, IssuerFolder(folder)
+        self._codes, self.copy = codes, IssuerFolder(folder)
+        self._try_s = CALL_TIMEOUT_S
         self._copied = ABSENT  # the codes' version
         self._known: dict[str, str] = {}  # as of that version
         self._is_behind = asyncio.Event()
@@ -46,17 +49,25 @@ class CodeCopier:
                     await self._is_behind.wait()
 
     async def _copy_up_to(self, version: int) -> None:
-        """Every draw waits for this, so it reads only what has changed."""
+        """Every draw waits for this, so it reads only what has changed.
+
+        The ledger has just answered. So if this fails, our line may be too slow for its pages, and
+        the next try gets longer.
+        """
+        try_s, self._try_s = self._try_s, min(4 * self._try_s, _LONGEST_TRY_S)
         if ABSENT < self._copied < version:
-            self._known |= await self._codes.changed_since(self._copied)
-            lists = await self._codes.lists_since(self._copied)
+            self._known |= await self._codes.changed_since(self._copied, try_s)
+            lists = await self._codes.lists_since(self._copied, try_s)
         else:
-            self._known, lists = await self._codes.list(), await self._codes.lists_since(ABSENT)
+            self._known = await self._codes.list(try_s)
+            lists = await self._codes.lists_since(ABSENT, try_s)
             for group, signed in self.copy.lists.ahead_of(lists).items():  # A restore lost it.
-                await self._codes.offer_list(group, signed)
+                if await self._codes.offer_list(group, signed):
+                    lists[group] = signed
+        self._try_s = CALL_TIMEOUT_S
         for group, signed in lists.items():
             await asyncio.to_thread(self.copy.lists.take, group, signed)
-        await asyncio.to_thread(copy_members, self._folder, self._known)
+        await asyncio.to_thread(self.copy.take_members, dict(self._known))
 
     def _is_readable(self) -> bool:
         with contextlib.suppress(Unavailable):

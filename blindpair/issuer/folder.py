@@ -3,7 +3,9 @@
 Every issuer holds the same. Any may be changed while the issuer runs.
 """
 
+import asyncio
 import contextlib
+import threading
 from collections.abc import Iterable, Mapping
 from functools import cached_property
 from pathlib import Path
@@ -12,10 +14,12 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.issuer.lists import HeldLists
 from blindpair.issuer.members import code_hash, shown_hash
+from blindpair.issuer.saving import NotSaved
 from blindpair.issuer.tallies import Tallies
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.codes import REVOKED, awaiting_cover, is_barred, merged, revoked_by
 from blindpair.net.folder import write_atomically, write_if_room
+from blindpair.net.logs import log
 from blindpair.protocol.privacy_pass import IssuerKey, TokenKey
 
 _MEMBERS = "members"
@@ -36,7 +40,7 @@ def amend_members(folder: Path, group_by_hash: Mapping[str, str]) -> None:
     """A code that was revoked stays so, even if the ledger is later restored from before that."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     members = merged(before := read_members(folder), group_by_hash)
-    if members and members == before:  # So a full disk stops an issuer only once a code changes.
+    if members and members == before:
         return
     # Sorted, so that the file does not tell in what order people joined.
     write_atomically(folder / _MEMBERS, encode(dict(sorted(members.items()))))
@@ -94,7 +98,9 @@ class IssuerFolder:
         self._folder = folder
         self._keys: dict[bytes, IssuerKey] = {}
         self._members: dict[str, str] = {}
-        self._members_version = (0, 0, 0)
+        self._members_version: object = None
+        self._unsaved: Mapping[str, str] = {}  # the ledger's codes, while the file may lack some
+        self._saving = threading.Lock()
 
     @cached_property
     def lists(self) -> HeldLists:
@@ -103,6 +109,24 @@ class IssuerFolder:
     @cached_property
     def tallies(self) -> Tallies:
         return Tallies(self._folder / "tallies")
+
+    def take_members(self, in_the_ledger: Mapping[str, str] | None = None) -> None:
+        """They count even if they cannot be saved. With none, it saves those that could not be."""
+        with self._saving:
+            codes = self._unsaved if in_the_ledger is None else in_the_ledger
+            try:
+                copy_members(self._folder, codes)
+                self._unsaved = {}
+            except OSError:
+                log(NotSaved(_MEMBERS))
+                self._unsaved = codes
+
+    async def save(self) -> None:
+        """Whatever only memory holds."""
+        await self.tallies.save()
+        await asyncio.to_thread(self.lists.save)
+        if self._unsaved:
+            await asyncio.to_thread(self.take_members)
 
     def key(self, public: TokenKey) -> IssuerKey:
         if not self.holds(public):
@@ -135,16 +159,17 @@ class IssuerFolder:
         return named - self.lists.of(group).revoked
 
     def _refresh_members(self) -> None:
-        path = self._folder / _MEMBERS
-        if not path.exists():
+        path, unsaved = self._folder / _MEMBERS, self._unsaved
+        if not (unsaved or path.exists()):
             raise Unavailable("this issuer has not been given the members' codes")
-        status = path.stat()
-        version = (status.st_ino, status.st_mtime_ns, status.st_size)
+        status = path.stat() if path.exists() else None
+        version = (status and (status.st_ino, status.st_mtime_ns, status.st_size), unsaved)
         if version != self._members_version:
             try:
-                self._members, self._members_version = read_members(self._folder), version
+                self._members = merged(read_members(self._folder), unsaved)
             except BadInput:
                 raise Unavailable("this issuer's copy of the codes is damaged") from None
+        self._members_version = version  # The same object is then compared at no cost.
 
 
 def _key_path(folder: Path, public: TokenKey) -> Path:

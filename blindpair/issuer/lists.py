@@ -1,12 +1,13 @@
 """An issuer's copy of each group's signed list. It outlasts a restore, and so can undo its loss."""
 
 import contextlib
+import threading
 from pathlib import Path
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import PeerFault
+from blindpair.issuer.saving import is_saved
 from blindpair.ledger.codes import list_in
-from blindpair.net.folder import write_if_room
 
 
 class Held(Message):
@@ -21,6 +22,7 @@ _decode_held: Decoder[Held] = Decoder(Held)
 class HeldLists:
     def __init__(self, folder: Path) -> None:
         self._folder, self._held = folder, dict[str, Held]()
+        self._unsaved, self._saving = set[str](), threading.Lock()
         for path in folder.glob("*.list"):
             with contextlib.suppress(OSError, PeerFault):  # The ledger has it too.
                 self._held[path.stem] = _decode_held(path.read_bytes())
@@ -39,11 +41,25 @@ class HeldLists:
             and not _follows(held.signed, signed)
         ):
             self._held[group] = Held(signed, new.caps, held.revoked | new.revoked)
-            write_if_room(self._folder / f"{group}.list", encode(self._held[group]))
+            self._unsaved.add(group)
+            self.save()
+
+    def save(self) -> None:
+        with self._saving:
+            for group in list(self._unsaved):
+                self._unsaved.discard(group)
+                if not is_saved(self._folder / f"{group}.list", encode(self._held[group])):
+                    self._unsaved.add(group)
+                    return
 
     def ahead_of(self, in_the_ledger: dict[str, bytes]) -> dict[str, bytes]:
-        held = ((group, each.signed) for group, each in self._held.items())
-        return {group: it for group, it in held if _follows(it, in_the_ledger.get(group))}
+        """Or under another key. The books know which of the two is the group's now."""
+        return {
+            group: held.signed
+            for group, held in self._held.items()
+            if held.signed != (theirs := in_the_ledger.get(group))
+            and not (theirs and _follows(theirs, held.signed))
+        }
 
 
 def _follows(ours: bytes, theirs: bytes | None) -> bool:

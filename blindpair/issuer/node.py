@@ -67,7 +67,7 @@ async def _keep_voting(member: Member, store: Store) -> None:
     voter = Voter(member.folder.path, member.signer.public, member.folder.secret("sealing"))
     lookout = Lookout(store, lambda: store.list(BALLOTS), prefixes=[BALLOTS])
     while True:
-        with contextlib.suppress(Unavailable):
+        with contextlib.suppress(Unavailable, OSError):  # We vote for no key that we cannot save.
             roster = member.follower.roster
             entries = await lookout.read()
             ballots = open_ballots(roster, [entry.value for entry in entries.values()])
@@ -87,9 +87,9 @@ async def _keep_saving(folder: IssuerFolder) -> None:
     try:
         while True:
             await asyncio.sleep(_SAVE_EVERY_S)
-            await folder.tallies.save()
+            await folder.save()
     finally:
-        await folder.tallies.save()
+        await folder.save()
 
 
 async def _report_cover(issuer: Issuer, store: Store) -> None:

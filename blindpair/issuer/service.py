@@ -138,8 +138,10 @@ class Issuer:
         self._in_flight[group] += len(messages)
         try:
             draw_id = privacy_pass.draw_id(key.public, messages)
-            if self._is_capped(code, group, draw_id):
-                raise _Capped  # before any call, from which the seats could tell this code's draws
+            # Before any call that names the group, from which seats could tell this code's draws.
+            refusal = self._refusal_by_cap(code, group, draw_id)
+            if refusal and not await self._accounts.is_paid(group, draw_id, key_epoch):
+                raise refusal
             await self._await_round()
             await self._copier.catch_up()
             if self._group_of(code) != group:
@@ -159,14 +161,19 @@ class Issuer:
         finally:
             self._in_flight[group] -= len(messages)
 
-    def _is_capped(self, code: str, group: str, draw_id: bytes) -> bool:
+    def _refusal_by_cap(self, code: str, group: str, draw_id: bytes) -> Exception | None:
         """Only by what the group is shown. It may have kept a copy of the code, and could probe a
         live count to learn just when its member draws."""
         roster, cap = self._roster(), self._folder.lists.of(group).caps.get(shown_hash(code))
         if cap is None or not counts_by_code(roster.config, group):
-            return False
+            return None
         tally, part = self._tally(group), part_of_cap(cap, roster, self._key)
-        return tally.view().get(shown_hash(code), 0) >= part and not tally.has(code, draw_id)
+        if tally.has(code, draw_id):
+            return None
+        if tally.view().get(shown_hash(code), 0) >= part:
+            return _Capped()
+        is_failing = self._folder.tallies.is_failing
+        return Unavailable("this issuer cannot save what capped codes draw") if is_failing else None
 
     @contextlib.contextmanager
     def _counting(

@@ -16,7 +16,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.issuer.members import shown_hash
-from blindpair.net.folder import write_if_room
+from blindpair.issuer.saving import is_saved
 from blindpair.protocol.affairs import DRAWS_STEP, period_s
 from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.drawing import letters_of
@@ -75,6 +75,7 @@ class Tallies:
         self._periods: dict[str, float] = {}
         self._unsaved: set[str] = set()
         self._saving = asyncio.Lock()
+        self.is_failing = False  # The last save did, so a restart would forget what we sell.
 
     def of(self, group: str, rules: Rules, now_s: float) -> Tally:
         tally = self._held.get(group) or self._read(group)
@@ -87,10 +88,16 @@ class Tallies:
         return tally
 
     async def save(self) -> None:
+        """Each group once, however busy. One that fails is tried again at the next call."""
         async with self._saving:
-            while self._unsaved:
-                content = encode(self._held[group := self._unsaved.pop()])
-                await asyncio.to_thread(write_if_room, self._file(group), content)
+            failed = set[str]()
+            for group in sorted(self._unsaved):
+                self._unsaved.discard(group)
+                content = encode(self._held[group])
+                if not await asyncio.to_thread(is_saved, self._file(group), content):
+                    failed.add(group)
+            self._unsaved |= failed
+            self.is_failing = bool(failed)
 
     def _file(self, group: str) -> Path:
         return self._folder / group.encode().hex()

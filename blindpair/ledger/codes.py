@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger import layout
+from blindpair.ledger.calls import CALL_TIMEOUT_S
 from blindpair.ledger.store import ABSENT, Change, Entry, Store
 from blindpair.protocol.code_lists import CodeList, open_list
 
@@ -16,6 +17,7 @@ FORMER_COVER = "/former cover"  # An amendment may give its group that role agai
 
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
+_LISTS_IN_A_PAGE = 2  # Every seat sends each page, and a list may have 800 KB.
 _SIGNED, _PURPOSE = " signed ", "revocation of a code"
 
 
@@ -95,12 +97,13 @@ class Codes:
         writes = {_HASHES + key: group.encode() for key, group in group_by_hash.items()}
         await self.store.overwrite(writes, also=_CHANGED)
 
-    async def offer_list(self, group: str, signed: bytes) -> None:
+    async def offer_list(self, group: str, signed: bytes) -> bool:
         """The books take it only if it is that group's, and follows the last."""
-        await self.store.commit(Change({}, {layout.CODE_LISTS + group: signed}))
+        return await self.store.commit(Change({}, {layout.CODE_LISTS + group: signed}))
 
-    async def lists_since(self, version: int) -> dict[str, bytes]:
-        entries = await self.store.list(layout.CODE_LISTS, least_version=version + 1)
+    async def lists_since(self, version: int, try_s: float = CALL_TIMEOUT_S) -> dict[str, bytes]:
+        least = version + 1 if version else ABSENT  # A filter would lift the limit on a page.
+        entries = await self.store.list(layout.CODE_LISTS, None, try_s, least, _LISTS_IN_A_PAGE)
         return {key.removeprefix(layout.CODE_LISTS): it.value for key, it in entries.items()}
 
     async def version(self) -> int:
@@ -108,11 +111,11 @@ class Codes:
         entry = await self.store.get(_CHANGED)
         return entry.version if entry else ABSENT
 
-    async def list(self) -> dict[str, str]:
-        return self._among(await self.store.list(_HASHES))
+    async def list(self, try_s: float = CALL_TIMEOUT_S) -> dict[str, str]:
+        return self._among(await self.store.list(_HASHES, None, try_s))
 
-    async def changed_since(self, version: int) -> dict[str, str]:
-        return self._among(await self.store.list(_HASHES, least_version=version + 1))
+    async def changed_since(self, version: int, try_s: float = CALL_TIMEOUT_S) -> dict[str, str]:
+        return self._among(await self.store.list(_HASHES, None, try_s, version + 1))
 
     def _among(self, entries: Mapping[str, Entry]) -> dict[str, str]:
         shown = (key for key in entries if self._with_signatures or _SIGNED not in key)

@@ -171,9 +171,10 @@ class Store:
         revision: int | None = None,
         page_timeout_s: float = CALL_TIMEOUT_S,
         least_version: int = ABSENT,
+        page_keys: int = _PAGE_KEYS,
     ) -> dict[str, Entry]:
         """Every key under `prefix`, as of one recent revision (by default, now)."""
-        listing = Listing(*span_of(prefix), revision or 0, _PAGE_KEYS, least_version)
+        listing = Listing(*span_of(prefix), revision or 0, page_keys, least_version)
         pages = await self._pages(listing, page_timeout_s)
         return {key: _entry(row) for page in pages for key, row in page.rows.items()}
 

@@ -242,7 +242,7 @@ async def test_a_draw_that_was_paid_for_is_finished_at_the_cap_and_counts_once(w
         await own.refresh()
         assert [it.drawn for it in own.lines()] == [2 * DRAWS_STEP]
         with mock.patch.object(CodeCopier, "catch_up", side_effect=AssertionError):
-            for at in range(2):  # The seats hear nothing of it.
+            for at in range(2):  # The seats hear of no group.
                 with pytest.raises(Rejected, match="cap"):
                     await send(at, b"c", 1)
     async with world.issuers():

@@ -36,7 +36,7 @@ class Member:
         Authority(office).admit_client(folder, holder, ledger.signers.get(holder.group))
         papers = Credentials(folder)
         self._ledger, self.name, self.sign = ledger, papers.name(), papers.signer()
-        self.certificate, self.ledger = papers.certificate.read_bytes(), b"bare"
+        self.certificate, self.ledger = papers.certificate.read_bytes(), bytes(ledger.folder)
         self.store = Store(StoreSettings(""), line=self)
 
     def signed(self, request: Request, after: int | None = None) -> Call:
