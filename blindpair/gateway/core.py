@@ -860,6 +860,26 @@ class Core:
 
     # Endings
 
+    def holder_of(self, volunteer: bytes, report: Report) -> bytes | None:
+        """Of the attempt that a member's report is about."""
+        if not isinstance(report, Adopted | Delivery | Ended):
+            return None
+        adoption = self.adoptions.of_manifest(report.manifest)
+        attempt = adoption.attempt if adoption else self.attempts.get(report.manifest)
+        return attempt.holder if attempt and volunteer in attempt.seats else None
+
+    def abandon(self, holder: bytes, now_s: float) -> None:
+        """After a bug of ours, which may have left that token's state half changed. Its client
+        then retries as after any loss."""
+        if adoption := self.adoptions.of_holder(holder):
+            self._give_up(adoption, now_s)
+        if pending := self._pending.get(holder):
+            self._refuse(pending, self._refusal(Reason.STALE), now_s)
+        for attempt in [each for each in self.in_flight if each.holder == holder]:
+            self._fail(attempt, Ending.MEMBER_LOST, now_s)
+        self.bookings.free_seats(holder, now_s)
+        self.bookings.by_holder.pop(holder, None)
+
     def _refuse(self, attempt: Attempt, refusal: NotNow | Refusal, now_s: float) -> None:
         del self._pending[attempt.holder]
         self._fail(attempt, Ending.REFUSED, now_s)

@@ -174,6 +174,8 @@ class Gateway:
                 self._take(server, message, now_s)
             except Exception as error:  # One stranger's message must not end everyone's attempts.
                 log_bug(error)
+                if isinstance(message, messages.Polled):
+                    self.core.abandon(message.holder, now_s)
         self._carry_out()
 
     def close(self, server: Post) -> None:
@@ -186,7 +188,7 @@ class Gateway:
         if type(message) is messages.Heard:
             if volunteer := self._volunteers.get((server, message.link)):
                 for report in message.reports:
-                    self.core.hear(volunteer, report, now_s)
+                    self._hear(volunteer, report, now_s)
         elif type(message) is messages.Polled:
             holder, poll = message.holder, message.poll
             say = lambda whole: self.core.poll(holder, whole, now_s)  # noqa: E731
@@ -198,6 +200,14 @@ class Gateway:
             server(messages.Answer(message.number, encode_reply(self._member.config.rules, reply)))
         else:
             self._keep_links(server, message)
+
+    def _hear(self, volunteer: bytes, report: messages.Report, now_s: float) -> None:
+        try:
+            self.core.hear(volunteer, report, now_s)
+        except Exception as error:  # The reports beside it are of other attempts.
+            log_bug(error)
+            if holder := self.core.holder_of(volunteer, report):
+                self.core.abandon(holder, now_s)
 
     def _keep_links(self, server: Post, message: messages.ToCore) -> None:
         match message:
