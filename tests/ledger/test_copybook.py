@@ -25,11 +25,13 @@ from blindpair.protocol.counts import sign_count
 from blindpair.protocol.tickets import OPENS_AFTER_S, Entry, Ticket, Use
 from tests.support.books import BareLedger
 from tests.support.charges import issued
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
 from tests.support.waiting import PATIENCE_S, eventually
 
 SIGNERS = [Signer(bytes([at]) * 32) for at in range(4)]
 MEMBERS = tuple(each.public for each in SIGNERS)
+OTHERS = tuple(bytes([at]) * 32 for at in range(4))
 GROUP = "alder"
 
 
@@ -166,6 +168,17 @@ async def test_one_that_another_gateway_has_taken_meanwhile_is_charged_once(worl
     await world.enter(world.gateway("two"), book, other_question(book))
     await resend(*all_copybooks(world))
     assert (await world.accounts())[:2] == (10, 8)
+
+
+@known_bug("U-record-5", "its first committee is unpaid")
+async def test_and_both_of_its_committees_are_paid(world):
+    saved = world.copy()
+    await world.enter(world.gateway(), book := issued())
+    await world.restore(saved)
+    await world.enter(world.gateway("two"), book, book.use(members=OTHERS))
+    await resend(*all_copybooks(world))
+    paid = (await take_audit(world.ledger.office.store)).payouts
+    assert paid == dict.fromkeys(MEMBERS + OTHERS, 300), "its first committee is unpaid"
 
 
 async def test_what_the_new_ledger_cannot_take_yet_is_sent_until_it_can(world):
