@@ -84,6 +84,9 @@ class Queue:
         batches = math.ceil((reached_at_s - self._gathered_at_s) / batch_s)
         return self._gathered_at_s + (batches - 1) * batch_s - poll_s
 
+    def all_polled_since_s(self, now_s: float) -> float:
+        return now_s - self.rules.poll_period_s - _POLL_JITTER_S
+
     def gather(self, now_s: float) -> None:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
         self.was_frozen = now_s - self._gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S

@@ -40,6 +40,7 @@ from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee, check_committee, has_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
+    LIFE_BYTES,
     Adopted,
     AdvertisedCapacity,
     Cancel,
@@ -266,6 +267,10 @@ class Core:
         manifest, last = claim.manifest.id(), self._latest.get(holder)
         if (pending := self._pending.get(holder)) and pending.manifest == manifest:
             return  # If that claim failed, our `Cancel` would stop what we are starting.
+        if self._has_lost_host(claim):  # Nobody need be asked, so its retry need not wait.
+            if (adoption := self.adoptions.of_holder(holder)) and not adoption.asked:
+                self.adoptions.close(adoption.attempt)
+            return
         if last and last.manifest == manifest:
             # If its client has been away, that gateway's claim must be outbid, used or not.
             was_cut_off = last.ending is Ending.CUT_OFF
@@ -285,6 +290,15 @@ class Core:
         assert config  # The caller has checked the job by it.
         return config.rules.token_bytes
 
+    def _has_lost_host(self, claim: Claim) -> bool:
+        """One has restarted since the attempt was sealed."""
+        terms = claim.manifest.terms
+        hosts = map(self.health.volunteers.get, terms.committee.hosts)
+        return any(
+            host and host.heartbeat.nonce[:LIFE_BYTES] != nonce[:LIFE_BYTES]
+            for host, nonce in zip(hosts, terms.nonces, strict=False)
+        )
+
     def _may_be_adopted(
         self, holder: bytes, known: Attempt | None, claim: Claim | None, ask: Ask, now_s: float
     ) -> bool:
@@ -296,6 +310,7 @@ class Core:
 
     def _ask_for_adoptions(self, now_s: float) -> None:
         is_deaf = self._hears_no_pair or self._hears_nobody(now_s)
+        self.adoptions.release(self.queue.all_polled_since_s(now_s))
         for adoption in self.adoptions.overdue(now_s, is_deaf=is_deaf):
             self._give_up(adoption, now_s)
         for member, adopt in self.adoptions.asks(self.health.volunteers):

@@ -36,6 +36,7 @@ ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
 frozen."""
 
+LIFE_BYTES = 2  # All of a member's nonces begin with the same, until it restarts.
 NONCE_LIFE_S = 60.0
 """A nonce stays good at least this long after the last advert that carried it."""
 

@@ -29,6 +29,21 @@ def test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_c
     assert person.is_answered, person.request.error
 
 
+def test_so_does_one_whose_members_both_power_cuts_restart() -> None:
+    """No claim need then be denied before its retry is offered."""
+    world = Rehearsal()
+    world.set_pace(0.175)
+    person = world.ask()
+    for had, down_s in ((120, 8), (160, 20)):
+        world.run_until(lambda had=had: len(person.text) > had)  # type: ignore[misc]
+        world.down.add(world.core)
+        world.restart_volunteers()
+        world.run(down_s)
+        restart(world)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
 def test_a_paid_answer_outlives_a_restore_of_the_ledger() -> None:
     """A restore keeps the token keys, and loses every record."""
     world = Rehearsal()

@@ -262,6 +262,12 @@ class Rehearsal:
         self.work.clear()
         self._kept.clear()
 
+    def restart_volunteers(self) -> None:
+        """They lose their work, and their nonces show that."""
+        self.lose_work()
+        for volunteer in self.volunteers.values():
+            volunteer.nonce = self.random.randbytes(len(volunteer.nonce))
+
     def remove(self, *volunteers: Volunteer) -> None:
         """Only the gateways hear of it."""
         removals = self.directory.newest.removals | {each.key: Removal.GONE for each in volunteers}
