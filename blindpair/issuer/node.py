@@ -4,17 +4,16 @@ import asyncio
 import contextlib
 import time
 
-from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.issuer.copier import CodeCopier
 from blindpair.issuer.desk import Desk
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.keys import Voter
 from blindpair.issuer.service import Issuer
+from blindpair.ledger import cover_draws
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.copybook import Copybook
-from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.lookout import Lookout
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
 from blindpair.net.bursts import collect_seldom
@@ -97,6 +96,8 @@ async def _report_cover(issuer: Issuer, store: Store) -> None:
     while True:
         await issuer.cover_has_drawn.wait()
         with contextlib.suppress(Unavailable):
-            await store.put(COVER_DREW_AT, encode(int(time.time())))
-            issuer.cover_has_drawn.clear()
+            await cover_draws.note(store, codes := {*issuer.cover_codes}, int(time.time()))
+            issuer.cover_codes -= codes
+            if not issuer.cover_codes:
+                issuer.cover_has_drawn.clear()
         await asyncio.sleep(_LOOK_EVERY_S)

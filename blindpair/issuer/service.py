@@ -72,6 +72,7 @@ class Issuer:
         self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
         self._round: asyncio.Task[None] | None = None
         self.cover_has_drawn = asyncio.Event()
+        self.cover_codes: set[str] = set()  # the hashes of those that have drawn since
 
     def routes(self) -> list[Route]:
         batch = privacy_pass.REQUEST_BYTES * privacy_pass.BATCH_MAX
@@ -120,6 +121,7 @@ class Issuer:
         except _Capped:
             return _CAPPED
         if group == COVER_ACCOUNT:
+            self.cover_codes.add(shown_hash(code))
             self.cover_has_drawn.set()
         return Reply(signed, privacy_pass.BATCH_RESPONSE_TYPE)
 
