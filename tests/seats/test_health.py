@@ -174,6 +174,7 @@ async def test_the_status_names_mute_seats_hung_disks_and_books_that_differ(tmp_
             while True:
                 await asyncio.gather(store.put("key", os.urandom(1)), return_exceptions=True)
 
+        await put(rig)  # A checkpoint can be wanted only some seconds after the first block.
         switch("mute", 6)
         await until_status(rig, names(State.UNHEARD, "g"))
         await logged(rig, 6, State.UNHEARD.value)
@@ -183,7 +184,6 @@ async def test_the_status_names_mute_seats_hung_disks_and_books_that_differ(tmp_
         switch("hung"), switch("odd", 0, 1, 2)
         await until_status(rig, lambda status: not status.problems)
         await put(rig, "odd")
-        await asyncio.sleep(3)  # A checkpoint that is wanted is due only so long after the last.
         await store.line.call(WantCheckpoint(), PATIENCE_S)
         await until_status(rig, lambda it: "a, b, c against d, e, f, g" in str(it.problems))
         await logged(rig, 0, "BooksDiffer")
