@@ -19,6 +19,14 @@ def seat_key(folder: Path) -> bytes:
     return Folder(folder).signer().public
 
 
+def is_seated(folder: Path) -> bool:
+    """As far as its own seat has heard. The seats change only some time after the configuration."""
+    with contextlib.suppress(BadInput, OSError):
+        keys = Succession.read(folder).keys
+        return seat_key(folder) in keys
+    return False
+
+
 def succession_from(first: Path) -> Succession:
     """What a caller, or a seat that joins later, must `save` in its folder."""
     return Succession(describe(first)[0])
