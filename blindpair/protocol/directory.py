@@ -63,8 +63,9 @@ class Directory:
         self.chain = None if config.previous else extend(None, config, {})  # that of `latest`
         self.rosters: dict[int, Roster] = {}  # by epoch, oldest first
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
-        self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
-        self.mirror_evictions: dict[tuple[str, bytes, bytes], MirrorEviction] = {}  # nor these
+        # By operator. One lapses only with its group's key, as the invitations do.
+        self.revocations: dict[str, list[Revocation]] = {}
+        self.mirror_evictions: dict[tuple[str, bytes, bytes], MirrorEviction] = {}  # for good
         self.log = Log(self.verdicts.keys())  # empty, except at registries, gateways and judges
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
         self.mail: dict[bytes, dict[bytes, Mail]] = {}  # by recipient, then by the notice's name
@@ -78,8 +79,9 @@ class Directory:
     @property
     def lasting(self) -> list[Lasting]:
         """Verdicts come last, since one group can bring about any number of them."""
+        revocations = (each for its in self.revocations.values() for each in its)
         words = self.mirror_evictions.values()
-        return [*self.revocations.values(), *words, *self.verdicts.values()]
+        return [*revocations, *words, *self.verdicts.values()]
 
     @property
     def evicted_mirrors(self) -> dict[str, bytes]:
@@ -123,7 +125,9 @@ class Directory:
         self.add_chain(chain)
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
-        self.config = self.newest.config
+        before, self.config = self.config, self.newest.config
+        if self.config.groups != before.groups:
+            self._drop_void_revocations()
         drawn_in, newest = self._last_draws(1)[0].epoch, self.newest
         self.log.turn_to(drawn_in, newest.listing.starts_at_s, newest.group_cap)
         self._check_words_of(roster.epoch)
@@ -374,16 +378,22 @@ class Directory:
         return True
 
     def _add_revocation(self, revocation: Revocation) -> bool:
-        if revocation.operator in self.revocations:
+        """One in the same name may be under the group's last key, and about to lapse."""
+        if revocation in self.revocations.get(revocation.operator, ()):
             return False
         # A registry that has come back from an old copy hears of it before its first roster.
         if not self.would_take(revocation):
             check_notice(self.config, revocation)
         group = revocation.operator.partition("/")[0] + "/"
-        if sum(name.startswith(group) for name in self.revocations) >= MAX_REVOCATIONS_PER_GROUP:
+        held = (its for name, its in self.revocations.items() if name.startswith(group))
+        if sum(map(len, held)) >= MAX_REVOCATIONS_PER_GROUP:
             raise PeerFault("the group has withdrawn too many invitations")
-        self.revocations[revocation.operator] = revocation
+        self.revocations.setdefault(revocation.operator, []).append(revocation)
         return True
+
+    def _drop_void_revocations(self) -> None:
+        kept = {name: [*filter(self.would_take, its)] for name, its in self.revocations.items()}
+        self.revocations = {name: its for name, its in kept.items() if its}
 
     def _add_conflict(self, notice: ConflictNotice, now_s: float, sender: bytes) -> bool:
         """Any proof of one attempt will do, since each holds a lie. So the first is kept."""

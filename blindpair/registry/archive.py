@@ -123,8 +123,7 @@ class Archive:
 
     async def _require_saved(self, notice: Revocation) -> None:
         """Its group is told that it lasts, and may run no machine that could tell it again."""
-        ours = self._directory.revocations[notice.operator]
-        if not (await self._on_disk.save(ours) or self._pages.holds(encode(ours))):
+        if not (await self._on_disk.save(notice) or self._pages.holds(encode(notice))):
             raise Unavailable("neither this registry's disk nor the ledger has taken the notice")
 
     def charge_for_convicts(self) -> None:

@@ -1,10 +1,13 @@
 """Only the group that invited a volunteer can withdraw the invitation."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
+from blindpair.base.signing import Signer
 from blindpair.protocol import directory
 from blindpair.protocol.notices import revoke
+from tests.support.amending import amended, roster_under
 from tests.support.federation import Federation
 
 
@@ -27,3 +30,21 @@ def test_one_group_cannot_fill_a_registry(monkeypatch: pytest.MonkeyPatch) -> No
     with pytest.raises(PeerFault, match="too many"):
         known.add_notice(revoke(federation.groups["gate"], "gate/ben"), 0)
     assert known.add_notice(revoke(federation.groups["court0"], "court0/ben"), 0)
+
+
+def test_a_withdrawal_counts_under_the_key_that_signed_it() -> None:
+    """The group has lost its folder, and uses a name that the old one had withdrawn."""
+    federation, new = Federation().populate(4), Signer.generate()
+    config, old = federation.config, federation.groups["gate"]
+    groups = tuple(replace(it, key=new.public) if it.name == "gate" else it for it in config.groups)
+    later, chain = amended(config, [*federation.groups.values(), new], groups=groups)
+    known, listing = directory.Directory(config), federation.roster().listing
+    for name in ("gate/eve", "gate/ana"):
+        assert known.add_notice(revoke(old, name), 0)
+    known.add_chain(chain)
+    assert known.add_notice(again := revoke(new, "gate/eve"), 0)
+    assert again in known.lasting
+    with pytest.raises(PeerFault, match="only the group"):
+        known.add_notice(revoke(Signer.generate(), "gate/eve"), 0)
+    known.add_roster(roster_under(later, chain, listing, federation.registries))
+    assert known.lasting == [again]

@@ -81,7 +81,7 @@ async def test_one_groups_convictions_keep_no_withdrawal_out_of_the_ledger(tmp_p
     for _ in range(256 * layout.PAGES):
         conviction = replace(verdict.conviction, key=os.urandom(32))
         directory.uphold(replace(verdict, conviction=conviction))
-    withdrawal = directory.revocations["alder/ann"] = revoke(Signer.generate(), "alder/ann")
+    directory.revocations["alder/ann"] = [withdrawal := revoke(Signer.generate(), "alder/ann")]
     await keeper._save()
     is_saved = encode(withdrawal) in await read_all(cast(Store, ledger), layout.NOTICES)
     assert is_saved
