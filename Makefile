@@ -17,7 +17,7 @@ APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install wheel demo develop peers bytecode test suite light quick thorough lint quiet-lint format page pin
+.PHONY: install wheel demo develop pytorch peers bytecode test suite light quick thorough lint quiet-lint format page pin
 
 install: .venv/.package
 
@@ -40,6 +40,10 @@ demo: install
 	$(BIN)/blindpair demo
 
 develop: install .venv/.test-requirements
+
+# A gigabyte or more, so only CI insists on it. Without it the tests of `import` and `train` skip.
+pytorch: develop
+	$(BIN)/pip install --quiet --disable-pip-version-check -r requirements/import.txt
 
 # Independent software that the tests talk to.
 peers: develop .tools/routers .tools/miniupnpd .tools/kernel-checkers .tools/zig/ready .tools/nginx-with-stream .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json .tools/etcd

@@ -229,12 +229,15 @@ def _was_cut_short(history: History, attempt: Attempt, liar: Conduct, lie: Corru
 
 
 def _was_overtaken(members: list[Conduct], lie: Corruption) -> bool:
-    """No host saw anything amiss in its attempt, which was ended as a member went out just then."""
+    """No host saw anything amiss in its attempt, which another lie had just brought to a stop."""
     seen = (each.failed_checks for each in members)
     if lie.is_output or lie.is_withheld or any(it is None or lie.manifest in it for it in seen):
         return False
     out_at = (at for it in members for at in (it.evicted_at, *(rest.at for rest in it.rests)))
-    return any(at is not None and abs(at - lie.at) <= CHECKED_WITHIN_S for at in out_at)
+    mute_at = (each.at for it in members for each in it.corruptions if each.is_withheld)
+    return any(at is not None and abs(at - lie.at) <= CHECKED_WITHIN_S for at in out_at) or any(
+        -CHECKED_WITHIN_S <= lie.at - at <= DEMANDED_WITHIN_S for at in mute_at
+    )
 
 
 def _is_between(rest: Rest, keys: Collection[str]) -> bool:

@@ -11,9 +11,10 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.model import catalogue
-from blindpair.mpc.host import Aborted
+from blindpair.mpc.host import Aborted, Round
 from blindpair.mpc.job import Side
 from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.notices import Ground
 from blindpair_lab.bench.committee import Committee
 from blindpair_lab.cheating.cheaters import Cheater, CheatingHost
 from blindpair_lab.cheating.orders import Orders, Trick
@@ -83,3 +84,22 @@ async def test_the_recorder_of_rosters_outlives_a_packed_reply(monkeypatch):
     async with recorder(raw_reply(200, packed, "Content-Encoding: gzip")) as (port, _):
         await asyncio.to_thread(record.roster, [f"http://127.0.0.1:{port}"], 10)
     assert noted.count("roster") > 1
+
+
+def test_a_cheater_that_never_opens_a_false_share_does_not_do_so_by_letter(monkeypatch):
+    """B-5: its silence, as for another attempt, brings a letter. The answer would convict it."""
+
+    def falls_silent(host):
+        is_signed = host._unopened and not host._unsigned
+        host._is_mute |= bool(is_signed and host._checking and host._round is Round.OPENINGS)
+        return host._is_mute
+
+    monkeypatch.setattr(CheatingHost, "_falls_silent", falls_silent)
+    rig, dice = Rig(), Random(2)
+    dice.randrange = lambda count: 0
+    cheater = Cheater(lambda: Orders(1, (Trick.UNOPENED,)), lambda _: None, dice)
+    rig.restart(rig.member(Seat.HOST_A).key, cheater.engine)
+    rig.ask(length=16)
+    rig.wait(25)
+    assert [each for machine in rig.machines.values() for each in machine.conflicts] == []
+    assert Ground.BREACH in [it.accusation.ground for it in rig.member(Seat.HOST_B).complaints]

@@ -748,6 +748,17 @@ def test_a_signed_lie_goes_unchecked_if_a_rest_for_another_lie_ends_its_attempt(
     assert (found_in(history, "cheater") == set()) == is_allowed
 
 
+@pytest.mark.parametrize(("withheld_at", "is_allowed"), [(4.0, True), (8.1, False), (-14.1, False)])
+def test_so_does_one_that_reaches_a_pair_whose_other_host_has_fallen_silent(
+    withheld_at: float, is_allowed: bool
+) -> None:
+    mute = replace(UNSIGNED, name="b", keys=frozenset("b"), rests=[])
+    mute = replace(mute, corruptions=[Corruption(withheld_at, "m2", is_withheld=True)])
+    volunteers = among(replace(CHEATER, evicted_at=None), mute)
+    volunteers = [replace(it, failed_checks=frozenset()) for it in volunteers]
+    assert (found_in(replace(clean(), volunteers=volunteers), "cheater") == set()) == is_allowed
+
+
 @pytest.mark.parametrize(("forgers", "is_allowed"), [("cd", True), ("c", False)])
 def test_its_partner_may_rest_for_as_long_as_both_of_those_dealers(
     forgers: str, is_allowed: bool

@@ -107,7 +107,7 @@ def test_in_ci_a_test_that_cannot_run_fails_and_says_why(suite):
         @pytest.mark.skipif(True, reason="needs root")
         def test_marked(): pass
         def test_skips(): pytest.skip("needs strace")
-        def test_trains(): pytest.skip("needs PyTorch")
+        def test_long(): pytest.skip("only a thorough run plays it")
         @pytest.mark.xfail(strict=True)
         def test_known(): assert False
     """

@@ -5,8 +5,7 @@ from collections.abc import Generator
 
 import pytest
 
-# These play no fault: they need a library of gigabytes, another processor, or `make thorough`.
-_MAY_SKIP = re.compile(r"needs PyTorch|on ARM|only a thorough run")
+_MAY_SKIP = re.compile(r"on ARM|only a thorough run")
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
