@@ -59,29 +59,13 @@ class Accounts:
         return await self._store.get(records.GROUPS + group) is not None
 
     async def grant(self, group: str, count: int, grant_id: bytes) -> tuple[str, bytes]:
-        """Returns its name under `records.GRANTS`, and what is stored there."""
+        """For a local network's opening credit; the office's commands are in `grants.py`.
+
+        Returns its name under `records.GRANTS`, and what is stored there.
+        """
         name, transfer = records.transfer_name(group, grant_id), _transfer(group, count)
         await self._store.transact(partial(_move, records.GRANTS + name, transfer, is_grant=True))
         return name, encode(transfer)
-
-    async def take_back(self, group: str, most: int, grant_id: bytes) -> tuple[str, bytes]:
-        """As much of `most` as the group has left. Returns as `grant` does."""
-        name = records.transfer_name(group, b"taken back\0" + grant_id)
-        most = _transfer(group, most).count
-
-        async def body(transaction: Transaction) -> bytes:
-            key, account_key = records.GRANTS + name, records.GROUPS + group
-            earlier, stored = await transaction.read(key, account_key)
-            if earlier is not None:
-                return earlier
-            account = records.decode_group(stored) if stored else Group()
-            if (count := min(most, account.balance)) <= 0:
-                raise NoCredit(f"{group} has no credit left to take back")
-            taken = encode(records.TakenBack(group, -count))
-            transaction.write |= {account_key: encode(account.more(-count)), key: taken}
-            return taken
-
-        return name, await self._store.transact(body)
 
     async def draw(
         self,

@@ -1,12 +1,13 @@
 """All the accounts at one revision, and whether they add up."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, TypeVar
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, stubs
+from blindpair.ledger.pile import Row, in_parts
 from blindpair.ledger.records import Group, Returns, TokenId, Totals, Transfer
 from blindpair.ledger.store import Store
 from blindpair.protocol import tickets
@@ -36,6 +37,7 @@ class Audit:
     unlisted: int = 0  # folded shares of machines that no roster seated
     shares: list[Transfer] = field(default_factory=list)  # folded draws that await their return
     cut_short: int = 0  # of the old tokens. Their charges are cancelled as they are folded.
+    overdrawn: Mapping[str, int] = field(default_factory=dict)  # See `records.OVERDRAWN`.
 
     @property
     def granted(self) -> int:
@@ -130,8 +132,8 @@ class Audit:
         granted = sum(grant.count for grant in self.grants)
         drawn = self.folded.drawn + sum(draw.count for draw in self.draws)
         yield not self.spoilt, "a record cannot be read"
-        is_from_a_restore = self.debts <= self.taken_back and self.debts.total() <= self.excess
-        yield is_from_a_restore, "a group is overdrawn"
+        is_explained = self.debts <= self.taken_back + Counter(self.overdrawn)
+        yield is_explained and self.debts.total() <= self.excess, "a group is overdrawn"
         yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
         accounted = self.balances + self.charged + self.unspent
@@ -149,8 +151,8 @@ class Audit:
         record = self.tokens[token]
         stub = stubs.find(self.sheets.get(stubs.sheet_key(token)), token)
         signed = [entry.ticket for entry in record.entries]
-        # A retired key's stubs are folded before its records.
-        first = stub.number if stub else signed[0].number if token.epoch < self.floor else 0
+        # A retired key's stubs are folded before its records, and a merge may bring one back.
+        first = max(stub.number if stub else 0, signed[0].number * (token.epoch < self.floor))
         used = enumerate(signed, first)
         return all(it.number == at and it.is_signed_by(record.holder) for at, it in used)
 
@@ -194,8 +196,41 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         unlisted=sum(each.shares for each in unlisted.values()),
         shares=list(under(records.SHARES, str, records.decode_transfer).values()),
         cut_short=sum(each.is_cut_short for each in old.values()),
+        overdrawn=under(records.OVERDRAWN, str, records.decode_overdrawn).get("", {}),
         spoilt=spoilt,
     )
+
+
+class Running:
+    """Audits a ledger that is too large for memory. Give `update` all its rows, in any parts.
+
+    Tokens' records are only read, and draws are kept as one sum.
+    """
+
+    def __init__(self) -> None:
+        self._few, self._drawn, self._spoilt = dict[str, bytes](), 0, dict[str, bytes]()
+
+    def update(self, values: Mapping[str, bytes]) -> Audit:
+        """Returns the audit of just those of them that are `records.MANY`."""
+        many = {key: it for key, it in values.items() if key.startswith(records.MANY)}
+        self._few |= {key: it for key, it in values.items() if key not in many}
+        part = read_audit(0, many)
+        self._drawn += sum(draw.count for draw in part.draws)
+        self._spoilt = self._spoilt or dict(part.spoilt)
+        return part
+
+    def audit(self) -> Audit:
+        few = read_audit(0, self._few)
+        return replace(
+            few, draws=[Transfer("", self._drawn)], spoilt={**few.spoilt, **self._spoilt}
+        )
+
+
+def contradictions_in(rows: Iterable[Row]) -> list[str]:
+    accounts = Running()
+    for part in in_parts(rows):
+        accounts.update(part)
+    return accounts.audit().contradictions()
 
 
 class _Old(NamedTuple):

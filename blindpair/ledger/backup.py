@@ -43,9 +43,10 @@ _ROWS_AT_ONCE = 1000
 # A fold moves the first into the others, and into the totals.
 _FOLDED = (records.TOKENS, records.STUBS, records.PAYOUTS, records.UNLISTED, records.SHARES)
 _BALANCES = (records.GROUPS, records.GRANTS, records.FLOOR, records.TOTALS, records.EXCESS)
-_FIGURES = (layout.USAGE, layout.PAY)
+_FIGURES = (layout.USAGE, layout.PAY, records.OWNERS)
 _OTHERS = (layout.CODES, BALLOTS, layout.NOTICES, layout.UPHELD, layout.RESTORED_FROM, *_FIGURES)
-RESTORED = (*_FOLDED, records.DRAWS, *_BALANCES, *_OTHERS)
+_FOR_MERGES = (records.TRACES, records.TRACED_BELOW, records.OVERDRAWN)
+RESTORED = (*_FOLDED, *_FOR_MERGES, records.DRAWS, *_BALANCES, *_OTHERS)
 PROOFS = (layout.CHAINS, layout.HANDOVERS)  # They reach the registries by the office's bundle.
 NEEDLESS = {
     records.BARS: "they mean nothing",
@@ -75,6 +76,7 @@ class Sums:
     paid: int
     payouts: Counter[bytes]
     minted: int  # See `Audit.minted`.
+    owners: dict[bytes, str]  # the paid machines' operators, or empty if the ledger has no note
 
 
 @dataclass(frozen=True)
@@ -152,9 +154,10 @@ def add_up(rows: Rows) -> Sums:
     accounts = read_audit(0, dict(_under(rows, *_BALANCES)))
     totals = replace(accounts.folded, charged=accounts.folded.charged + charged)
     whole = dataclasses.replace(accounts, folded=totals)
-    return Sums(
-        whole.charged, whole.paid + paid, payouts, max(whole.minted, _minted(accounts, unspent))
-    )
+    named = dict(_under(rows, records.OWNERS))
+    owners = {it: named.get(records.owner_key(it), b"").decode(errors="replace") for it in payouts}
+    minted = max(whole.minted, _minted(accounts, unspent))
+    return Sums(whole.charged, whole.paid + paid, payouts, minted, owners)
 
 
 def _unspent(values: Mapping[str, bytes], part: Audit) -> Counter[int]:

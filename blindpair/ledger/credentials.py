@@ -12,7 +12,7 @@ the keys that it may touch.
 import contextlib
 import datetime
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -206,7 +206,8 @@ class _Root:
 
     @property
     def pem(self) -> bytes:
-        return x509.load_pem_x509_certificate(self._path.read_bytes()).public_bytes(_PEM)
+        with _reading(self._path) as stored:
+            return x509.load_pem_x509_certificate(stored).public_bytes(_PEM)
 
     def renew(self) -> None:
         key = ec.generate_private_key(_CURVE)
@@ -239,8 +240,17 @@ def load_certificate(data: bytes) -> x509.Certificate:
     return x509.load_der_x509_certificate(data)
 
 
+@contextlib.contextmanager
+def _reading(path: Path) -> Iterator[bytes]:
+    try:
+        yield path.read_bytes()
+    except ValueError:
+        raise BadInput(f"{path} is damaged: put back a copy of it") from None
+
+
 def _load_key(path: Path) -> ec.EllipticCurvePrivateKey:
-    key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    with _reading(path) as stored:
+        key = serialization.load_pem_private_key(stored, password=None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return key
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import records, returning, stubs
+from blindpair.ledger import records, returning, stubs, traces
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.records import TOTALS, Returns, Totals
 from blindpair.ledger.returning import Values
@@ -49,10 +49,11 @@ def fold_slice(epoch: int, keys: list[str], rows: Values, *, following: int = 0)
     totals, floor = records.totals(rows.value(TOTALS)), records.number(rows.value(records.FLOOR))
     if max(epoch + 1, following) > floor or totals.folded_below != epoch or totals.lacks_pools:
         return False
-    part = _taken([key for key in keys if not key.startswith(records.SHARES)], rows)
-    totals = _added(totals, epoch, part, rows)
-    shares = _taken([key for key in keys if key.startswith(records.SHARES)], rows).shares
-    returns = returning.shared(totals.returns or Returns(), epoch, shares, rows)
+    taken = _taken([key for key in keys if not key.startswith(records.SHARES)], rows)
+    traces.leave(epoch, taken, rows)
+    totals = _added(totals, epoch, read_audit(0, taken), rows)
+    shares = read_audit(0, _taken([key for key in keys if key.startswith(records.SHARES)], rows))
+    returns = returning.shared(totals.returns or Returns(), epoch, shares.shares, rows)
     returns = returning.closed_below(returns, following)
     rows.put({TOTALS: encode(replace(totals, folded_below=following or epoch, returns=returns))})
     return True
@@ -71,7 +72,8 @@ def leave_stubs(epoch: int, keys: list[str], rows: Values) -> None:
                 rows.put({place: sheet})
                 stubbed.append(key)
     if stubbed:
-        rows.put({TOTALS: encode(_added(totals, epoch, _taken(stubbed, rows), rows))})
+        part = read_audit(0, _taken(stubbed, rows))
+        rows.put({TOTALS: encode(_added(totals, epoch, part, rows))})
 
 
 def _stub_of(stored: bytes) -> Stub:
@@ -81,10 +83,10 @@ def _stub_of(stored: bytes) -> Stub:
         return _SPENT
 
 
-def _taken(keys: list[str], rows: Values) -> Audit:
+def _taken(keys: list[str], rows: Values) -> dict[str, bytes]:
     found = {key: value for key in keys if (value := rows.value(key)) is not None}
     rows.put(dict.fromkeys(found))
-    return read_audit(0, found)
+    return found
 
 
 def _added(totals: Totals, epoch: int, part: Audit, rows: Values) -> Totals:

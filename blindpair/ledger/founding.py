@@ -1,7 +1,6 @@
 """What the founder of a federation, and later its operators, put in the ledger's folders."""
 
 import contextlib
-import shutil
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -11,7 +10,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
-from blindpair.ledger.books import Terms, first_checkpoint
+from blindpair.ledger.books import Terms, first_checkpoint, hash_of
 from blindpair.ledger.credentials import (
     CONFIG_FILE,
     OFFICE,
@@ -24,13 +23,13 @@ from blindpair.ledger.etcd import replica
 from blindpair.ledger.seat.disk import Disk, Part, alone_in
 from blindpair.ledger.seat.founding import found_seat, succession_from
 from blindpair.ledger.succession import SEATS_FILE, Succession
-from blindpair.net.folder import read_file, scratch_folder, sync_folder, write_atomically
+from blindpair.net.folder import Folder, read_file, scratch_folder, sync_folder, write_atomically
 from blindpair.protocol.config import Config, Replica
 
 SCRATCH = ".first-checkpoint"
 _FORMER = "former-"  # then "disk-", or "replica-" for one of an earlier release
 _BEFORE_UPGRADE = "replica-before-upgrade"
-_SUPERSEDED_FILE = "superseded"
+_SUPERSEDED_FILE, _FOUNDED_FILE = "superseded", "founded"
 
 
 @contextlib.contextmanager
@@ -92,11 +91,12 @@ def give_up_ledger(folder: Path) -> None:
     """A stopped seat's disk is kept beside the next, for a salvage. A repeat changes nothing."""
     replica.require_stopped(folder)
     with alone_in(folder):
-        disk, old, seats = Disk(folder).root, folder / replica.ROOT, folder / SEATS_FILE
-        if disk.exists() and seats.exists():
-            write_atomically(disk / SEATS_FILE, read_file(seats))
-        for root in filter(Path.exists, (disk, old)):
-            root.rename(folder / f"{_FORMER}{root.name}-{time.time_ns()}")
+        disk, old, seats = Disk(folder), folder / replica.ROOT, folder / SEATS_FILE
+        if disk.root.exists() and seats.exists():
+            write_atomically(disk.root / SEATS_FILE, read_file(seats))
+        disk.give_up()
+        if old.exists():
+            old.rename(folder / f"{_FORMER}{old.name}-{time.time_ns()}")
         seats.unlink(missing_ok=True)
         sync_folder(folder)
 
@@ -113,24 +113,33 @@ def found_next(folder: Path, first: Path) -> None:
     """For a seat that has no ledger. Any disk of its own is then of a founding that was killed."""
     retire_replica(folder)
     if not (folder / SEATS_FILE).exists():
-        shutil.rmtree(Disk(folder).root, ignore_errors=True)
+        Disk(folder).clear()
+    write_atomically(Folder(folder).path / _FOUNDED_FILE, hash_of(first))
     found_seat(folder, first)
 
 
+def has_books(folder: Path) -> bool:
+    return any(Disk(folder).path(Part.CHECKPOINTS).glob("*.pieces"))
+
+
 def supersede_former_ledgers(folder: Path, by_ledger: int) -> None:
-    """Call it before a ledger is given up. Its own restore took all that was wanted of the earlier
-    ones, and may have left out a thief's work. So they count no more, unless its disk is there to
-    show that it was never used. A repeat changes nothing, even once that disk has been moved."""
-    has_disk = any(Disk(folder).path(Part.CHECKPOINTS).glob("*.pieces"))
-    names = _superseded(folder)[1:] if has_disk else [it.name for it in folder.glob(f"{_FORMER}*")]
+    """Call it before a ledger is given up. If this seat founded it, and has lost its disk since,
+    no earlier disk may pass for it: its restore may have left out a thief's work. Those disks are
+    still salvaged, each by itself. A repeat changes nothing, even once the disk has been moved."""
+    founded, names = folder / _FOUNDED_FILE, _superseded(folder)[1:]
+    if founded.exists() and read_file(founded) == ledger_in(folder) and not has_books(folder):
+        names = [each.name for each in former_ledgers(folder)]
     if folder.is_dir() and _superseded(folder)[:1] != [str(by_ledger)]:
         write_atomically(folder / _SUPERSEDED_FILE, " ".join([str(by_ledger), *names]).encode())
 
 
-def former_ledgers(folder: Path) -> list[Path] | None:
-    """The roots that are worth salvaging, or None if this replica has never given one up."""
-    roots, superseded = list(folder.glob(f"{_FORMER}*")), _superseded(folder)
-    return [each for each in roots if each.name not in superseded] if roots else None
+def former_ledgers(folder: Path) -> list[Path]:
+    """The roots of all that this seat has given up."""
+    return list(folder.glob(f"{_FORMER}*"))
+
+
+def is_superseded(folder: Path, root: Path) -> bool:
+    return root.name in _superseded(folder)
 
 
 def _superseded(folder: Path) -> list[str]:

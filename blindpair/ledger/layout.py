@@ -96,6 +96,7 @@ KINDS = (
     Kind(CHAINS, _OWN, MAX_ROSTER_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
     Kind(HANDOVERS, _OWN, MAX_ROSTER_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
     Kind(records.GRANTS, _DIGEST, _KB, _OFFICE, is_unbounded=True),
+    Kind(records.ORDERS, _DIGEST, _KB, _OFFICE, is_unbounded=True),
     Kind(records.MANDATES, _NAME, 4 * _KB, _OFFICE, is_unbounded=True),
     Kind(CODE_HASHES, "(?s:.*)", _KB, _OFFICE, is_unbounded=True),
     Kind(CODES_CHANGED, "", _KB, _OFFICE),

@@ -25,13 +25,19 @@ DRAWS = ROOT + "draw/"
 SHARES = ROOT + "share/"  # the sum of a group's folded draws, until its return. See returning.py.
 TOKENS = ROOT + "token/"
 STUBS = ROOT + "stub/"  # See stubs.py.
+TRACES = ROOT + "trace/"  # See traces.py.
+TRACED_BELOW = ROOT + "traced-below"
+OVERDRAWN = ROOT + "overdrawn"  # by group: the credit that a merge found drawn in two ledgers
 BARS = ROOT + "bar/"  # Protocol 5 wrote them. They mean nothing now, and are only folded away.
 PAYOUTS = ROOT + "payout/"
+OWNERS = ROOT + "owner/"  # each paid machine's operator, by the first roster that seated it
 UNLISTED = ROOT + "unlisted"
 MANDATES = "codes/mandate/"  # Like the codes, they are the office's to rewrite.
+ORDERS = "codes/order/"  # So are its notes of the commands that it has given. See grants.py.
 # These go after their token key is retired, in this order: a record can follow a stub, and a
 # share's return depends on all the charges and draws.
 BY_EPOCH = (STUBS, TOKENS, BARS, DRAWS, SHARES)
+MANY = (TOKENS, STUBS, DRAWS, TRACES)  # There may be too many of these to hold in memory.
 
 
 class NoCredit(BadInput):
@@ -60,8 +66,8 @@ class TokenId(NamedTuple):
 
 
 class Group(Message):
-    """Its balance is below zero only if a restore kept a take-back, but lacked the return or the
-    grant that it took. The group then draws nothing until that comes again."""
+    """Its balance is below zero only after a restore. That kept a take-back, but lacked the return
+    or the grant that it took; or it merged two ledgers in which the same credit was drawn."""
 
     granted: Annotated[int, msgspec.Meta(ge=-(2**62), le=2**62)] = 0  # less what was taken back
     drawn: Amount = 0
@@ -156,6 +162,7 @@ decode_unlisted: Decoder[Unlisted] = Decoder(Unlisted)
 decode_group: Decoder[Group] = Decoder(Group)
 decode_transfer: Decoder[Transfer] = Decoder(Transfer)
 decode_totals: Decoder[Totals] = Decoder(Totals)
+decode_overdrawn: Decoder[dict[str, int]] = Decoder(dict[str, Amount])
 _decode_taken_back: Decoder[Transfer] = Decoder(TakenBack)
 _decode_mandate: Decoder[Mandate] = Decoder(Mandate)
 _decode_number: Decoder[int] = Decoder(Amount)
@@ -212,3 +219,7 @@ def token_key(token: TokenId) -> str:
 
 def payout_key(machine: bytes) -> str:
     return PAYOUTS + machine.hex()
+
+
+def owner_key(machine: bytes) -> str:
+    return OWNERS + machine.hex()

@@ -25,7 +25,7 @@ from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.records import Group, Pool, Returns, Transfer
 
-_MOST_KEYS_ALIVE = 3
+MOST_KEYS_ALIVE = 3
 _ACCOUNTS = (records.GROUPS, records.FLOOR, records.TOTALS)
 
 
@@ -156,7 +156,7 @@ class Opening:
         drawn = Counter({name: it.drawn for name, it in accounts.groups.items()}) - self._unfolded
         first = totals.folded_below
         if drawn and is_restored:
-            first = max(first, accounts.floor + _MOST_KEYS_ALIVE - 1)
+            first = max(first, accounts.floor + MOST_KEYS_ALIVE - 1)
         pools = {at: Pool(charged=count) for at, count in sorted(self._stubs.items()) if at > first}
         charged = max(0, totals.charged - sum(pool.charged for pool in pools.values()))
         returns = Returns({first: Pool(drawn.total(), charged), **pools}, pooled_until=first)

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger import layout, records
-from blindpair.ledger.audit import read_audit
+from blindpair.ledger.audit import Running
 from blindpair.ledger.backup import Rows, Sink, copy_rows, read_checkpoint
 from blindpair.ledger.books import Books
 from blindpair.ledger.calls import payload
@@ -26,6 +26,7 @@ from blindpair.ledger.succession import Checkpoint
 from blindpair.net.folder import scratch_folder
 
 _OFFICES = (records.GROUPS, records.GRANTS, layout.CODES)
+_SERVICES = (records.DRAWS, records.TOKENS)
 
 
 def salvage(
@@ -156,7 +157,7 @@ def _offices_changes(rows: Rows) -> dict[str, bytes] | None:
     changes = {}
     for key, version, stored in rows():
         is_later = version > marks[records.EXCESS]
-        if key.startswith(layout.STATEMENTS) or (is_later and key.startswith(records.DRAWS)):
+        if key.startswith(layout.STATEMENTS) or (is_later and key.startswith(_SERVICES)):
             return None
         if is_later and key.startswith(_OFFICES):
             changes[key] = payload(stored)
@@ -167,22 +168,21 @@ class _Checked:
     """The disk may be one of those that stopped the ledger, so its accounts must add up."""
 
     def __init__(self, into: Sink, is_strict: bool) -> None:
-        self._into, self._is_strict, self._balances = into, is_strict, dict[str, bytes]()
+        self._into, self._is_strict, self._accounts = into, is_strict, Running()
 
     def clear(self) -> None:
         self._into.clear()
-        self._balances.clear()
+        self._accounts = Running()
 
     def update(self, values: Mapping[str, bytes], /) -> None:
         self._into.update(values)
-        part = read_audit(0, values if self._is_strict else {})
-        if part.spoilt or any(at.digest != each.token.id for at, each in part.tokens.items()):
+        part = self._accounts.update(values)
+        is_misfiled = any(at.digest != each.token.id for at, each in part.tokens.items())
+        if self._is_strict and (part.spoilt or is_misfiled):
             raise Damaged("one of its records is damaged")
-        many = (records.TOKENS, records.STUBS)
-        self._balances |= {key: value for key, value in values.items() if not key.startswith(many)}
 
     def was_used(self) -> bool:
-        accounts = read_audit(0, self._balances)
+        accounts = self._accounts.audit()
         if accounts.folded.folded_below > accounts.floor:  # A restore into etcd was never finished.
             return False
         if self._is_strict and accounts.contradictions():

@@ -23,17 +23,27 @@ def sheet_key(token: TokenId) -> str:
     return f"{STUBS}{token.epoch}/{token.digest.hex()[:KEY_DIGITS]}"
 
 
+def name_of(token: TokenId) -> bytes:
+    return token.digest[_NAME]
+
+
 def find(sheet: bytes | None, token: TokenId) -> Stub | None:
-    return _read(sheet).get(token.digest[_NAME])
+    return read(sheet).get(name_of(token))
 
 
 def added(sheet: bytes | None, token: TokenId, stub: Stub) -> bytes:
     """It takes the place of the token's earlier stub."""
-    return _write(_read(sheet) | {token.digest[_NAME]: stub})
+    return _write(read(sheet) | {name_of(token): stub})
+
+
+def joined(ours: bytes | None, theirs: bytes) -> bytes:
+    """Each token keeps the stub with more tickets."""
+    both = (*read(theirs).items(), *read(ours).items())
+    return _write(dict(sorted(both, key=lambda each: each[1].number)))
 
 
 def last_charged_at_s(sheet: bytes) -> int:
-    return max((stub.charged_at_s for stub in _read(sheet).values()), default=0)
+    return max((stub.charged_at_s for stub in read(sheet).values()), default=0)
 
 
 def count(sheet: bytes) -> int:
@@ -46,7 +56,7 @@ def checked(sheet: bytes) -> bytes:
     return sheet
 
 
-def _read(sheet: bytes | None) -> dict[bytes, Stub]:
+def read(sheet: bytes | None) -> dict[bytes, Stub]:
     return {name: Stub(*fields) for name, *fields in _ROW.iter_unpack(checked(sheet or b""))}
 
 

@@ -14,20 +14,22 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.issuer.folder import amend_members, read_members
 from blindpair.issuer.members import code_hash, groups_half, is_of_short_code, new_code, seal_half
-from blindpair.ledger import backup, codes, layout, records
+from blindpair.ledger import backup, codes, grants, layout, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.calls import Full, payload
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.copies import Copy
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store, Transaction
-from blindpair.net.folder import Folder, scratch_folder, write_if_room
+from blindpair.net.folder import Folder, read_file, scratch_folder, write_if_room
 from blindpair.net.lasting import decode_notice
 from blindpair.ops import new_ledger
 from blindpair.ops.backups import Backup, Draft, writing
 from blindpair.ops.founding import Application, Enclosure, check_name, cover_nodes, running
 from blindpair.ops.office import Office
-from blindpair.protocol.affairs import PAY_KEY_BYTES, PAY_STEP, PaySheet
+from blindpair.ops.one_at_a_time import alone_with
+from blindpair.protocol.affairs import PAY_KEY_BYTES, PAY_STEP, PaySheet, owner_tag
 from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.drawing import signer_of
@@ -40,9 +42,11 @@ _MEMBERS_LOCK = "members.lock"
 _ENCLOSURE = "enclosure"
 _CHANGES = "between restores"
 _GRANTS, _ENDED = "grants", "ended-short-codes"
+_ORDER = ".order"
 _MOST_PAID = 45_000  # machines, which fit one row
 _UNUSED = (encode(records.Group()), encode((0, 0)))  # Releases up to 0.6.0 kept no returns.
 _decode_changes: Decoder[list[dict[str, bytes]]] = Decoder(list[dict[str, bytes]], BadInput)
+_decode_rows: Decoder[dict[str, bytes]] = Decoder(dict[str, bytes])
 _decode_enclosure: Decoder[Enclosure] = Decoder(Enclosure)
 
 
@@ -59,37 +63,41 @@ class Treasurer:
     async def grant(self, group: str, count: int, reference: str) -> int:
         """Returns the new balance. A `reference` that was used before grants nothing more."""
         await self._require_group(group)
+        if group in self.office.departed():
+            raise BadInput(f"an amendment has removed {group}, so it gets no more credit")
         if group == COVER_ACCOUNT:
             await self._accounts.open(group)
             await self.follow_cover()
         await self._try_to_renew_mandate(group)
-        name, stored = await self._accounts.grant(group, count, reference.encode())
-        write_if_room(self.office.path / _GRANTS / name, stored)  # A backup lacks the latest.
+        self._keep(await grants.grant(self.store, group, count, reference.encode()))
         return await self._accounts.balance(group)
 
     async def grant_each(self, count: int, reference: str) -> int:
-        """To every group but cover. Returns how many they are."""
-        for name in (names := await self._each()):
-            await self.grant(name, count, reference)
-        return len(names)
+        """To every group but cover, and those that were removed. Returns how many they are."""
+        for name in (names := sorted(await self._each() - set(self.office.departed()))):
+            await self._try_to_renew_mandate(name)
+        return self._keep(await grants.grant(self.store, names, count, reference.encode())).groups
 
     async def take_back_each(self, most: int, reference: str) -> tuple[int, int]:
-        """Likewise. Returns how many credits it took, and from how many groups."""
-        taken = []
-        for name in await self._each():
-            with contextlib.suppress(records.NoCredit):
-                taken.append((await self.take_back(name, most, reference))[0])
-        return sum(taken), len(taken)
+        """From all but cover. Returns how many credits it took, and from how many groups."""
+        names = sorted(await self._each())
+        order = self._keep(await grants.take_back(self.store, names, most, reference.encode()))
+        return order.moved, order.groups
 
-    async def _each(self) -> list[str]:
-        return sorted((await self.balances()).keys() - {COVER_ACCOUNT})
+    async def _each(self) -> set[str]:
+        return (await self.balances()).keys() - {COVER_ACCOUNT}
 
     async def take_back(self, group: str, most: int, reference: str) -> tuple[int, int]:
         """Returns how many it took, and the new balance."""
         await self._require_group(group)
-        name, stored = await self._accounts.take_back(group, most, reference.encode())
-        write_if_room(self.office.path / _GRANTS / name, stored)
-        return -records.decode_grant(stored).count, await self._accounts.balance(group)
+        order = self._keep(await grants.take_back(self.store, group, most, reference.encode()))
+        return order.moved, await self._accounts.balance(group)
+
+    def _keep(self, done: grants.Done) -> grants.Order:
+        """A backup lacks the latest. It is one file, so that a restore too repeats all or none."""
+        if not (file := self.office.path / _GRANTS / f"{done.name}{_ORDER}").exists():
+            write_if_room(file, encode(done.rows))
+        return done.order
 
     async def follow_cover(self) -> None:
         """Have the cover nodes' codes follow the configuration, from the first grant for cover on.
@@ -161,9 +169,11 @@ class Treasurer:
     async def _publish_pay(self, sums: backup.Sums) -> None:
         """For groups and volunteers. A running figure would show its readers the committees."""
         paid = (it for it in sums.payouts.most_common(_MOST_PAID) if it[1] >= PAY_STEP)
-        shares = {machine[:PAY_KEY_BYTES]: count - count % PAY_STEP for machine, count in paid}
+        by_start = dict(sorted((machine[:PAY_KEY_BYTES], machine) for machine, _ in paid))
+        shares = {key: sums.payouts[it] // PAY_STEP * PAY_STEP for key, it in by_start.items()}
+        owners = b"".join(owner_tag(sums.owners[each]) for each in by_start.values())
         with contextlib.suppress(Unavailable):  # It must not fail a backup.
-            sheet = PaySheet(int(time.time()), dict(sorted(shares.items())))
+            sheet = PaySheet(int(time.time()), shares, owners)
             await self.store.put(layout.PAY, encode(sheet))
 
     async def back_up(self, draft: Draft) -> None:
@@ -251,30 +261,46 @@ async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
 
     None if it was made from these very copies already.
     """
-    kept = sorted((office.path / _GRANTS).glob("[0-9a-f]" * 64))
-    grants = {records.GRANTS + each.name: each.read_bytes() for each in kept}
+    began = office.bundle()
     sent = (copy.enclosed[_CHANGES] for copy in copies if _CHANGES in copy.enclosed)
     changes = [each for stored in sent for each in _decode_changes(stored)]
-    last_start = None
-    with contextlib.suppress(BadInput):  # There is none before the second restore.
-        last_start = Backup(office.path / new_ledger.LAST_RESTORED_FILE)
-    merged = Restore([*copies, grants, *changes], read_members(office.path), last_start)
+    every: list[Copy] = [*copies, kept_grants(office.path), *changes]
+    merged = Restore(every, read_members(office.path), *new_ledger.starts(office.path))
+    if began.is_ledger_closed:
+        _take(office, *(copy.enclosed for copy in copies))
+        await office.gather()
     file = office.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
-    if not office.is_ledger_closed:
-        rows = Backup(file).items() if file.exists() else ()
-        if any(key == layout.RESTORED_FROM and it.startswith(merged.name) for key, it in rows):
-            return None
-        raise BadInput("a backup goes only into a new ledger; begin with `office new-ledger`")
-    _take(office, *(copy.enclosed for copy in copies))
-    await office.gather()
-    known_floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
-    _renew_mandates(office, merged.values)
-    _hand_over_halves(office, merged.values)
-    new_ledger.emptied(office.path)
-    with writing(file) as draft:
-        merged.write(draft, known_floor)
-    office.open_ledger(merged.floor(known_floor))
+    with alone_with(office.path):
+        if office.bundle().ledger_number != began.ledger_number:
+            raise BadInput("`office new-ledger` was run since this began, so nothing was changed")
+        if not office.is_ledger_closed:
+            rows = Backup(file).items() if file.exists() else ()
+            if any(key == layout.RESTORED_FROM and it.startswith(merged.name) for key, it in rows):
+                return None
+            raise BadInput(
+                "nothing was changed: a backup goes only into a new ledger. If the present one "
+                "is lost, begin with `office new-ledger`"
+            )
+        known_floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
+        _renew_mandates(office, merged.values)
+        _hand_over_halves(office, merged.values)
+        new_ledger.emptied(office.path)
+        with writing(file) as draft:
+            merged.write(draft, known_floor)
+        office.open_ledger(merged.floor(known_floor))
     return read_audit(0, merged.values)
+
+
+def kept_grants(office: Path) -> dict[str, bytes]:
+    """As rows of the ledger. Releases up to 0.7.0 kept each grant in a file of its own."""
+    single = sorted((office / _GRANTS).glob("[0-9a-f]" * 64))
+    rows = {records.GRANTS + file.name: read_file(file) for file in single}
+    for file in sorted((office / _GRANTS).glob(f"*{_ORDER}")):
+        try:
+            rows |= _decode_rows(read_file(file))
+        except PeerFault:
+            raise BadInput(f"{file} is damaged: put back a copy of it, or move it aside") from None
+    return rows
 
 
 def _renew_mandates(office: Office, values: dict[str, bytes]) -> None:

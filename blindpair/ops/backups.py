@@ -10,14 +10,17 @@ import hashlib
 import itertools
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.hashing import digest
-from blindpair.ledger import backup, records
+from blindpair.ledger import backup
+from blindpair.ledger.audit import contradictions_in
+from blindpair.ledger.copies import Contents
 from blindpair.net.folder import sync_folder
 
 _MAGIC = b"blindpair backup 2\n"
@@ -43,17 +46,29 @@ class Backup:
 
     def __init__(self, path: Path) -> None:
         self.path, self.taken_at_s = path, 0
-        self.grants: set[str] = set()  # their keys
         self.enclosed: dict[str, bytes] = {}  # what a restore does not put in the ledger
         self._digests: list[bytes] = []  # after each part, since the file could be replaced
         for key, value in self._read():
-            if key.startswith(records.GRANTS):
-                self.grants.add(key)
-            elif not key.startswith(backup.RESTORED):
+            if not key.startswith(backup.RESTORED):
                 self.enclosed[key] = value
 
     def items(self) -> Iterator[tuple[str, bytes]]:
         return (each for each in self._read() if each[0].startswith(backup.RESTORED))
+
+    @cached_property
+    def contents(self) -> Contents:
+        return Contents(self)
+
+    @cached_property
+    def flaws(self) -> list[str]:
+        return contradictions_in(self.items())
+
+    def makes_needless(self, file: Path) -> bool:
+        """Whether that is a backup, of whose accounts this one has all, and no less soundly."""
+        with contextlib.suppress(BadInput):
+            if not file.is_symlink() and self.contents.holds((other := Backup(file)).contents):
+                return not self.flaws or set(self.flaws) <= set(other.flaws)
+        return False
 
     def _read(self) -> Iterator[tuple[str, bytes]]:
         try:
@@ -121,8 +136,9 @@ class Draft:
 
 
 @contextlib.contextmanager
-def writing(named: Path) -> Iterator[Draft]:
-    """The file changes only once the block has ended well. A link is followed, and stays a link."""
+def writing(named: Path, check: Callable[[Path], object] | None = None) -> Iterator[Draft]:
+    """The file changes only once the block has ended well, and the backup has passed the `check`.
+    One that fails it is kept under another name. A link is followed, and stays a link."""
     path = Path(os.path.realpath(named)) if named.is_symlink() else named
     if not path.parent.is_dir():
         raise BadInput(f"there is no folder {path.parent}")
@@ -136,13 +152,27 @@ def writing(named: Path) -> Iterator[Draft]:
         try:
             yield (draft := Draft(file, unfinished.with_suffix(".scratch")))
             draft.finish()
+            if check:
+                _check(unfinished, path, check)
             if path.exists():
                 draft.former = path.replace(_name_for_former(path, Backup(unfinished)))
         except BaseException:
-            unfinished.unlink()
+            unfinished.unlink(missing_ok=True)
             raise
         unfinished.replace(path)
     sync_folder(path.parent)
+
+
+def _check(new: Path, path: Path, check: Callable[[Path], object]) -> None:
+    try:
+        check(new)
+    except (BlindpairError, OSError) as error:
+        aside = new.replace(_dated_name(path.with_name(f"{path.name}.doubtful"), new))
+        sync_folder(path.parent)
+        raise Unavailable(
+            f"the backup is saved as {aside}, but did not pass its check: {error}. No earlier "
+            "backup was replaced or deleted. See docs/guides/runbook.md"
+        ) from None
 
 
 def _lock(file: BinaryIO, path: Path) -> None:
@@ -154,23 +184,18 @@ def _lock(file: BinaryIO, path: Path) -> None:
 
 
 def _name_for_former(path: Path, new: Backup) -> Path:
-    """Only a backup that the `new` one makes needless may ever be replaced.
-
-    A ledger never forgets a grant. So a backup with one that `new` lacks is of another ledger, and
-    may be the last copy of it. Like any other file, it gets a name that no later backup takes.
-    """
-
-    def is_needless(file: Path) -> bool:
-        with contextlib.suppress(BadInput):
-            return not file.is_symlink() and Backup(file).grants <= new.grants
-        return False
-
-    previous = path.with_name(f"{path.name}.previous")
-    if not is_needless(path):
+    """Only a backup that the `new` one makes needless may ever be replaced. Any other file gets a
+    name that no later backup takes."""
+    previous = previous_of(path)
+    if not new.makes_needless(path):
         return _dated_name(path, path)
-    if os.path.lexists(previous) and not is_needless(previous):
+    if os.path.lexists(previous) and not new.makes_needless(previous):
         previous.replace(_dated_name(path, previous))
     return previous
+
+
+def previous_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}.previous")
 
 
 def _dated_name(path: Path, file: Path) -> Path:

@@ -29,6 +29,10 @@ _OTHER_LEDGER = (
     "the ledger in that bundle is not the one that the federation's seats would start with. "
     "Do not use it, and tell the other groups"
 )
+_NOT_GIVEN_UP = (
+    "that bundle names another ledger, though the office has not given up the present one. "
+    "Nothing was changed. Tell the office, which must begin again with `office new-ledger`"
+)
 
 
 def export_file(group: Path, name: str) -> Path:
@@ -54,6 +58,8 @@ class LedgerChange:
             start and ledger_in(seat) == start[0].ledger
         )
         if earlier and has_other and self._is_new_ledger(earlier):
+            if bundle.ledger_number == earlier.ledger_number and not self._has_new_authority():
+                raise BadInput(_NOT_GIVEN_UP)
             if not earlier.is_ledger_closed:
                 founding.supersede_former_ledgers(seat, earlier.ledger_number)
             founding.give_up_ledger(seat)
@@ -72,10 +78,13 @@ class LedgerChange:
         if bundle.ledger_number > earlier.ledger_number:
             return True
         if bundle.is_ledger_closed:
-            ours = Credentials(self.group / "ledger").trusted_replicas
-            theirs = bundle.certificates.get(f"{self.ours.name}/ledger")
-            return bool(theirs and ours.exists() and theirs.trusted_replicas != ours.read_bytes())
+            return self._has_new_authority()
         return bool(earlier.ledger_seats) and _seats(earlier).ledger != _seats(bundle).ledger
+
+    def _has_new_authority(self) -> bool:
+        ours = Credentials(self.group / "ledger").trusted_replicas
+        theirs = self.bundle.certificates.get(f"{self.ours.name}/ledger")
+        return bool(theirs and ours.exists() and theirs.trusted_replicas != ours.read_bytes())
 
     def _start(self) -> tuple[Succession, Config]:
         """The ledger's seats, and the configuration that it began under."""
@@ -114,7 +123,8 @@ class LedgerChange:
         bundle, earlier, sent = self.bundle, self.earlier, self.sent
         admission = bundle.certificates.get(f"{self.ours.name}/ledger")
         terms = Terms(admission.trusted_callers if admission else b"")
-        if earlier and (earlier.ledger_seats or self._is_new_ledger(earlier)):
+        is_given_up = earlier is not None and earlier.is_ledger_closed
+        if earlier and not is_given_up and (earlier.ledger_seats or self._is_new_ledger(earlier)):
             return None
         if not earlier and bundle.ledger_number:
             return None
@@ -122,7 +132,7 @@ class LedgerChange:
             return founding.empty_ledger(self.group, first, terms) if self.is_founder else None
         if not sent.is_dir():
             raise BadInput(f"a seat also needs the office's folder {sent.name}: save it as {sent}")
-        if earlier and earlier.is_ledger_closed:
+        if is_given_up:
             return new_ledger.restored(sent / new_ledger.RESTORED_FILE, self.group, first, terms)
         # The office might have kept the exports of an upgrade that was called off.
         if self._last_confirmed() > _seats(bundle).first.head.revision:

@@ -33,10 +33,18 @@ def note_machines(folder: Path, group: str, roster: Roster) -> dict[str, str]:
 
 
 def lenders(
-    machines: dict[str, str], invited: dict[str, bool], roster: Roster, pay: PaySheet | None
+    machines: dict[str, str],
+    invited: dict[str, bool],
+    roster: Roster,
+    pay: PaySheet | None,
+    group: str = "",
 ) -> list[Lender]:
     """`invited` says of each person whether they were withdrawn."""
-    found = []
+    found, machines = [], dict(machines)
+    paid = pay.machines_of(f"{group}/{person}" for person in invited) if pay else {}
+    for start, operator in paid.items():
+        if not any(name.startswith(start.hex()) for name in machines):
+            machines[start.hex()] = operator.partition("/")[2]
     for name, person in machines.items():
         key = bytes.fromhex(name)
         state = "withdrawn" if invited.get(person) else _state(roster, key)

@@ -26,13 +26,26 @@ from blindpair.protocol.config import Config
 
 FOLDER = "new-ledger"
 RESTORED_FILE = "restored"
-LAST_RESTORED_FILE = "last-restored"  # in the office's folder, for merging a late salvage
+_START = "last-restored"  # in the office's folder, and then the ledger's number, if any
 _AMENDMENT_FILE = "amendment"
 
 
 def emptied(office: Path) -> Path:
     shutil.rmtree(office / FOLDER, ignore_errors=True)
     return Folder(office / FOLDER).path
+
+
+def keep_start(office: Path, ledger_number: int) -> None:
+    """The rows that a restored ledger began with. A late salvage is merged by them."""
+    with contextlib.suppress(FileNotFoundError):
+        (office / FOLDER / RESTORED_FILE).replace(office / f"{_START}-{ledger_number}")
+
+
+def starts(office: Path) -> Iterator[Backup]:
+    """A merge that needs one which is damaged is refused."""
+    for file in sorted(office.glob(f"{_START}*")):
+        with contextlib.suppress(BadInput):
+            yield Backup(file)
 
 
 @contextlib.contextmanager

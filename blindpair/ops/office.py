@@ -29,7 +29,7 @@ from blindpair.net.keeper import Keeper
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
 from blindpair.net.newest import newest_at
-from blindpair.ops import amendments, founding, new_ledger
+from blindpair.ops import amendments, daily_backups, founding, new_ledger
 from blindpair.ops.amendments import Amendment
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle, Enclosure
 from blindpair.ops.sites import CONFIG_FILE
@@ -159,20 +159,23 @@ class Office(Anchored):
         applied = {_holder(each, role) for each in self.applications() for role in each.ledger_keys}
         return sorted({holder.group for holder in holders(config) - applied})
 
+    def departed(self) -> set[str]:
+        """The groups that an amendment has removed, and that none brings back."""
+        names = {group.name for config in self._configs() for group in config.groups}
+        return {group.name for group in self.config.former_groups} - names
+
     def close_ledger(self) -> None:
         """Give the ledger up. No certificate is good for the next one until it has been restored,
-        and a group that has left gets none again."""
-        before, authority = self.bundle(), Authority(self.path)
-        rows = self.path / new_ledger.FOLDER / new_ledger.RESTORED_FILE
-        if rows.exists() and not before.is_ledger_closed:
-            rows.replace(self.path / new_ledger.LAST_RESTORED_FILE)
-        authority.renew()
-        authority.admit_client(self.path, OFFICE)
-        names = {group.name for config in self._configs() for group in config.groups}
-        gone = {group.name for group in self.config.former_groups} - names
+        and a group that has left gets none again. A repeat voids no bundle that was sent."""
+        before, authority, gone = self.bundle(), Authority(self.path), self.departed()
+        number = before.ledger_number + (not before.is_ledger_closed)
+        if not before.is_ledger_closed:
+            new_ledger.keep_start(self.path, before.ledger_number)
+            authority.renew()
+            authority.admit_client(self.path, OFFICE)
         members = tuple(each for each in before.applications if each.name not in gone)
         draft = replace(before, applications=members, certificates={}, is_ledger_closed=True)
-        self.issue(replace(draft, ledger_number=before.ledger_number + 1))
+        self.issue(replace(draft, ledger_number=number))
 
     def open_ledger(self, token_key_floor: int) -> None:
         """From the rows that have been restored into its folder `new_ledger.FOLDER`."""
@@ -212,6 +215,7 @@ class Office(Anchored):
                 succession_from(first).save(self.path)
         self.take([Proofs(chain)], proposed.files)
         write_atomically(self.path / CONFIG_FILE, encode(config))
+        daily_backups.note_upgrade(self.path)
         self.issue(replace(before, ledger_chain=chain))
         return True
 

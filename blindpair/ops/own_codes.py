@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import random
 import time
+import unicodedata
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
@@ -23,7 +24,7 @@ from blindpair.protocol import affairs
 from blindpair.protocol.affairs import Standing, Visit
 from blindpair.protocol.code_lists import MOST_CODES, CodeList
 from blindpair.protocol.config import Role
-from blindpair.protocol.drawing import HASHED
+from blindpair.protocol.drawing import HASHED, plain_code
 from blindpair.protocol.roster import Machine, Roster
 
 LABELS_FILE = "code-labels.json"
@@ -32,6 +33,8 @@ _TIMEOUT_S = 14.0
 _MOST_REPLY_BYTES = 16 << 20
 _ID_DIGITS = 8
 _LONGEST_LABEL = 60
+_JOINERS = dict.fromkeys((0x200C, 0x200D))  # Persian and Indic names are spelt with them.
+_DIRECTION_MARKS = dict.fromkeys((0x061C, 0x200E, 0x200F))  # They come along with pasted text.
 NO_COUNTS = (
     "A group that runs a gateway or a ledger replica has no caps, and sees no code's draws, since "
     "it could tell from them which question is a member's"
@@ -89,7 +92,7 @@ class OwnCodes:
 
     async def make(self, labels: Sequence[str], cap: int | None = None) -> list[str]:
         """One for each label, which may be empty. Only their hashes are kept."""
-        self._require_free(labels)
+        self._require_free(labels := list(map(_tidied, labels)))
         self._require_counts(cap)
         halves = (open_half(self._office_key, self._signer, s.sealed_half) for s in self._standings)
         if not (half := next(filter(None, halves), None)):
@@ -107,8 +110,8 @@ class OwnCodes:
         return made
 
     def label(self, name: str, label: str) -> None:
-        code = self._find(name)
-        self._require_free([label] * (self._labels.get(code, "").casefold() != label.casefold()))
+        code, label = self._find(name), _tidied(label)
+        self._require_free([label], but_for=code)
         self._save_labels({code: label})
 
     async def cap(self, name: str, credits_a_month: int | None) -> None:
@@ -144,12 +147,12 @@ class OwnCodes:
     def _find(self, name: str) -> str:
         """A label that was used again names the good code."""
         known, name = self._known, name.strip()
-        labelled = {code for code, it in self._labels.items() if it.casefold() == name.casefold()}
+        labelled = {code for code, it in self._labels.items() if _looks(it) == _looks(name)}
         found = (
             labelled & self._good
             or set(sorted(labelled)[:1])
-            or {code for code in known if _id_of(code) == name}
-            or {code_hash(name)} & known
+            or {code for code in known if _id_of(code) == _looks(name)}
+            or _as_a_code(name) & known
         )
         if len(found) != 1:
             raise BadInput(
@@ -158,15 +161,16 @@ class OwnCodes:
             )
         return found.pop()
 
-    def _require_free(self, labels: Sequence[str]) -> None:
-        taken = {self._labels.get(code, "").casefold() for code in self._good}
+    def _require_free(self, labels: Sequence[str], but_for: str = "") -> None:
+        taken = {_looks(self._labels.get(code, "")) for code in self._good - {but_for}}
         taken |= set(map(_id_of, self._known))
         for label in filter(None, labels):
-            if label != label.strip() or not label.isprintable() or len(label) > _LONGEST_LABEL:
+            is_one_line = label == label.strip() and label.translate(_JOINERS).isprintable()
+            if not (is_one_line and _looks(label)) or len(label) > _LONGEST_LABEL:
                 raise BadInput(f"a label is one line of up to {_LONGEST_LABEL} letters")
-            if label.casefold() in taken:
+            if _looks(label) in taken:
                 raise BadInput(f"the label {label} is taken; revoke that code, or choose another")
-            taken.add(label.casefold())
+            taken.add(_looks(label))
 
     def _require_counts(self, cap: int | None) -> None:
         if cap is not None and not self.has_counts:
@@ -239,6 +243,23 @@ async def own_codes(ours: GroupFolder) -> AsyncIterator[OwnCodes]:
             codes := OwnCodes(name, signer, ours.path, ours.bundle().office_key, roster)
         ).refresh()
         yield codes
+
+
+def _tidied(label: str) -> str:
+    return unicodedata.normalize("NFC", label.translate(_DIRECTION_MARKS))
+
+
+def _looks(label: str) -> str:
+    """The same for labels that differ only in case, in Unicode form, or in what cannot be seen."""
+    seen = label.translate(_JOINERS | _DIRECTION_MARKS)
+    return unicodedata.normalize("NFKC", unicodedata.normalize("NFKD", seen).casefold())
+
+
+def _as_a_code(text: str) -> set[str]:
+    """Its hash, if the text has one."""
+    with contextlib.suppress(BadInput):
+        return {code_hash(plain_code(text))}
+    return set()
 
 
 def _id_of(code: str) -> str:

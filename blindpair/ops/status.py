@@ -223,7 +223,7 @@ async def _assess_affairs(status: Status, ours: group.GroupFolder, roster: Roste
         status.figures["credit_drawn_a_day"] = credit.drawn_a_day
         status.notes.append(f"The credit is as it was at {_when(credit.at_s)}.")
     machines = lenders.note_machines(ours.path, name, roster)
-    status.volunteers = lenders.lenders(machines, ours.invited(), roster, pay)
+    status.volunteers = lenders.lenders(machines, ours.invited(), roster, pay, name)
     if status.volunteers:
         status.notes.append(
             f"Volunteers earn a share for each output token. Pay is as of {_when(pay.at_s)}."
@@ -329,7 +329,8 @@ async def _of_federation(ours: office.Office) -> Status:
         await _read_ledger(status, ours, config, roster)
     genesis = ours.bundle().genesis if ours.bundle_file.exists() else config
     founded_at_s = genesis.expires_at_s - review.LIFETIME_S
-    assess_backups(status, daily_backups.last_at_s(ours.path), founded_at_s)
+    since_s = daily_backups.noted_since_s(ours.path, founded_at_s)
+    assess_backups(status, daily_backups.last_at_s(ours.path), since_s)
     return status
 
 
@@ -341,7 +342,7 @@ async def _read_ledger(
             assess_answers(status, await read_reports(store, status.at_s))
             status.figures["evictions"] = len(await accounts.verdicts(store, config))
             drawn, accounts_read = await store.get(COVER_DREW_AT), await store.list(GROUPS)
-            names = [key.removeprefix(GROUPS) for key in accounts_read]
+            names = sorted({key.removeprefix(GROUPS) for key in accounts_read} - ours.departed())
             read = await asyncio.gather(*(read_credit(store, it, status.at_s) for it in names))
         by_group = dict(zip(names, read, strict=True))
         if not (credit := by_group[COVER_ACCOUNT].left if COVER_ACCOUNT in by_group else 0):
@@ -423,7 +424,9 @@ def assess_backups(status: Status, saved_at_s: int | None, founded_at_s: int) ->
     if saved_at_s is None:
         status.figures["backup_age_hours"] = None
         if status.at_s - founded_at_s > daily_backups.MOST_AGE_S:
-            status.problems["backup"] = f"This office has never noted a backup. {advice}"
+            status.problems["backup"] = (
+                f"This office has never noted a backup, or has lost it. {advice}"
+            )
         return
     age_s = status.at_s - saved_at_s
     status.figures["backup_age_hours"] = max(0, age_s // 3600)

@@ -4,12 +4,14 @@ A group knows its members, and may also run a gateway or a seat, which sees when
 spent. So nothing here may date a member's draw: every count is coarse, and changes seldom.
 """
 
+from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
+from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.code_lists import CodeHash
 from blindpair.protocol.config import Config, Name, Role, Rules, group_of
@@ -20,6 +22,7 @@ DRAWS_STEP = 50  # credits. A code's draws are told in whole steps, so most code
 PAY_STEP = 1000  # shares
 PAY_KEY_BYTES = 10
 
+_TAG_BYTES = 6
 _EPOCHS_IN_A_PERIOD = 12  # an hour, by default
 _CLOCK_SLACK_S = 300
 _VISIT, _PASS = "visit to an issuer", "pass to read credit"
@@ -74,11 +77,25 @@ class Credit(Message):
         return self.left // self.drawn_a_day if self.drawn_a_day else None
 
 
+def owner_tag(operator: str) -> bytes:
+    """A name would not fit the sheet."""
+    return digest("owner of a machine", operator.encode())[:_TAG_BYTES]
+
+
 class PaySheet(Message):
     """What each machine had earned, by the start of its key. The office draws it up daily."""
 
     at_s: Count
     shares: dict[bytes, _Amount]
+    owners: bytes = b""  # an `owner_tag` for each of those, in their order
+
+    def machines_of(self, operators: Iterable[str]) -> dict[bytes, str]:
+        """The start of each one's key, with its operator. A roster names only those present."""
+        by_tag = {owner_tag(each): each for each in operators}
+        tags = (self.owners[at : at + _TAG_BYTES] for at in range(0, len(self.owners), _TAG_BYTES))
+        return {
+            key: by_tag[tag] for key, tag in zip(self.shares, tags, strict=False) if tag in by_tag
+        }
 
     def of(self, machine: bytes) -> int:
         return self.shares.get(machine[:PAY_KEY_BYTES], 0)

@@ -32,4 +32,6 @@ What only the late disk holds is still lost then, since the two cannot be merged
 A token that was spent in both ledgers counts twice, and so does a draw that was repeated in both. Two committees did work for the first, and the second comes back as unspent credit. A disk that was merged before has less than the new start, and is refused.
 `test_a_late_salvage_is_merged_though_both_ledgers_have_folded_since` stops either fold after each write.
 
-**What remains.** Without the start, the two histories above leave the same files, so no merge is exact. And a stub's charge is in the totals, where it cannot be told from a folded key's, so a late ledger with stubs under a live key is refused. That one could be built, and is the expected failure.
+**Stubs under a live key are now merged too,** and a disk that was merged before adds nothing: see [merging by descent](../decisions/merging-by-descent.md). `test_so_is_one_that_has_made_stubs_under_a_live_key` passes.
+
+**What remains.** Without the start, the two histories above leave the same files, so no merge is exact. Nor is it if both ledgers have folded a ticket that their start lacked, since nothing says whom each paid. Both are refused, with the files' names.

@@ -34,7 +34,7 @@ from blindpair.net.folder import Folder
 from blindpair.net.http import serve
 from blindpair.net.member import background
 from blindpair.ops import affairs as asking
-from blindpair.ops.accounts import Treasurer
+from blindpair.ops.accounts import Treasurer, kept_grants
 from blindpair.ops.own_codes import OwnCodes
 from blindpair.protocol import affairs, code_lists, drawing, privacy_pass
 from blindpair.protocol.affairs import DRAWS_STEP, Visit
@@ -62,7 +62,9 @@ class World:
         self.federation.publication = Publication(
             (issuer_key(0).public.encoded,), token_key_since_s=int(time.time())
         )
-        self.office = mock.Mock(path=Folder(root / "office").path, config=self.federation.config)
+        self.office = mock.Mock(
+            departed=set, path=Folder(root / "office").path, config=self.federation.config
+        )
         self.office.applications.return_value = ()
         self.office_key = Folder(self.office.path).signer().public
 
@@ -395,7 +397,7 @@ async def test_the_office_takes_back_only_what_is_left_and_a_restore_keeps_that(
     with pytest.raises(BadInput, match="positive"):
         await world.treasurer.take_back(OURS, -5, "less")
     assert not (await take_audit(world.ledger.office.store)).violations()
-    kept = {records.GRANTS + it.name: it.read_bytes() for it in world.office.path.glob("grants/*")}
+    kept = kept_grants(world.office.path)
     Restore([before, kept]).write(values := dict[str, bytes]())
     assert not (restored := read_audit(0, values)).violations()
     assert [restored.groups[name].balance for name in (OURS, THEIRS)] == [1000, 0]
@@ -488,6 +490,27 @@ async def test_a_label_is_the_same_in_any_case(world):
             await own.make(["rosa"])
         own.label("ROSA", "rosa")
         assert await own.revoke(["Rosa"]) == 1
+
+
+async def test_a_label_is_the_same_in_any_unicode_form_and_may_be_persian(world):
+    async with world.issuers():
+        await (own := await world.codes()).make(
+            ["Jos\u00e9", persian := "\u0639\u0644\u06cc\u200c\u0631"]
+        )
+        for alike in ("Jose\u0301", "\u200eJos\u00e9", persian.replace("\u200c", "")):
+            with pytest.raises(BadInput, match="taken"):
+                await own.make([alike])
+        assert persian in [line.label for line in own.lines()]
+        assert await own.revoke(["jose\u0301", persian]) == 2
+
+
+@pytest.mark.parametrize("form", ["Code: {}", "\u200e{}", "{}  rosa"])
+async def test_a_code_is_named_as_it_was_pasted(world, form):
+    async with world.issuers():
+        (code,) = await (own := await world.codes()).make([""])
+        own.label(pasted := form.format(code.replace("-", "\u2013")), "ana")
+        await own.cap(pasted, 100)
+        assert await own.revoke([pasted]) == 1
 
 
 def give(world, role: Role | str) -> None:

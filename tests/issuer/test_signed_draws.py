@@ -161,7 +161,7 @@ async def test_an_issuer_cannot_spend_covers_balance(issuers, ledger, tmp_path):
     application = mock.Mock(roles=("cover",), key=group.public, cover_code_hash=code_hash(short))
     entry = config.Group("dunes", group.public, (config.Role.COVER,))
     application.name, code = entry.name, drawing.warranted(short, group)
-    office = mock.Mock(path=tmp_path, config=mock.Mock(groups=[entry]))
+    office = mock.Mock(path=tmp_path, config=mock.Mock(groups=[entry]), departed=set)
     office.applications.return_value = [application]
     async with Store(ledger.settings_of("office")) as store:
         await Treasurer(office, store).grant(COVER_ACCOUNT, 10, "june")

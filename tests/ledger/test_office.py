@@ -188,7 +188,7 @@ def test_a_mistyped_code_is_never_reported_as_revoked(apart: Apart) -> None:
     for _ in range(2):
         with pytest.raises(BlindpairError, match="check for a mistake"):
             apart.office("revoke", code + "2")
-    assert "Revoked" in apart.office("revoke", code)
+    assert "Revoked" in apart.office("revoke", f"Code: \u200e{code}")
 
 
 def test_a_restore_brings_no_retired_key_back_and_voids_no_other(apart: Apart) -> None:

@@ -28,7 +28,6 @@ from tests.support import folds
 from tests.support.backups import add_up, copy_of, put_back, rows_of
 from tests.support.charges import enter
 from tests.support.folds import fold_retired_epoch, fold_settled_records, raise_floor, through
-from tests.support.known_bugs import known_bug
 from tests.support.paper_store import PaperStore
 from tests.support.returns import charge, retire
 
@@ -247,8 +246,8 @@ async def test_a_late_salvage_is_merged_though_both_ledgers_have_folded_since(
         assert (audit.drawn, audit.charged, audit.paid) == (63 + lost_draws, 31, 31 * LENGTH)
         assert (audit.unspent, audit.violations()) == (0, [])
         assert audit.returned - audit.returns.unpaid == 32 + lost_draws
-    with pytest.raises(BadInput, match="cannot be merged"):  # It has been merged already.
-        Restore([copies[1], await copy_of(merged)], last_start=rows)
+    again = read_audit(0, rows_of(Restore([copies[1], await copy_of(merged)], last_start=rows)))
+    assert (again.groups, again.charged, again.payouts) == (audit.groups, 31, audit.payouts)
 
 
 async def test_so_is_one_in_which_an_attempt_of_the_backups_was_counted_short():
@@ -266,7 +265,6 @@ async def test_so_is_one_in_which_an_attempt_of_the_backups_was_counted_short():
     assert (audit.drawn, audit.paid, audit.violations()) == (50, 6 * LENGTH + 7, [])
 
 
-@known_bug("U-restores-1", "cannot be merged")
 async def test_so_is_one_that_has_made_stubs_under_a_live_key():
     lost = await used(PaperStore(), 0, (30, 10), 20)
     start = rows_of(Restore([await copy_of(lost)]))

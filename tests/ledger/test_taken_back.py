@@ -9,7 +9,7 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.issuer.members import open_half
-from blindpair.ledger import layout, records
+from blindpair.ledger import grants, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.records import Group, NoConsent, NoCredit
@@ -36,7 +36,7 @@ async def with_a_return_taken_back():
     store = await used(PaperStore(), 0, (GRANT,), 400)
     backup = await copy_of(store)
     await retire(store, 1)
-    await Accounts(store).take_back("alder", 500, b"")
+    await grants.take_back(store, "alder", 500, b"")
     return store, backup
 
 
@@ -63,8 +63,8 @@ async def test_a_grant_to_a_group_that_owes_outlasts_a_second_restore():
 async def test_a_take_back_outlasts_the_loss_of_its_grant_until_that_is_repeated():
     backup = await copy_of(lost := await used(PaperStore(), 0, (1,), 0))
     await Accounts(lost).grant("alder", 9000, b"a slip")
-    name, taken = await Accounts(lost).take_back("alder", 9500, b"")
-    store = await restored(backup, {records.GRANTS + name: taken})
+    taken = await grants.take_back(lost, "alder", 9500, b"")
+    store = await restored(backup, taken.rows)
     assert (await take_audit(store)).violations() == []
     await Accounts(store).grant("alder", 9000, b"a slip")
     assert await Accounts(store).balance("alder") == 499
@@ -73,7 +73,7 @@ async def test_a_take_back_outlasts_the_loss_of_its_grant_until_that_is_repeated
 async def test_a_take_back_does_not_make_an_older_backup_pass_for_the_latest_copy():
     store = await used(PaperStore(), 0, (10, 10), 5)
     backup = await copy_of(store)
-    await Accounts(store).take_back("birch", 900, b"")
+    await grants.take_back(store, "birch", 900, b"")
     await retire(store, 1)
     await used(store, 1, (20,), 8)
     found = await take_audit(await restored(backup, await copy_of(store)))
@@ -149,7 +149,7 @@ async def test_after_any_history_and_from_any_backup(seed):
                 case "grant":
                     await accounts.grant(group, count, name)
                 case "take back":
-                    await accounts.take_back(group, count, name)
+                    await grants.take_back(store, group, count, name)
                 case "ask":
                     await accounts.draw(group, count, name, epoch)
                     await charge(store, epoch, name)

@@ -21,7 +21,7 @@ def test_a_backup_to_a_link_is_saved_behind_the_link(tmp_path):
     save(link, "a")
     assert save(link, "a", "b").former == disk / "backup.previous"
     assert link.is_symlink()
-    assert len(Backup(disk / "backup").grants) == 2
+    assert len(dict(Backup(disk / "backup").items())) == 2
     assert (disk / "backup").stat().st_mode & 0o077 == 0
 
 
@@ -48,7 +48,7 @@ def test_a_pipe_and_a_second_writer_are_refused(tmp_path):
         save(pipe)
     with writing(file := tmp_path / "backup"), pytest.raises(BadInput, match="another command"):
         save(file, "a")
-    assert not Backup(file).grants
+    assert not dict(Backup(file).items())
 
 
 def test_any_damage_shows(tmp_path):

@@ -130,3 +130,10 @@ def test_giving_cover_its_questions_adds_no_other_setting(apart: Apart) -> None:
     before = tomllib.loads(file.read_text())
     apart.group("dunes", "phrases", apart.write_phrases())
     assert tomllib.loads(file.read_text()).keys() == before.keys()
+
+
+@pytest.mark.parametrize("name", ["ledger-replica-authority.pem", "ledger-client-authority.pem"])
+def test_a_damaged_key_of_the_office_is_named(apart: Apart, name: str) -> None:
+    (apart.root / "office" / name).write_bytes(b"rot")
+    with pytest.raises(BadInput, match=f"{name} is damaged"):
+        apart.office("admit", apart.root / "alder/alder.application")

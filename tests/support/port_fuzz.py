@@ -32,7 +32,7 @@ from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
-from blindpair.ledger import layout, records
+from blindpair.ledger import grants, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.calls import Proof
 from blindpair.ledger.charging import write_batch
@@ -716,10 +716,10 @@ class Fuzzer:
         rng, forger, name = self._rng, self._forger, self._rng.randbytes(32).hex()
         epoch = self._roster.listing.publication.token_key_floor
         with self._counting("ledger, grant and draw"):  # The gate takes only those that add up.
-            await Accounts(office).grant(_ACCOUNT, rng.choice((2, 2**40)), rng.randbytes(8))
+            await grants.grant(office, _ACCOUNT, rng.choice((2, 2**40)), rng.randbytes(8))
             await Accounts(issuer).draw(_ACCOUNT, 1, rng.randbytes(8), epoch)
             keys = (records.GROUPS + _ACCOUNT, records.GRANTS + name, f"{records.DRAWS}0/{name}")
-            self.stored.update(map(layout.kind_of, keys))
+            self.stored.update(map(layout.kind_of, (*keys, records.ORDERS + name)))
         writes = [
             (gateway, records.BATCHES + gateway.name, bytes),
             (gateway, layout.REPORTS + gateway.name, HourlyReport),
@@ -734,6 +734,7 @@ class Fuzzer:
             (office, records.MANDATES + name, records.Mandate),
             (office, layout.CODES_CHANGED, bytes),
             (office, records.GRANTS + name, records.TakenBack),
+            (office, records.ORDERS + name, grants.Order),
             (office, layout.HALVES + name, bytes),
             (office, layout.PAY, affairs.PaySheet),
         ]

@@ -33,6 +33,7 @@ from blindpair.protocol.config import Config, store
 from blindpair.protocol.privacy_pass import TokenKey
 from blindpair.protocol.roster import Publication, Roster, check_certificate, decode_signed_roster
 
+_FIRST_WITH_OWNERS = 9  # A block from before that protocol must replay as it ran.
 _TERMS, _MEMBERS, _KEYS, _FLOOR = (OWN + name for name in ("terms", "members", "keys", "floor"))
 _EARLIER_FLOOR = OWN + "earlier-floor"  # one that was still to come when another was published
 _KEEPS_EARLIER_FLOOR = 9  # the first protocol whose blocks do
@@ -135,6 +136,9 @@ def take_roster(draft: Draft, value: bytes) -> None:
     if roster.listing.machines:
         opened = dict.fromkeys(map(records.payout_key, sorted(roster.seated)), encode(0))
         opened[records.UNLISTED] = encode(records.Unlisted(roster.listing.expires_at_s))
+        if roster.config.rules.protocol_version >= _FIRST_WITH_OWNERS:
+            seated = filter(None, map(roster.machine, sorted(roster.seated)))
+            opened |= {records.owner_key(it.key): it.operator.encode() for it in seated}
         draft.put({key: value for key, value in opened.items() if not draft.row(key)})
 
 

@@ -9,6 +9,7 @@ import msgspec
 import typer
 
 from blindpair.ops.commands import codes
+from blindpair.ops.one_at_a_time import alone_with
 
 if TYPE_CHECKING:
     from blindpair.ops.founding import Application
@@ -84,8 +85,10 @@ def export(folder: Folder) -> None:
     from blindpair.ops.group import GroupFolder
 
     ours = GroupFolder(folder)
-    _hand_over(folder, ours.apply_for_seat())
-    typer.echo(f"Send {ours.export()} to the office too, but privately: it holds the accounts.")
+    with alone_with(folder):
+        _hand_over(folder, ours.apply_for_seat())
+        file = ours.export()
+    typer.echo(f"Send {file} to the office too, but privately: it holds the accounts.")
 
 
 def _hand_over(folder: Path, made: "Application") -> None:
@@ -121,15 +124,24 @@ def accept(
     ] = None,
 ) -> None:
     """Set up the group's roles from the office's bundle, or bring them up to date."""
+    from blindpair.ledger.founding import has_books, ledger_in
     from blindpair.ops import handouts
     from blindpair.ops.group import GroupFolder, describe
 
-    ours = GroupFolder(folder)
-    accepted = ours.accept(bundle, helpline)
+    ours, seat = GroupFolder(folder), folder / "ledger"
+    with alone_with(folder):
+        before = ledger_in(seat)
+        accepted = ours.accept(bundle, helpline)
     typer.echo("\n".join(describe(accepted)))
     typer.echo(f"Check by voice that each founder sees this fingerprint: {accepted.fingerprint()}")
     if accepted.is_ledger_closed:
         typer.echo("The office has GIVEN UP the ledger, and will make the next from a backup.")
+    elif before and before != ledger_in(seat) and not has_books(seat):
+        typer.echo(
+            "This seat missed the bundle that gave up the last ledger, so it does NOT found the "
+            "new one. It copies that from the others. If a third of the seats missed it, no ledger "
+            "starts, and the office must begin the restore again. The old disk is kept."
+        )
     if not ours.is_as_applied():
         typer.echo(
             "The configuration does NOT hold this group as it applied. That takes an amendment."
@@ -175,20 +187,23 @@ def withdraw(
 @app.command()
 def salvage(file: Annotated[Path, typer.Argument(help="Where to write.")], folder: Folder) -> None:
     """Save what this folder holds of a lost ledger, for the office to restore with its backup."""
-    from blindpair.ops.backups import writing
     from blindpair.ops.group import GroupFolder
     from blindpair.ops.salvage import salvage_folder
 
-    scratch = file.parent / f".{file.name}.scratch"
-    with writing(file) as draft:  # Its lock guards that folder too.
-        complaint = salvage_folder(GroupFolder(folder), draft, scratch)
-    if draft.taken_at_s:
-        taken_at = datetime.fromtimestamp(draft.taken_at_s, UTC)
+    ours = GroupFolder(folder)
+    with alone_with(folder):
+        taken_at_s, complaint, further = salvage_folder(ours, file)
+    if taken_at_s:
+        taken_at = datetime.fromtimestamp(taken_at_s, UTC)
         typer.echo(f"The seat's accounts were last written at {taken_at:%Y-%m-%d %H:%M} UTC.")
     else:
-        typer.echo(f"No seat here has the accounts{complaint and ': '}{complaint}.")
+        which = "the last ledger's" if further else "the"
+        typer.echo(f"No seat here has {which} accounts{complaint and ': '}{complaint}.")
     typer.echo(f"Saved {file}, with any amendments, codes, withdrawals and verdicts.")
-    typer.echo("Send it to the office privately, for `blindpair office restore`.")
+    for each in further:
+        typer.echo(f"Saved {each} too: another ledger's disk has writes that the first file lacks.")
+    which = "them all" if further else "it"
+    typer.echo(f"Send {which} to the office privately, for `blindpair office restore`.")
 
 
 @app.command()

@@ -13,6 +13,7 @@ import typer
 
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ops.commands.arguments import ModelName, read_prompt
+from blindpair.ops.one_at_a_time import alone_with
 from blindpair.ops.tables import table
 
 if TYPE_CHECKING:
@@ -87,7 +88,8 @@ def admit(
     from blindpair.ops.founding import read_application
 
     office, group = _office(folder), read_application(application)
-    office.admit(group)
+    with alone_with(folder):
+        office.admit(group)
     typer.echo(f"The application's fingerprint is {group.fingerprint()}")
     if "cover" in group.roles and not office.is_ledger_closed:
         try:  # Every command in the ledger enters the codes of cover nodes.
@@ -173,8 +175,9 @@ def revoke(
 ) -> None:
     """Stop a code from drawing tokens. Those it has already drawn cannot be traced."""
     from blindpair.ledger.codes import REVOKED
+    from blindpair.protocol.drawing import plain_code
 
-    given = (read_prompt(code, "the code") if code == "-" else code).strip()
+    given = plain_code(read_prompt(code, "the code") if code == "-" else code)
     before = _in_ledger(folder, lambda treasurer: treasurer.revoke(given))
     if before is None:
         raise BadInput("that code is barred now, but the ledger never had it: check for a mistake")
@@ -204,9 +207,9 @@ def _show_balances(found: "Mapping[str, Group]") -> None:
     _table(columns, [row[: len(columns)] for row in rows])
     for name, group in (each for each in groups if each[1].balance < 0):
         typer.echo(
-            f"{name} owes {-group.balance}, and can draw nothing. A restore kept what was taken "
-            "back from it, but lacked a return or a grant. Returns come again by themselves. "
-            "Repeat any grant that is missing.",
+            f"{name} owes {-group.balance}, and can draw nothing. A restore kept all that it "
+            "drew in two ledgers, or lacked a return or a grant. Returns come again by "
+            "themselves. Repeat any grant that is missing.",
             err=True,
         )
     if has_returns:
@@ -222,11 +225,12 @@ def _show_balances(found: "Mapping[str, Group]") -> None:
 def payouts(folder: Folder) -> None:
     """List the shares that volunteers have earned: one for each output token they worked on."""
     sums = _in_ledger(folder, lambda treasurer: treasurer.sums())
-    roster = asyncio.run(_office(folder).roster())
-    rows = [
-        (machine.operator if (machine := roster.machine(key)) else "(away)", key.hex()[:8], shares)
-        for key, shares in sums.payouts.items()
-    ]
+    owners = dict(sums.owners)
+    if unnamed := [key for key, name in owners.items() if not name]:  # paid before protocol 9
+        with contextlib.suppress(Unavailable):
+            present = filter(None, map(asyncio.run(_office(folder).roster()).machine, unnamed))
+            owners |= {machine.key: machine.operator for machine in present}
+    rows = [(owners[key] or "(away)", key.hex()[:8], count) for key, count in sums.payouts.items()]
     _table(("operator", "machine", "earned"), sorted(rows))
     if sums.minted:
         typer.echo(
@@ -263,14 +267,17 @@ def backup(
     the first of each of five weeks.
     """
     from blindpair.ops import daily_backups
-    from blindpair.ops.backups import writing
+    from blindpair.ops.backups import Backup, writing
 
-    path = file or daily_backups.todays_file(_office(folder).path)
-    with writing(path) as draft:
+    office = _office(folder)
+    path = file or daily_backups.todays_file(folder)
+    with writing(
+        path, None if file else lambda it: daily_backups.check(it, office.config)
+    ) as draft:
         _in_ledger(folder, lambda treasurer: treasurer.back_up(draft))
+    daily_backups.note(folder, draft.taken_at_s, None if file else path)
     if not file:
-        daily_backups.thin_out(daily_backups.check(path, _office(folder).config))
-    daily_backups.note(folder, draft.taken_at_s)
+        daily_backups.thin_out(Backup(path))
     typer.echo(f"Saved {path}.")
     if draft.former:
         typer.echo(f"What it held before is in {draft.former}.")
@@ -285,11 +292,17 @@ def new_ledger(
 ) -> None:
     """Give up the ledger, so that a backup can be restored."""
     office = _office(folder)
+    began = office.bundle()
     if not yes:
         typer.confirm("This cannot be undone. Have a backup?", abort=True)
     asyncio.run(office.catch_up())
     asyncio.run(office.gather())
-    office.close_ledger()
+    with alone_with(folder):
+        now = office.bundle()
+        is_same = (now.ledger_number, now.ledger_seats) == (began.ledger_number, began.ledger_seats)
+        if not (is_same or now.is_ledger_closed):
+            raise BadInput("a ledger was restored since this began, so nothing was changed")
+        office.close_ledger()
     _ask_to_accept(office, "each group that runs a seat, with its service stopped")
     typer.echo("Each then runs `group salvage`. With their files, use `office restore`.")
     if groups := ", ".join(office.uncertifiable(office.config)):
@@ -332,11 +345,12 @@ def upgrade(
     if not (signed := [it for it in files if it.suffix not in (SUFFIX, ".application")]):
         raise BadInput("name the file of the signed upgrade too")
     copies = [signatures.gather(signed)]
-    for group in (read_application(it) for it in files if it.suffix == ".application"):
-        if group not in office.applications():
-            office.admit(group)
-    if not office.upgrade(copies, [file for file in files if file.suffix == SUFFIX]):
-        typer.echo("The ledger was upgraded already, and stays as it is.")
+    with alone_with(folder):
+        for group in (read_application(it) for it in files if it.suffix == ".application"):
+            if group not in office.applications():
+                office.admit(group)
+        if not office.upgrade(copies, [file for file in files if file.suffix == SUFFIX]):
+            typer.echo("The ledger was upgraded already, and stays as it is.")
     if office.is_ledger_closed:
         typer.echo("Now use `office restore`.")
     elif amendments.amended(office.config, copies[0]).is_on_etcd:

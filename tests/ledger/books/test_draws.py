@@ -2,7 +2,7 @@
 
 import pytest
 
-from blindpair.ledger import accounts, records
+from blindpair.ledger import accounts, grants, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.store import Transaction
@@ -58,6 +58,6 @@ async def test_the_office_needs_no_lull_in_a_groups_draws(ledger, monkeypatch, c
         return await commit(write)
 
     monkeypatch.setattr(store, "commit", overtaken)
-    await (office.grant if change > 0 else office.take_back)("group", abs(change), b"late")
+    await (grants.grant if change > 0 else grants.take_back)(store, "group", abs(change), b"late")
     assert (await office.balance("group"), len(tries)) == (left, 1 if left else 2)
     assert not (await take_audit(store)).violations()

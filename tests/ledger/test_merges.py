@@ -1,0 +1,146 @@
+"""A merge keeps every fact once, or names what it cannot keep. It holds few of them in memory."""
+
+import itertools
+import tracemalloc
+
+import pytest
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BadInput
+from blindpair.ledger import records, traces
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.audit import contradictions_in, read_audit
+from blindpair.ledger.records import Group, Transfer
+from blindpair.ledger.restoring import Restore
+from blindpair_lab.bench.books import LENGTH, Book
+from tests.ledger.test_returns import GRANT, used
+from tests.support.backups import copy_of, rows_of
+from tests.support.folds import fold_settled_records
+from tests.support.known_bugs import known_bug
+from tests.support.paper_store import PaperStore
+from tests.support.returns import retire
+
+
+async def parted():
+    lost = await used(PaperStore(), 0, (30, 10), 2)
+    start = rows_of(Restore([await copy_of(lost)]))
+    return lost, PaperStore(start), start
+
+
+async def put(store, book, *uses):
+    await store.put(records.token_key(book.id), encode(book.record(*uses)))
+
+
+@pytest.mark.parametrize("is_crowded", [False, True])
+async def test_what_both_ledgers_took_counts_once_though_it_is_folded(is_crowded):
+    (lost, later, start), book = await parted(), Book.made_up()
+    for store in (lost, later):
+        await Accounts(store).draw("alder", 4, b"sent again", 0)
+    await put(later, book, charge := book.use())
+    await put(lost, book, charge, book.use(1, 70))
+    if is_crowded:
+        await fold_settled_records(later, 2**32)
+    await retire(later, 1)
+    for copies in itertools.permutations([await copy_of(lost), await copy_of(later)]):
+        audit = await retire(PaperStore(rows_of(Restore(copies, last_start=start))), 1)
+        assert (audit.drawn, audit.charged, audit.paid) == (44, 3, 3 * LENGTH + 70)
+        assert (audit.returned, audit.violations()) == (41, [])
+
+
+async def test_credit_that_was_drawn_in_both_ledgers_is_owed():
+    lost, later, start = await parted()
+    await Accounts(lost).draw("alder", 900, b"one", 0)
+    await Accounts(later).draw("alder", 800, b"another", 0)
+    rows = rows_of(Restore([await copy_of(lost), await copy_of(later)], last_start=start))
+    audit = read_audit(0, rows)
+    assert (audit.groups["alder"], audit.violations()) == (Group(GRANT, 1730), [])
+    del rows[records.OVERDRAWN]
+    assert read_audit(0, rows).violations() == ["a group is overdrawn"]
+
+
+async def test_a_ticket_that_both_have_in_their_totals_is_refused_by_name():
+    (lost, later, start), book = await parted(), Book.made_up()
+    for store, charges in ((lost, 1), (later, 2)):
+        await put(await used(store, 0, (), charges), book)
+        await fold_settled_records(store, 2**32)
+    with pytest.raises(BadInput, match=r"5 charged\) and .* 4 charged\).*cannot be merged"):
+        Restore([await copy_of(lost), await copy_of(later)], last_start=start)
+
+
+async def test_so_is_one_that_a_full_sheet_of_traces_may_lack(monkeypatch):
+    monkeypatch.setattr(traces, "_KEY_DIGITS", 0)
+    monkeypatch.setattr(traces, "_MOST_IN_A_SHEET", 3)
+    (lost, later, start), book = await parted(), Book.made_up()
+    for store in (lost, later):
+        await put(store, book)
+    await retire(await used(later, 0, (), 9), 1)
+    assert len((await later.get(f"{records.TRACES}0/")).value) == 27
+    await used(lost, 0, (), 1)
+    with pytest.raises(BadInput, match="cannot be merged"):
+        Restore([await copy_of(lost), await copy_of(later)], last_start=start)
+
+
+async def test_a_ledger_that_was_never_restored_leaves_no_traces():
+    await retire(store := await used(PaperStore(), 0, (30, 10), 2), 1)
+    assert not await store.list(records.TRACES)
+
+
+async def test_two_forks_that_pass_for_one_ledger_are_refused():
+    one, other = await used(PaperStore(), 0, (30,), 0), await used(PaperStore(), 0, (20,), 9)
+    await retire(one, 1)
+    with pytest.raises(BadInput, match="cannot be merged"):
+        Restore([await copy_of(one), await copy_of(other)])
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+@pytest.mark.parametrize("drawn", [3, 300])
+async def test_a_federation_that_was_founded_again_keeps_both_ledgers(drawn, was_restored):
+    old = await used(PaperStore(), 0, (30, 10), 2)
+    old = PaperStore(rows_of(Restore([await copy_of(old)]))) if was_restored else old
+    await retire(old, 1)
+    await Accounts(new := PaperStore()).grant("alder", GRANT, b"the new office's")
+    await Accounts(new).draw("alder", drawn, b"", 0)
+    await put(new, Book.made_up())
+    audit = await retire(PaperStore(rows_of(Restore([await copy_of(old), await copy_of(new)]))), 1)
+    assert (audit.granted, audit.drawn, audit.paid) == (3 * GRANT, 40 + drawn, 3 * LENGTH)
+    assert (audit.returned, audit.violations()) == (37 + drawn, [])
+
+
+@pytest.mark.parametrize("prefix", [records.GROUPS, records.PAYOUTS])
+@pytest.mark.parametrize("count", [1, pytest.param(2, marks=known_bug("J-14", "still spoilt"))])
+async def test_a_restore_remakes_a_spoilt_row_so_that_the_fold_goes_on(prefix, count):
+    store = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 4)
+    await retire(store, 1)
+    copy = await copy_of(store)
+    copy |= dict.fromkeys([key for key in copy if key.startswith(prefix)][:count], b"\xc1")
+    rows = rows_of(Restore([copy]))
+    assert not read_audit(0, rows).spoilt, "a row is still spoilt"
+    found, true = await retire(PaperStore(rows), 2), await retire(store, 2)
+    assert (found.groups, found.payouts) == (true.groups, true.payouts)
+
+
+class ManyDraws:
+    def __init__(self, count):
+        self._count = count
+
+    def items(self):
+        yield records.EXCESS, encode(0)
+        yield records.GROUPS + "alder", encode(Group(10**6, self._count))
+        yield records.GRANTS + "a" * 64, encode(Transfer("alder", 10**6))
+        for at in range(self._count):
+            yield f"{records.DRAWS}0/{at:064x}", encode(Transfer("alder", 1))
+
+    def update(self, rows):
+        self._count -= sum(key.startswith(records.DRAWS) for key in rows)
+
+
+def test_neither_a_restore_nor_a_check_holds_the_draws_in_memory():
+    def peak(count):
+        tracemalloc.start()
+        Restore([ManyDraws(count), ManyDraws(count - 1)]).write(left := ManyDraws(count))
+        assert (left._count, contradictions_in(ManyDraws(count).items())) == (0, [])
+        found = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        return found
+
+    assert peak(36_000) < 1.3 * peak(12_000)
