@@ -14,11 +14,16 @@ from blindpair.base.hashing import digest
 from blindpair.ledger.agreement.messages import MAX_SEATS, Certificate
 from blindpair.ledger.calls import Number, Request
 from blindpair.ledger.succession import Decision, Signatures, Signed
+from blindpair.protocol.config import PROTOCOLS
 
 LONGEST_HOLD_S = 30.0
 MOST_READ_BYTES = 1 << 20  # A larger one goes into a block.
 
 _Hash = Annotated[bytes, Meta(max_length=32)]  # or empty
+
+
+# Releases may differ in what a call does, so no seat may take a call or a vote from another's.
+_PROTOCOL = f"of protocol {max(PROTOCOLS)}"
 
 
 class Hello(Message):
@@ -28,7 +33,7 @@ class Hello(Message):
 
 def greeting(ledger: bytes, seat: bytes, link_key: bytes) -> bytes:
     """It names both ends, so a seat can use it on no link of its own."""
-    return digest("ledger link", ledger, seat, link_key)
+    return digest(f"ledger link {_PROTOCOL}", ledger, seat, link_key)
 
 
 class Order(Message, tag="order"):
@@ -106,7 +111,7 @@ class State(Enum):
     AWAY = "it is not heard"
 
 
-class Standing(Message, tag="standing"):
+class Standing(Message, tag=f"standing {_PROTOCOL}"):
     """Each seat tells the others once a second, and with each block of a fold."""
 
     state: State
@@ -123,7 +128,7 @@ class Standing(Message, tag="standing"):
     )
 
 
-class Gossip(Message, tag="gossip"):
+class Gossip(Message, tag=f"gossip {_PROTOCOL}"):
     packet: bytes  # of the agreement
 
 

@@ -178,7 +178,7 @@ def upgrade(apart: Apart, tmp_path: Path) -> tuple[Config, amendments.Amendment]
     unsaid = {"protocol_version": 5, "is_pilot": False, "reach_tokens": 1024}
     old = replace(genesis, rules=replace(with_model(genesis.rules, model), **unsaid), page=b"old")
     chain = extend(None, old, {})
-    proposed = amendments.propose(old, chain, ["protocol_version=8"], tmp_path)
+    proposed = amendments.propose(old, chain, ["protocol_version=9"], tmp_path)
     return old, replace(proposed, config=keeping_keys(old, 1)(proposed.config))
 
 
@@ -227,7 +227,7 @@ def test_an_upgrade_describes_the_model_afresh_and_marks_a_pilot(
         (rules(reach_tokens=1024), "misdescribe"),
         (rules(is_pilot=False), "pilot"),
         (changed(retires_launchers=False), "launchers are retired"),
-        (rules(protocol_version=5), "protocol_version=8"),
+        (rules(protocol_version=5), "protocol_version=9"),
     ],
 )
 def test_no_group_signs_an_unsound_upgrade(

@@ -213,7 +213,7 @@ def ask(member: Path) -> None:
 
 
 def test_before_the_upgrade_the_new_release_says_what_to_do(apart: Apart, before: Before) -> None:
-    advice = "protocol_version=8"
+    advice = "protocol_version=9"
     with pytest.raises(NotUpgraded, match=advice):
         command("sign-in", before.saved / "federation.card", "--dir", apart.root / "early",
                 "--code", before.unused_code)  # fmt: skip
@@ -251,8 +251,8 @@ def test_the_guides_steps_upgrade_it(apart: Apart, before: Before, earlier: Earl
     apart.supervise("holly")  # too early, and it will never accept the bundle
     wait_until(lambda: "AwaitingUpgrade" in apart.said("holly"))
     shown = run_here(apart, proposal(KEEPERS))
-    assert "protocol_version: 5 -> 8" in shown
     assert "engine_version: 15 -> 18" in shown
+    assert "protocol_version: 5 -> 9" in shown
     assert "The page is the one in your release" in shown
     assert "pilot" in shown
     with pytest.raises(BadInput, match="groups must sign"):

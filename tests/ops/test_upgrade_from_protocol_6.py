@@ -148,7 +148,7 @@ class Life:
         finally:
             self.run("stop", "--dir=member")
         self.accounts = [self.run("office", it, "--dir=office") for it in ("balances", "payouts")]
-        with pytest.raises(NotUpgraded, match="protocol_version=8"):
+        with pytest.raises(NotUpgraded, match="protocol_version=9"):
             self.sign_in("early", self.code)
 
     def sign_in(self, name, code):
@@ -174,7 +174,7 @@ class Life:
         self.withhold_the_last_grant("gorse")
         for group in NEW_SEATS:
             apply_for_seat(apart, APPLY, group)
-        assert f"protocol_version: {self.old.protocol} -> 8" in run_here(apart, proposal(KEEPERS))
+        assert f"protocol_version: {self.old.protocol} -> 9" in run_here(apart, proposal(KEEPERS))
         step(apart, SIGN, (*punctual, *LENDERS))
         self.refuse_a_ledger_of_stale_exports((LATE, "cedar", "gorse"))
         upgrade_at_the_office(apart)

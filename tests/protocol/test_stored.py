@@ -30,7 +30,7 @@ GENESIS, SIGNED = decode_config(STORED), decode_signed_roster(ROSTER)
 assert SIGNED.chain
 SECOND = open_to_amend(GENESIS, SIGNED.chain)
 UPGRADED, CHAIN = amended(
-    SECOND, GROUPS, SIGNED.chain, rules=replace(SECOND.rules, protocol_version=8, reach_tokens=70)
+    SECOND, GROUPS, SIGNED.chain, rules=replace(SECOND.rules, protocol_version=9, reach_tokens=70)
 )
 
 
@@ -88,7 +88,7 @@ def test_the_upgrade_follows_from_any_configuration_of_protocol_5() -> None:
 
 def test_no_roster_of_protocol_5_is_used() -> None:
     for known, signed in ((GENESIS, SIGNED), (SECOND, replace(SIGNED, chain=None))):
-        with pytest.raises(NotUpgraded, match="protocol_version=8"):
+        with pytest.raises(NotUpgraded, match="protocol_version=9"):
             Roster(known, signed)
     with pytest.raises(PeerFault, match="earlier"):  # A replay must not stop an upgraded machine.
         Roster(UPGRADED, SIGNED)
@@ -121,7 +121,7 @@ def forgeries() -> dict[str, tuple[Config, bytes]]:
             "certificate": replace(certificate, version=replace(certificate.version, epoch=2**21))
         },
         "no chain": {"chain": None},
-        "the chain of protocol 8": {"chain": CHAIN},
+        "the chain of the upgrade": {"chain": CHAIN},
     }
     forged = {name: (UPGRADED, encode(replace(SIGNED, **each))) for name, each in changes.items()}
     return forged | {"another federation": (replace(GENESIS, name="other"), ROSTER)}

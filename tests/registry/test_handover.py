@@ -40,7 +40,7 @@ class Stopped:
     def __init__(self, folder: Path, store: Store, registries: Registries) -> None:
         self.folder, self.store, self.registries = folder, store, registries
         federation = registries.federation
-        rules = replace(federation.config.rules, protocol_version=8)
+        rules = replace(federation.config.rules, protocol_version=9)
         upgraded, chain = amended(federation.config, federation.groups.values(), rules=rules)
         (folder / "config").write_bytes(encode(upgraded))
         for index in ALL:

@@ -17,8 +17,9 @@ COMMITS = {
     "0.5.0": "b2b8c582677bc9b8348dd7eb3d4220e786b42d49",
     "0.5.0+fixes": "5daa205b3f6d9d506c25c16b8766d935afa9e2e4",  # It stores more, under protocol 6.
     "0.6.0": "ee59412305b210d6e33f0c25c5b0af7ed0339cdc",
+    "0.7.0": "f22a852b477f62429a14b4fa7e87942d50bf7dab",
 }
-_PROTOCOLS = {"0.4.0": 5, "0.5.0": 6, "0.6.0": 7}
+_PROTOCOLS = {"0.4.0": 5, "0.5.0": 6, "0.6.0": 7, "0.7.0": 8}
 _ROOT = Path(__file__).parents[2]
 _PARTS = ("blindpair", "blindpair_lab", "docs/guides", "pyproject.toml", "README.md", "LICENSE")
 

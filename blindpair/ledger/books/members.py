@@ -29,7 +29,7 @@ from blindpair.ledger.credentials import (
 from blindpair.ledger.database import Damaged
 from blindpair.ledger.rights import Caller
 from blindpair.protocol.amendments import open_chain
-from blindpair.protocol.config import Config, store
+from blindpair.protocol.config import FIRST_ON_SEATS, Config, store
 from blindpair.protocol.privacy_pass import TokenKey
 from blindpair.protocol.roster import Publication, Roster, check_certificate, decode_signed_roster
 
@@ -103,7 +103,7 @@ def check_member(draft: Draft, holder: Holder) -> None:
 
 def take_proof(draft: Draft, proof: Proof) -> None:
     """Raises `PeerFault` if it is unsound. An old one changes nothing."""
-    config = open_chain((known := members(draft)).latest, proof.chain)
+    config = open_chain((known := members(draft)).latest, proof.chain, FIRST_ON_SEATS)
     if config.version <= known.in_force.version:
         return
     if proof.certificate:
@@ -121,7 +121,8 @@ def take_proof(draft: Draft, proof: Proof) -> None:
 def take_roster(draft: Draft, value: bytes) -> None:
     """One that a registry has left in the ledger. If it is unsound, nothing is learnt from it."""
     try:
-        roster = Roster(members(draft).latest, signed := decode_signed_roster(value))
+        signed = decode_signed_roster(value)
+        roster = Roster(members(draft).latest, signed, FIRST_ON_SEATS)
     except BlindpairError:
         return
     in_force = members(draft).in_force

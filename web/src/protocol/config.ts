@@ -23,7 +23,7 @@ import { digest } from "../base/hashing.ts";
 import { Alphabet, CONTEXT_TOKENS, MOST_PROMPT_BYTES } from "../model/tokenizer.ts";
 import { hashOf, holds, latestRoot, type Root, type SignedRoot } from "./roots.ts";
 
-export const PROTOCOLS: readonly number[] = [8];
+export const PROTOCOLS: readonly number[] = [9];
 export const MODEL_PREFIX = "/model/"; // at a relay, before the model's SHA-256
 export const MOST_REPLAYED_BYTES = 4 * 2 ** 20;
 /** Each configuration has epoch numbers of its own, so a later epoch is never under an earlier one. */
