@@ -185,3 +185,5 @@ if __name__ == "__main__" and not os.fork():
     sys.stderr = _Log()
     sys.excepthook = lambda _, error, __: log_bug(error)
     _main(Path(sys.argv[1]), int(sys.argv[2]), _first)
+    with contextlib.suppress(OSError):  # To close it is not enough: our caller's fork may hold it.
+        _first.shutdown(socket.SHUT_RDWR)

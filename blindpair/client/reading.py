@@ -61,7 +61,7 @@ class Asked:
 
     @contextlib.contextmanager
     def minding_its_model(self, question: Question, rules: Callable[[], Rules]) -> Iterator[None]:
-        """Around a try. Gateways may forget an earlier model before we do, as at a restart.
+        """Around a try. Gateways may forget an earlier model before we do.
 
         To ask the same again would then never help, if the model in force cannot read it.
         """

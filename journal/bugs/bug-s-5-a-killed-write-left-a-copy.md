@@ -16,3 +16,5 @@ Earlier releases' drafts have names such as `.zprofile` has, and a client's fold
 **Cost.** Each write lists its folder.
 
 **Test.** `tests/net/test_drafts.py`, and `tests/client/test_no_copies.py`, which kills a wallet's process at each write and searches its folder. No question is ever written.
+
+**The first script** finds no file with a spent token.

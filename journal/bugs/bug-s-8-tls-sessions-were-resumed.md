@@ -13,3 +13,5 @@
 **Cost.** A client with only TLS 1.2 cannot connect. Every browser that the page supports has 1.3. nginx must be 1.19.4 or later.
 
 **Test.** `tests/interop/test_no_resumption.py`, on both servers.
+
+**The first script** can no longer connect with TLS 1.2, and ends in that error.

@@ -13,3 +13,5 @@
 **Cost.** A gateway may book seats for such an ask, until the booking lapses.
 
 **Test.** `tests/client/test_claims.py`. The page's polls must equal the other client's in `web/test/question.test.ts`.
+
+**The first script** passes, and so does its control: 300 tokens in 32 s, on one ticket.

@@ -18,3 +18,5 @@
 **Cost.** A member at her cap is seen by every issuer.
 
 **Test.** `tests/client/test_wallet_at_a_cap.py`, and the last three in `web/test/client.test.ts`.
+
+**The first script** passes, and so does its control. V-ledger-6's passes too.

@@ -16,3 +16,5 @@ The header alone is not enough. A program may want several samples, and retry on
 **Cost.** None on the wire. A program that sends no such header still pays again ([N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md)).
 
 **Test.** `tests/client/test_retries.py` holds the first question back until the second has come.
+
+**The first script** passes, and so does its control. It needs luck to show the bug.

@@ -13,3 +13,5 @@
 **Cost.** A small write that is never synced, for each check.
 
 **Test.** `test_health_fails_with_the_wallet`, in `tests/client/test_true_causes.py`.
+
+**The first script** passes, and so does its control.

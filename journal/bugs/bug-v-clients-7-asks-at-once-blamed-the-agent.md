@@ -11,3 +11,5 @@
 **Fix.** It tells all who wait at its socket.
 
 **Test.** `test_an_agent_that_cannot_get_online_tells_all_who_wait_for_it`, in `tests/client/test_true_causes.py`.
+
+**The first script** passes, and so does its control. The asks exit with 75 after 12 s.

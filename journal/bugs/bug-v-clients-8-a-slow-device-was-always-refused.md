@@ -13,3 +13,5 @@
 **Cost.** A refusal may come 25 s after the replay, and not after the asking.
 
 **Test.** `test_a_slow_replay_is_no_part_of_the_time_to_be_accepted`, in `tests/client/test_true_causes.py`.
+
+**The first script** passes, and so does its control. The slow device is accepted after 43 s.

@@ -15,3 +15,5 @@
 **Cost.** Under a deeper model, a paid answer may come in parts that its asker did not choose.
 
 **Test.** The last two in `tests/client/test_paid_questions.py`, and "an answer that starts afresh keeps its parts" in `web/test/client.test.ts`.
+
+**The first script** passes: three parts again, on one credit.

@@ -14,3 +14,5 @@ The page needed no change: all that it meets before its request is `Unavailable`
 **Cost.** Such a try gets 502 from `serve`, with `Retry-After`, and OpenAI's libraries do not repeat that by themselves.
 
 **Test.** `tests/client/test_paid_questions.py`. Two older tests expected `Refused` of a paid question that found no roster, and now expect `Paused`.
+
+**The first script** passes: status 1, and "on this credit".

@@ -11,3 +11,5 @@
 **Fix.** `serve` holds `serve.lock` while it listens in the folder, and a second is refused.
 
 **Test.** `test_a_second_serve_leaves_the_first_its_socket`, in `tests/client/test_true_causes.py`.
+
+**The first script** passes, and so does its control.

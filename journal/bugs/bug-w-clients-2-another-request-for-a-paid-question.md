@@ -13,3 +13,5 @@
 **The same kind, on the page.** After a paid try with a typed repeat number, "Shorter" drew another token, though the page said that it cost no more. A shorter answer with the same words and number now takes the longer one's token.
 
 **Test.** `test_after_a_crash_another_request_for_the_same_question_takes_its_credit`, in `tests/client/test_paid_questions.py`, and "a shorter answer with the same repeat number" in `web/test/client.test.ts`.
+
+**The first script** passes, and so does its control: one credit.

@@ -30,7 +30,7 @@ from tests.client.test_endpoint import Script
 from tests.client.test_endpoint import script as script
 from tests.client.test_leaving import Line, ask_at
 from tests.support import agents
-from tests.support.front import Front, stock
+from tests.support.front import Front, signed_in, stock
 from tests.support.person import ANSWER
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -182,3 +182,14 @@ def test_and_it_is_named_as_its_owner_knows_it(tmp_path: Path) -> None:
     (tmp_path / settings.SETTINGS_FILE).mkdir(0o700)
     with pytest.raises(BlindpairError, match=f"{tmp_path / settings.SETTINGS_FILE}"):
         agent_socket.open_line(tmp_path)
+
+
+async def test_an_agent_that_loses_the_race_hangs_up_though_a_fork_holds_its_line(
+    front: Front, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    signed_in(front, tmp_path)
+    ours, theirs = socket.socketpair()
+    monkeypatch.setattr(socket, "socketpair", lambda: (ours, theirs))
+    with ours, theirs.dup(), settings.lock(tmp_path / agent_socket.LOCK_FILE):
+        agent_socket._start(tmp_path, agent_socket.stop_mark(tmp_path)).settimeout(60)
+        assert ours.recv(1) == b""
