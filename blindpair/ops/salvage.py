@@ -13,7 +13,7 @@ from blindpair.ledger import codes, layout
 from blindpair.ledger.copies import Contents, covers
 from blindpair.ledger.etcd import replica
 from blindpair.ledger.founding import former_ledgers, is_superseded, ledger_in
-from blindpair.ledger.salvage import last_written_s, salvage
+from blindpair.ledger.salvage import salvage
 from blindpair.ledger.seat.disk import Disk, alone_in
 from blindpair.ledger.store import slices
 from blindpair.ledger.succession import Checkpoint, Succession
@@ -103,7 +103,8 @@ def _copy_the_rest(group: GroupFolder, draft: Draft) -> None:
 @contextlib.contextmanager
 def _roots(seat: Path) -> Iterator[list[Path]]:
     """The oldest first, and last the present one, unless it has been given up."""
-    roots = sorted(former_ledgers(seat), key=lambda root: (last_written_s(root), root.name))
+    # Each name ends in the time at which it was given up. A copy may lose the files' own dates.
+    roots = sorted(former_ledgers(seat), key=lambda root: root.name.rpartition("-")[2].zfill(20))
     present = Disk(seat).root if ledger_in(seat) else seat / replica.ROOT
     if not present.exists():
         yield roots

@@ -1,12 +1,14 @@
 """No order, repetition or overlap of the runbook's commands hides a disk, or gives up a ledger."""
 
 import asyncio
+import os
 import shutil
 
 import pytest
 
 from blindpair.base.errors import BadInput
 from blindpair.ledger.founding import former_ledgers, has_books
+from blindpair.ops.backups import Backup
 from blindpair.ops.office import Office
 from blindpair.ops.one_at_a_time import alone_with
 from tests.ledger.test_office import KEEPERS, apart, begin_restoring, left, restore
@@ -49,7 +51,13 @@ def test_an_early_salvage_has_the_present_ledger_and_one_that_was_left_behind(ap
         apart.group("alder", "salvage", apart.root / "too-early")
     apart.stop(*apart.running)
     (folder := apart.root / "sent").mkdir()
-    restore(apart, file, *give_up(apart, "an early salvage", folder))
+    salvages = give_up(apart, "an early salvage", folder)
+    for each in min(former_ledgers(apart.root / "alder/ledger")).glob("*/*"):
+        os.utime(each, (2**32, 2**32))  # A copy of the folder may date the older disk later.
+    apart.group("alder", "salvage", again := apart.root / "again")
+    assert "between restores" in Backup(again).enclosed, "it lacks the last ledger's grant"
+    assert "At least 5 of the 7" in apart.office("new-ledger", "--yes")
+    restore(apart, file, *salvages)
     assert left(apart) == 1530
 
 

@@ -291,6 +291,8 @@ def new_ledger(
     folder: Folder, yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False
 ) -> None:
     """Give up the ledger, so that a backup can be restored."""
+    from blindpair.protocol.receipts import quorum
+
     office = _office(folder)
     began = office.bundle()
     if not yes:
@@ -304,6 +306,8 @@ def new_ledger(
             raise BadInput("a ledger was restored since this began, so nothing was changed")
         office.close_ledger()
     _ask_to_accept(office, "each group that runs a seat, with its service stopped")
+    seats = len(office.config.replicas)
+    typer.echo(f"At least {quorum(seats)} of the {seats} must, or the new ledger will not start.")
     typer.echo("Each then runs `group salvage`. With their files, use `office restore`.")
     if groups := ", ".join(office.uncertifiable(office.config)):
         typer.echo(f"First `office admit` the applications that are in force for: {groups}.")
