@@ -14,4 +14,4 @@
 
 **Test.** `test_only_the_impossible_gets_400`, in `tests/client/test_true_causes.py`, and `tests/gateway/test_passing_refusals.py`.
 
-**The first script** passes, and so does its control. Its request was answered, so that run met no refusal.
+**The first script** passes, and so does its control. Its request was answered, so that run met no refusal. W-clients-4's gets 503, which its report allows but its script cannot judge.

@@ -12,4 +12,4 @@
 
 **Test.** `test_an_agent_that_cannot_get_online_tells_all_who_wait_for_it`, in `tests/client/test_true_causes.py`.
 
-**The first script** passes, and so does its control. The asks exit with 75 after 12 s.
+**The first script** passes, and so does its control. The asks exit with 75 within 12 s.

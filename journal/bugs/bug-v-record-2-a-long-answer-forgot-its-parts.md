@@ -16,4 +16,4 @@
 
 **Test.** The last two in `tests/client/test_paid_questions.py`, and "an answer that starts afresh keeps its parts" in `web/test/client.test.ts`.
 
-**The first script** passes: three parts again, on one credit.
+**The first script** passes: three parts again, on one credit. Its control passes too.

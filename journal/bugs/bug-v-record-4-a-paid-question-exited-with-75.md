@@ -15,4 +15,4 @@ The page needed no change: all that it meets before its request is `Unavailable`
 
 **Test.** `tests/client/test_paid_questions.py`. Two older tests expected `Refused` of a paid question that found no roster, and now expect `Paused`.
 
-**The first script** passes: status 1, and "on this credit".
+**The first script** passes: status 1, and "on this credit". Its control passes too.

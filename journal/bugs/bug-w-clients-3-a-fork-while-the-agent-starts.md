@@ -12,4 +12,4 @@
 
 **Test.** `test_an_agent_that_loses_the_race_hangs_up_though_a_fork_holds_its_line`, in `tests/client/test_true_causes.py`.
 
-**The first script** passes.
+**The first script** passes, and so does its control.
