@@ -285,17 +285,18 @@ async def test_a_seat_that_moves_to_an_earlier_place_is_never_named_twice(ledger
     assert seated == [Seats(version, Seats.of(third).members) for version in (2, 3)]
 
 
-@pytest.mark.parametrize(("is_of_a_later_protocol", "floors"), [(True, {6, 7}), (False, {0})])
+@pytest.mark.parametrize("is_earlier_protocol", [False, True])
 async def test_a_floor_rises_although_later_ones_keep_coming(
-    ledger, is_of_a_later_protocol, floors
+    ledger, monkeypatch, is_earlier_protocol
 ):
-    """V-books-6. Blocks of the earlier protocol must give the same books as they did."""
-    since = ledger.config.rules.protocol_version + (not is_of_a_later_protocol)
-    with mock.patch("blindpair.ledger.books.members._KEEPS_EARLIER_FLOOR", since):
-        for epoch in range(1, 10):
-            await ledger.publish(epoch)
-            ledger.wait(ledger.config.rules.deadline_s / 3)
-    assert (await take_audit(ledger.office.store)).floor in floors
+    """V-books-6. Blocks of an earlier protocol must give the same books as they did."""
+    if is_earlier_protocol:
+        later = ledger.config.rules.protocol_version + 1
+        monkeypatch.setattr("blindpair.ledger.books.members._KEEPS_EARLIER_FLOOR", later)
+    for epoch in range(1, 10):
+        await ledger.publish(epoch)
+        ledger.wait(ledger.config.rules.deadline_s / 3)
+    assert (await take_audit(ledger.office.store)).floor in ({0} if is_earlier_protocol else {6, 7})
 
 
 async def test_a_light_block_folds_few_records(ledger):
