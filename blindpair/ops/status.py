@@ -372,12 +372,18 @@ def assess_ledger(status: Status, standings: Mapping[str, Standing | None]) -> N
     size_bytes = sizes[quorum(seats) - 1]
     status.figures |= {"ledger_replicas": up, "ledger_mb": size_bytes // 10**6}
     status.figures["ledger_seats"] = seats
-    if up < quorum(seats):
+    states = {name: it.state if it else State.AWAY for name, it in standings.items()}
+    # A seat serves only while it sees a quorum, and one of so many is honest.
+    if seats - quorum(seats) < up < quorum(seats) and State.UNSEATED in states.values():
+        status.problems["ledger"] = (
+            f"Only {up} of the ledger's {seats} replicas serve. The one that is being replaced "
+            "keeps it going, and must stay up."
+        )
+    elif up < quorum(seats):
         status.problems["ledger"] = "The ledger is down, so new questions are refused."
     elif up < seats:
         risk = " One more restart would stop it." if up == quorum(seats) else ""
         status.problems["ledger"] = f"Only {up} of the ledger's {seats} replicas serve.{risk}"
-    states = {name: it.state if it else State.AWAY for name, it in standings.items()}
     idle = {name: state for name, state in states.items() if state is not State.SERVING}
     at_fault = {name: state for name, state in idle.items() if state is not State.NO_QUORUM}
     for name, state in (at_fault or idle).items():

@@ -61,6 +61,12 @@ def test_a_seat_that_others_do_not_hear_is_named_whatever_it_says():
     assert [note.split()[3] for note in status.notes] == ["a", "b", "c"]
 
 
+def test_a_ledger_that_a_leaving_seat_keeps_going_is_not_called_down():
+    """W-record-1."""
+    status = verdict(replace(WELL, state=State.UNSEATED), None, None, *[WELL] * 4)
+    assert status.problems["ledger"].endswith("must stay up.")
+
+
 def test_a_wrong_clock_is_named_and_not_the_right_ones():
     """V-books-5."""
     status = verdict(replace(WELL, clock_s=1060), replace(WELL, clock_s=1010), *[WELL] * 5)
