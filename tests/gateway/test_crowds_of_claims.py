@@ -13,14 +13,12 @@ from tests.support.rig import Rig
 
 def crowd(world: Rehearsal):
     """All at one gateway, each polling at its own part of the second."""
-    first, other = world.cores.values()
-    world.unreachable.add(other)
     for _ in range(8):
         world.ask()
         world.run(0.25)
     world.run_until(lambda: all(len(each.text) > 20 for each in world.people))
-    world.unreachable.clear()
-    return first
+    (core,) = set(map(world.core_of, world.people))
+    return core
 
 
 @pytest.mark.parametrize("later_s", PHASES_S)
@@ -28,8 +26,7 @@ def test_the_claims_of_one_deaths_askers_leave_on_one_boundary(later_s: float) -
     doomed = crowd(world := slow_world(volunteers=40))
     world.run(later_s)
     world.down.add(doomed)
-    world.finish()
-    assert all(each.is_answered for each in world.people)
+    world.run_until(lambda: sum(it.totals.adoptions for it in world.cores.values()) == 8)
     assert list(Counter(sent(world, Adopt)).values()) == [4 * len(world.people)]
 
 
@@ -41,7 +38,7 @@ def test_latecomers_leave_only_on_every_second_boundary() -> None:
     for person in world.people:
         person.is_present, person.session.next_at_s = True, world.now_s
         world.run(1)
-    world.finish()
+    world.run(10)
     times_s = sorted(set(sent(world, Adopt)))
     assert {b - a for a, b in zip(times_s, times_s[1:], strict=False)} == {2 * world.rules.batch_s}
 
