@@ -1,12 +1,12 @@
 # U-link-2: a gateway's death tells its askers apart
 
-**Status: open.**
+**Status: partly fixed.**
 
 **Found by** [the third run at the peak](../runs/where-the-time-goes.md#what-stands-in-the-way-now), which counted groups in which guessing would link 18%. An independent test then ran the attack.
 
 **Cause.** Each client leaves a dead gateway by itself, and relays see where it goes, and when. Its claim reaches the committee from that gateway, in the next batch. So the askers of one batch fall into smaller groups, which a relay and a committee member can both see. Nobody has to delay a poll, as in [N-link-1](bug-n-link-1-a-late-retry.md).
 
-**The leak is older than adoption, which raised it by about a third.** The aim was that linking would not rise, so that is a miss.
+**The leak is older than adoption, which raised it by about a third.** That rise is undone [below](#the-fix). The older leak remains.
 
 ## The attack
 
@@ -31,7 +31,22 @@ In `crowded`, the retries fell into more groups than the claims did: guessing am
 
 **Not measured.** Half of the polls and 10 s are our assumptions, as is that a relay can tell which polls the gateway missed. The peak's 18% is still only a count, and since counts matched the attack here, it is plausible. Askers whose first ticket was still unsaved at the death are left out.
 
-## Options
+## The fix
+
+Claims are held, and leave in crowds (`gateway/adoptions.py`). A crowd leaves on the first boundary that is a whole poll period after its first claim came, so one death's askers leave together, whenever in the second they poll. And no crowd leaves on the boundary after another, so latecomers have company.
+
+| Linked by where and when, with the same seeds | 0.6.0 | Before | Now |
+|---|---|---|---|
+| `killed` | 0.70% | 0.89% (0.68 to 1.17) | KILLED |
+| `crowded` | 7.8% | 10.5% (9.8 to 11.3) | 5.8% (5.3 to 6.5) |
+
+The column for 0.6.0 is the earlier run's. `frozen` and `scattered` were not run again.
+
+**Cost.** With eight askers and the death at six places in a batch, a claim left 6.1 s after the death on average, and 5.5 s before. A claim waits at most two boundaries more than it did. The committee runs on, so that is a pause, and no answer ends later for it unless it was nearly done.
+
+A claim that a host denies waits as long, and so does its retry. But mostly work is lost because a host has restarted. A member's nonces now begin with two bytes that last as long as its process, so the adopter sees that in the claim's manifest. It then asks nobody, and offers the retry at once, as 0.6.0 did. So an answer of 53 s again outlives two power cuts of 8 and 20 s, which adoption's wait for a denial had made late. If its committee denies it both times with no restart, it still fails, at 267 tokens of 300 ([N-check-11](bug-n-check-11-two-outages.md)).
+
+## Other options
 
 | Option | Result |
 |---|---|
@@ -39,4 +54,4 @@ In `crowded`, the retries fell into more groups than the claims did: guessing am
 | Hold all claims until a fixed time after the death | Not built. The adopter does not know when the other gateway died, and at the peak a tenth of the claims took over 10 s. All would wait that long |
 | Send all clients to one gateway, with room for them | They prefer the first standby already. That is the first row, and it is lost when the standby is too busy to answer. This is the most promising, and it would shorten the pause too |
 
-**Test.** `test_a_gateways_death_does_not_tell_its_askers_apart`, in `tests/anonymity/test_linking.py`, plays `crowded` at a quarter of that rate, and is expected to fail.
+**Tests.** `tests/gateway/test_crowds_of_claims.py`, and `test_so_does_one_whose_members_both_power_cuts_restart`. `test_a_gateways_death_does_not_tell_its_askers_apart`, in `tests/anonymity/test_linking.py`, plays `crowded` at a quarter of that rate, and is still expected to fail: it allows twice the rate of guessing, and the choice among three gateways alone gives three times that rate.

@@ -14,4 +14,4 @@
 
 **What remains.** Counts are saved once a minute, so a kill, or a restart on a disk that has just filled, forgets that minute's. A cap also goes only by the counts of the last full hour, in whole 50s ([U-affairs-1](bug-u-affairs-1-a-cap-times-a-members-draws.md)). So the first script, which draws three times a cap of 10 within minutes, passes the cap with or without a full disk, and cannot judge this fix.
 
-**Tests.** The first three of `tests/issuer/test_bad_days.py`.
+**Tests.** The first three of `tests/issuer/test_bad_days.py`. Its last is expected to fail.

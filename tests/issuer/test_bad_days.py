@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import shutil
+import time
 from unittest import mock
 
 import pytest
@@ -26,6 +27,7 @@ from blindpair.protocol.code_lists import MOST_CODES
 from tests.issuer.test_own_codes import OURS, THEIRS, made_up
 from tests.issuer.test_own_codes import world as world
 from tests.support.books import KEEPERS
+from tests.support.known_bugs import known_bug
 from tests.support.waiting import PATIENCE_S, eventually
 
 
@@ -164,3 +166,15 @@ async def test_a_callers_end_does_not_abandon_the_write_that_others_share(world)
     may_end.set()
     await other
     assert len(commits) == 1
+
+
+@known_bug("V-ledger-2", "the count is forgotten")
+async def test_a_count_outlasts_a_restart_on_a_disk_that_has_just_filled(world):
+    async with contextlib.AsyncExitStack() as disk, world.issuers():
+        (hers,) = await (await world.codes()).make(["ana"], cap=2 * DRAWS_STEP)
+        disk.enter_context(full_disks())
+        await world.draw_at(0, hers, b"a", DRAWS_STEP)
+    tally = Tallies(world.root / "issuer-0/tallies").of(
+        OURS, world.roster.config.rules, time.time()
+    )
+    assert sum(tally.drawn.values()) == DRAWS_STEP, "the count is forgotten"
