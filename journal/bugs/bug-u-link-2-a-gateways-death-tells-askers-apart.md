@@ -37,12 +37,12 @@ Claims are held, and leave in crowds (`gateway/adoptions.py`). A crowd leaves on
 
 | Linked by where and when, with the same seeds | 0.6.0 | Before | Now |
 |---|---|---|---|
-| `killed` | 0.70% | 0.89% (0.68 to 1.17) | KILLED |
+| `killed` | 0.70% | 0.89% (0.68 to 1.17) | 0.62% (0.45 to 0.85) |
 | `crowded` | 7.8% | 10.5% (9.8 to 11.3) | 5.8% (5.3 to 6.5) |
 
 The column for 0.6.0 is the earlier run's. `frozen` and `scattered` were not run again.
 
-**Cost.** With eight askers and the death at six places in a batch, a claim left 6.1 s after the death on average, and 5.5 s before. A claim waits at most two boundaries more than it did. The committee runs on, so that is a pause, and no answer ends later for it unless it was nearly done.
+**Cost.** With eight askers and the death at six places in a batch, a claim left 6.1 s after the death on average, and 5.5 s before. A claim waits at most one boundary more than it did, which is 1.5 s. The committee runs on, so that is a pause, and no answer ends later for it unless it was nearly done.
 
 A claim that a host denies waits as long, and so does its retry. But mostly work is lost because a host has restarted. A member's nonces now begin with two bytes that last as long as its process, so the adopter sees that in the claim's manifest. It then asks nobody, and offers the retry at once, as 0.6.0 did. So an answer of 53 s again outlives two power cuts of 8 and 20 s, which adoption's wait for a denial had made late. If its committee denies it both times with no restart, it still fails, at 267 tokens of 300 ([N-check-11](bug-n-check-11-two-outages.md)).
 

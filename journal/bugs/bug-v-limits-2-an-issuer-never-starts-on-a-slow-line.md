@@ -10,4 +10,4 @@
 
 **Cost.** A start takes one more round trip for every two groups.
 
-**Test.** `test_an_issuer_with_a_real_federations_codes_starts_on_a_slow_line`, at 30 and at 2 Mbit/s.
+**Test.** `test_an_issuer_with_a_real_federations_codes_starts_on_a_slow_line`, at 30 and at 2 Mbit/s. The first script can no longer run, since it caps the codes of groups that hold a seat. With no caps, and on 12 Mbit/s to make up for the shorter lists, it passes.

@@ -12,4 +12,4 @@
 
 **Cost.** When a shared write fails, all of its draws now fail together, and their wallets repeat them.
 
-**Test.** `test_a_callers_end_does_not_abandon_the_write_that_others_share`.
+**Test.** `test_a_callers_end_does_not_abandon_the_write_that_others_share`. The first script now passes.

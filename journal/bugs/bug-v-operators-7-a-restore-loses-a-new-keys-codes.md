@@ -10,4 +10,4 @@
 
 **Cost.** One refused write, when an issuer was down while a group changed its key.
 
-**Test.** `test_a_restore_keeps_the_codes_of_a_groups_new_key`.
+**Test.** `test_a_restore_keeps_the_codes_of_a_groups_new_key`. The first script now passes.
