@@ -1,6 +1,7 @@
 """When an adopter asks the committees, which a member could match to a client's polls."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
@@ -40,7 +41,7 @@ def test_latecomers_leave_only_on_every_second_boundary() -> None:
         world.run(1)
     world.run(10)
     times_s = sorted(set(sent(world, Adopt)))
-    assert {b - a for a, b in zip(times_s, times_s[1:], strict=False)} == {2 * world.rules.batch_s}
+    assert {b - a for a, b in pairwise(times_s)} == {2 * world.rules.batch_s}
 
 
 def test_no_claim_holds_up_the_retry_of_an_attempt_whose_host_has_restarted() -> None:

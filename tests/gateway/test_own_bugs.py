@@ -30,7 +30,7 @@ def behind_a_node(world):
         gateway.take(None, [messages.Heard(volunteer.key, (report,))])
 
     core.poll, world.tell = polled, tell
-    return mock.patch("blindpair.gateway.node.time.monotonic", lambda: world.now_s)
+    return mock.patch("blindpair.gateway.node.time.monotonic", side_effect=lambda: world.now_s)
 
 
 @pytest.mark.parametrize("step", ["_enqueue", "_take_output"])
