@@ -13,3 +13,5 @@
 **What is open.** A member can make a call of that size which it has the right to make, such as a comparison with a long value. A limit for each role would not do, since a registry must be able to write 4 MiB. The cure is to propose calls by their hashes, as every seat has them from the caller, and to fetch a missing one on another link. That was not tried.
 
 **Test.** `test_an_issuers_call_of_5_mb_gets_no_block`, in `tests/seats/test_greed.py`. Its case `allowed` is expected to fail.
+
+**The first script** now saves 74 small writes in 45 s at 20 Mbit/s, and none fails. Its call is a forbidden one.

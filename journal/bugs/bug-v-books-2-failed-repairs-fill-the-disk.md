@@ -19,3 +19,5 @@
 **What it costs.** A seat that has been away copies a checkpoint sooner. On a tight disk, damaged books are not there to be looked at.
 
 **Tests.** In `tests/seats/test_repair.py`: `test_repairs_that_keep_failing_keep_only_what_was_damaged_first`, `test_what_was_set_aside_gives_way_to_the_repair` and `test_no_vote_waits_for_a_search_of_the_whole_journal`.
+
+**The first script** now passes, and so does its control.

@@ -9,3 +9,5 @@
 **Fix.** A seat that moves leaves its old place in the same step, and that place gets its own new holder. Each step still changes one key at most. The rule differs only where the old one gave a list that no block could hold, so old blocks give the same books.
 
 **Test.** `test_a_seat_that_moves_to_an_earlier_place_is_never_named_twice`, in `tests/ledger/books/test_members.py`.
+
+**The first script** now passes, and so does its control.

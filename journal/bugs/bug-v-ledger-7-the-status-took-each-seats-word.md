@@ -23,3 +23,5 @@ The status names the seats at fault, and no longer those that merely lack a quor
 **What remains.** Books that differ are seen only at a checkpoint, and an operator must mend them, since nobody can tell which side is right.
 
 **Tests.** `tests/seats/test_health.py`. `test_the_status_names_mute_seats_hung_disks_and_books_that_differ` has real seats.
+
+**The first script** of V-ledger-7, V-ledger-1 and V-books-5 each now passes, and so does its control. That of S-3 was not run again.

@@ -15,3 +15,5 @@
 **The gap.** If the outage begins between a block's prevotes and its precommits, the block is locked, and is decided however late. That moment is one sync and one round trip long in each block. `test_a_call_that_was_locked_as_a_disk_hung_is_never_saved` is expected to fail.
 
 No rule of voting can close it. The four sound seats cannot tell that case from one in which the fifth precommitted and the writer was told "saved", so they must decide the block. Nor can the books void it by the next block's time: a charge that was confirmed just before an outage looks the same there, and its committee has worked. What is left to try is a refund in the accounts, for a token whose every ticket has counts of 0.
+
+**The first script** now passes, and so does its control: there were 7 answers, and 7 charges both before and after the disk went on.

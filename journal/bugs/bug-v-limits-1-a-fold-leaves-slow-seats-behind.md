@@ -18,3 +18,5 @@ The mark is a new field of the block, and blocks without it give the same books 
 **What it costs.** A fold goes at the slowest seat's pace. A liar can slow it to that of light blocks, which gateways bring with every batch, but cannot stop it.
 
 **Tests.** `test_chores_wait_for_the_slowest_books_but_not_for_a_seat_that_is_away`, in `tests/seats/test_health.py`, and `test_a_light_block_folds_few_records`, in `tests/ledger/books/test_members.py`.
+
+**The first script** now passes, and so does its control. With one seat away, the longest wait for a grant was 3 s, on crowded cores.
