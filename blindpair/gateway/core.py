@@ -29,6 +29,7 @@ from blindpair.gateway.forecast import needs_of
 from blindpair.gateway.health import Health, Volunteer
 from blindpair.gateway.messages import Delivery, Report
 from blindpair.gateway.output import Conflict
+from blindpair.gateway.reminders import Reminders
 from blindpair.gateway.rests import Rests
 from blindpair.gateway.stragglers import Stragglers
 from blindpair.gateway.suspects import Suspects
@@ -128,6 +129,7 @@ class Core:
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
         self.postbag = Postbag()
+        self._reminders = Reminders()
         self.adoptions = Adoptions(random)
         self.bookings = Bookings(random, self._rules)
         self._records = submissions.RefusingRecords()
@@ -765,7 +767,7 @@ class Core:
 
     def hear(self, volunteer: bytes, report: Report, now_s: float) -> None:
         if isinstance(report, AdvertisedCapacity):
-            self.health.hear(volunteer, report, now_s)
+            self._take_advert(volunteer, report, now_s)
             return
         if isinstance(report, Tell):
             self._effects.append(report)
@@ -790,6 +792,11 @@ class Core:
             self._take_end(attempt, seat, report, now_s)
         elif seat.is_host:
             self._take_output(attempt, seat, report, now_s)
+
+    def _take_advert(self, volunteer: bytes, advert: AdvertisedCapacity, now_s: float) -> None:
+        if volunteer not in self.health.volunteers:  # Its link is new.
+            self._effects += (Send(volunteer, each) for each in self._reminders.of(volunteer))
+        self.health.hear(volunteer, advert, now_s)
 
     def lose(self, volunteer: bytes, now_s: float) -> None:
         """Its link has dropped. If only the link has failed, its work may yet be adopted.
@@ -915,14 +922,18 @@ class Core:
         self.in_flight.pop(attempt, None)
         self.totals.endings[ending] += 1
         at_work = attempt.end(ending, now_s)
-        if isinstance(attempt, Submitted) and attempt.may_be_saved and not attempt.is_sent:
+        if isinstance(attempt, Submitted) and attempt.may_be_saved and not attempt.output.count:
             forgone = Forgone(attempt.question.manifest, attempt.voucher)  # or it is paid in full
-            members = filter(self._directory.is_serving, attempt.committee.members)
-            return [Send(member, forgone) for member in members]
+            if not attempt.is_objected_to:  # A member could time that poll, by calling again.
+                self._reminders.add(attempt.committee.members, forgone, now_s)
+            if not attempt.is_sent:
+                members = filter(self._directory.is_serving, attempt.committee.members)
+                return [Send(member, forgone) for member in members]
         return [Send(member, Cancel(attempt.manifest)) for member in at_work]
 
     def _forget(self, now_s: float) -> None:
         self.health.forget(now_s)
+        self._reminders.forget(now_s)
         self._waiting.tick(now_s, self._rules.batch_s)
         self._unsaved = {
             it: at for it, at in self._unsaved.items() if now_s - at < KEPT_AFTER_END_S

@@ -16,6 +16,6 @@ So a gateway may drop any count, and now does after five tries (R-6). It sends n
 
 **Cost.** One more message, and two small writes of a volunteer's disk, for each attempt that stops short. That disk holds the credit token's id meanwhile. A count for a ticket that was never saved is repeated for a week, 180 times in all, and reaches every gateway.
 
-**The gap.** If three of a committee's four members die while they are still at work, they have no counts to keep. Each would have to sync a bound before it gave more output, so a slow disk at any host would stall its answers. That was not built. A lying gateway can also reply `Filed` and file nothing. No asker pays more, and nobody's shares fall.
+**The gap.** If three of a committee's four members die while they are still at work, they have no counts to keep. Each would have to sync a bound before it gave more output, so a slow disk at any host would stall its answers. That was not built. Nor have members that [never hear of a saved ticket](bug-w-record-2-tickets-that-nobody-heard-of.md), because its gateway dies at that moment or is cut off from them for minutes. A lying gateway can also reply `Filed` and file nothing. No asker pays more, and nobody's shares fall.
 
 **Tests.** In `tests/volunteer/test_tabs.py`: `test_counts_that_die_with_their_gateway_are_handed_to_another_once`, `test_a_count_is_handed_in_until_its_bearer_says_that_the_ledger_has_it` and `test_counts_outlast_a_kill_of_every_member_before_they_were_due`. The gateway's side is in `tests/gateway/test_pay.py`. `test_an_attempt_whose_members_all_lose_power_is_paid_only_for_what_it_gave` is expected to fail. V-leads-3's script passes, but its outage is so short that it did after the first fix too.

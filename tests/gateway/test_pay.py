@@ -104,6 +104,34 @@ def test_a_committee_that_lost_a_member_before_its_start_is_paid_nothing_and_see
     assert list(map(type, told)) == [Forgone] * 4 + [Run] * 4
 
 
+@pytest.mark.parametrize("is_noticed", [False, True])
+def test_a_ticket_that_was_saved_while_its_members_were_cut_off_pays_nothing(is_noticed):
+    """W-record-2. Their `Run` is lost, or else their `Forgone` is."""
+
+    def lose_links():
+        for key in world.volunteers:
+            world.core.lose(key, world.now_s)
+
+    person = (world := Rehearsal(volunteers=40)).ask()
+    world.run_until(lambda: world.core.in_flight)
+    world.deliver = lambda *_: None
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    if is_noticed:
+        lose_links()
+    world.run(10)
+    lose_links()
+    world.run(20)
+    world.deliver = world._deliver
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = True
+    world.count_up()
+    assert person.is_answered
+    assert list(paid_output(record_of(world))) == [0, 300]
+    world.run(200)
+    assert not world.core._reminders._by_member
+
+
 def test_no_member_learns_which_key_a_token_is_under():
     """Soon after a change of keys, an issuer could name the few who hold the new one's tokens."""
     person = midway(world := Rehearsal(volunteers=40))
