@@ -24,6 +24,7 @@ from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.cover.phrases import PHRASES_FILE
 from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.seat.founding import is_seated
 from blindpair.ledger.succession import SEATS_FILE
 from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log, log_bug
@@ -212,8 +213,15 @@ async def _own_ledger_bytes(group: GroupFolder) -> int:
 
 
 def _duties_now(group: GroupFolder) -> list[str]:
-    """A role of the ledger's has none from `office new-ledger`, or the upgrade, to its bundle."""
-    duties = [] if group.config.awaits_upgrade else group.duties()
+    """A role of the ledger's has none from `office new-ledger`, or the upgrade, to its bundle.
+
+    A seat that an amendment has replaced votes until the ledger can do without it.
+    """
+    if group.config.awaits_upgrade:
+        return []
+    duties = group.duties()
+    if "ledger" not in duties and is_seated(group.path / "ledger"):
+        duties.append("ledger")
     return [
         it for it in duties if it not in LEDGER_USERS or (group.path / it / SEATS_FILE).exists()
     ]
