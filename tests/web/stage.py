@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import functools
 import hashlib
+import socket
+import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from http import HTTPStatus
@@ -25,6 +27,7 @@ from blindpair.model import reference
 from blindpair.model.model import Model
 from blindpair.mpc import seeds
 from blindpair.net import http
+from blindpair.net.links import listen_on
 from blindpair.ops.page import PAGE_FILE, render_bookmark, render_launcher, template
 from blindpair.protocol import envelopes, launching, ohttp, polls, privacy_pass
 from blindpair.protocol.amendments import Chain, SignedRoot, root_of
@@ -256,14 +259,17 @@ class Stage:
 
 
 @contextlib.asynccontextmanager
-async def staging(folder: Path) -> AsyncIterator[Stage]:
-    stage = Stage(folder)
+async def staging(
+    folder: Path, listener: socket.socket | None = None, tls: ssl.SSLContext | None = None
+) -> AsyncIterator[Stage]:
+    stage, listener = Stage(folder), listener or listen_on("127.0.0.1", 0)
     fetched = ("/", launching.PROOF_PATH, MIRROR_PATH, CERTIFICATE_PATH, MODEL_PREFIX + "*")
     posted = (ohttp.RELAY_PREFIX + "*", privacy_pass.BATCH_PREFIX + "*")
     routes = [http.Route("GET", path, stage.serve) for path in (*fetched, PATCH_PATH)]
     routes += [http.Route("POST", path, stage.serve, None, 99999) for path in posted]
-    async with http.serve("127.0.0.1", 0, routes + launcher_routes()) as port:
-        stage.url = f"http://127.0.0.1:{port}"
+    async with http.serve_on(listener, routes + launcher_routes(), tls):
+        host, port = listener.getsockname()
+        stage.url = f"{'https' if tls else 'http'}://{host}:{port}"
         stage.name_relays(stage.url)
         stage.add_group("glass", Role.MIRROR, mirror_url=stage.url)
         yield stage

@@ -12,6 +12,7 @@ from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.privacy_pass import BATCH_PREFIX
 from tests.support.browser import MOST_LOT, PROMPT, ever_told, fixed_lots, look_at, tap
+from tests.support.known_bugs import known_bug
 from tests.support.waiting import eventually
 from tests.web.stage import outcome, poll_on, prepare_to_ask, press
 
@@ -166,3 +167,17 @@ async def test_even_a_typed_question_waits_if_an_issuer_chose_its_time(stage, ta
     stage.refuse_draw = lambda _: None
     await tab.click("#ask")
     await expect(tab.locator("#status")).to_contain_text("leaves in 150")
+
+
+@known_bug("V-clients-6", "the third question waits")
+async def test_a_third_typed_question_leaves_at_once(stage, tab):
+    await arrive(stage, tab, MOST_LOT)
+    for _ in range(2):
+        await prepare_to_ask(tab)
+        assert await press(tab, "#ask") == "done"
+        await tab.click("#follow-up")
+    await tab.check("#take-time")
+    await type_for_5_s(stage, tab)
+    await tab.click("#ask")
+    await tab.wait_for_selector("#answer:not(:empty), #status[data-mood=waiting]")
+    assert await tab.text_content("#answer"), "the third question waits"

@@ -6,9 +6,9 @@ import { promptRoom } from "../model/tokenizer.ts";
 import { converse } from "./conversation.ts";
 import { compose, erased, show } from "./elements.ts";
 import { addToTranscript, clearTranscript, type Turn } from "./transcript.ts";
-import { inSight, tellOfUnseen } from "./unseen.ts";
+import { inSight, lettersLeftInSight, tellOfUnseen } from "./unseen.ts";
 import { type Order, type Visit, WANTED_CROWD } from "./visit.ts";
-import { lastPart, lettersLeft, turn } from "./wording.ts";
+import { lastPart, lettersLeft, TURN_END, turn } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
 
 const PLAIN_TEMPERATURE = 2 / 3;
@@ -16,6 +16,8 @@ const LOOK_EVERY_S = 0.5;
 const MOST_AT_ONE_KEY = 20; // letters: a phone's keyboard can put in a whole word
 
 let earlier = ""; // the chat that the question in the form follows up
+let hasLeftOut = false; // some turns that are still on the screen
+let lastPrompt = ""; // of the last turn
 // By prompt, so that asking the same again continues the same answer, until the form is cleared.
 // After that the same words get a new answer, though still on any credit that they left unfinished.
 const drawnSeeds = new Map<string, Bytes>();
@@ -39,6 +41,7 @@ export function invite(visit: Visit): void {
   });
   compose.startAfresh.addEventListener("click", () => {
     earlier = "";
+    hasLeftOut = true;
     review(visit);
     compose.question.focus();
   });
@@ -70,6 +73,8 @@ async function reviewUnderEachModel(visit: Visit): Promise<never> {
 
 function onward(visit: Visit, last: Turn | null): void {
   earlier = last ? `${earlier}${turn(last.question)}${last.answer}\n` : "";
+  hasLeftOut &&= last !== null;
+  lastPrompt = last?.prompt ?? "";
   if (last) addToTranscript(last);
   else clearTranscript();
   compose.question = erased(compose.question);
@@ -80,7 +85,11 @@ function onward(visit: Visit, last: Turn | null): void {
 }
 
 function review(visit: Visit): void {
-  const [left, prompt] = [lettersLeftInForm(visit), promptInForm(visit)];
+  const prompt = promptInForm(visit);
+  const left = Math.min(
+    lettersLeftInForm(visit),
+    lettersLeftInSight(visit.rules, compose.question.value, earlier ? TURN_END : ""),
+  );
   const isTooLong = mustBeCut(visit);
   say(compose.left, left < 0 ? null : "lettersLeft", left);
   say(compose.followsText, earlier ? whatFollows(inSight(visit.rules, prompt)) : null);
@@ -93,7 +102,7 @@ function review(visit: Visit): void {
 /** By how much of the chat the model will read. */
 function whatFollows(seen: string): Phrase {
   const ofEarlier = seen.length - turn(compose.question.value).length;
-  if (ofEarlier >= earlier.length) return "follows";
+  if (ofEarlier >= earlier.length && !hasLeftOut) return "follows";
   return ofEarlier > "\n".length ? "followsPart" : "followsNone";
 }
 
@@ -132,6 +141,7 @@ function orderInForm(visit: Visit): Order {
     temperature: compose.plain.checked ? PLAIN_TEMPERATURE : 1,
     isSeedDrawn: !compose.seed.value,
     mostParts: 1,
+    follows: lastPrompt,
     typedAtS: writing.typedAtS,
     takesTime: compose.takeTime.checked,
     waitsForCrowd: compose.waitForCrowd.checked,

@@ -11,7 +11,7 @@ import { sleep, steadyNowS } from "../client/clock.ts";
 import { Paused, TooLong } from "../client/events.ts";
 import { UnknownCode } from "../client/wallet.ts";
 import { promptRoom } from "../model/tokenizer.ts";
-import { compose, conversation, page, show } from "./elements.ts";
+import { compose, conversation, page, show, transcript } from "./elements.ts";
 import { exited } from "./exit.ts";
 import { stayInView } from "./hiding.ts";
 import { settle } from "./settling.ts";
@@ -37,7 +37,7 @@ const BUTTONS = [
 ] as const;
 type Button = (typeof BUTTONS)[number];
 const BUTTONS_BY_MOOD = {
-  working: ["clear"],
+  working: ["back", "clear"],
   waiting: ["back", "clear"],
   choosing: ["inParts", "shorter", "back", "clear"],
   done: ["followUp", "clear"],
@@ -46,10 +46,22 @@ const BUTTONS_BY_MOOD = {
 type Mood = keyof typeof BUTTONS_BY_MOOD;
 const ONE_MORE_BUTTON: Partial<Record<Phrase, Button>> = {
   waitingAfterDraw: "hurry",
+  waitingToGoOn: "hurry",
   showingSlowly: "hurry",
   endedSlowly: "hurry",
   cut: "goOn",
   revoked: "newCode",
+};
+/** All of the answer is on show, though its padding may still be coming. */
+const WHOLE: readonly Phrase[] = ["ended", "endedSlowly"];
+/** Another try would end alike. */
+const LASTING: readonly Phrase[] = ["outgrown", "outdated", "importedModel"];
+/** Above the start of its answer, a question cannot be said not to have left. */
+const IN_MID_ANSWER: Partial<Record<Phrase, Phrase>> = {
+  waitingAfterDraw: "waitingToGoOn",
+  waitingForCrowd: "waitingForCrowdToGoOn",
+  noCrowd: "noCrowdToGoOn",
+  offerParts: "offerRestInParts",
 };
 
 const LONGEST_HINT_IN_SECONDS = 90;
@@ -103,7 +115,7 @@ export async function converse(
     void converse(visit, { ...order, ...changes }, onward, { ...progress, ...known });
   };
   conversation.hurry.onclick = () => {
-    haste[conversation.status.dataset.mood === "waiting" ? "sendsNow" : "showsAll"] = true;
+    haste[isIn("waiting") ? "sendsNow" : "showsAll"] = true;
   };
   conversation.goOn.onclick = () => {
     const rest = restOf(order, typewriter.text.slice(progress.before.length), visit);
@@ -114,13 +126,18 @@ export async function converse(
       (code) => visit.useCode(code).then(() => void (stop.signal.aborted || again({}))),
       () => show(conversation, conversation.title),
     );
-  conversation.retry.onclick = () => again({});
-  conversation.followUp.onclick = () => {
-    const warnings: Phrase[] = isCut() ? ["unfinished"] : [];
+  // What goes on from an answer is not hers to shorten, if a new model has less room.
+  conversation.retry.onclick = () =>
+    again(progress.before ? { prompt: lastPart(order.prompt, roomFor(order, visit)) } : {});
+  const keep = () => {
+    const isWhole = isIn("done") ? !isCut() : progress.hasEnded;
+    const warnings: Phrase[] = isWhole ? [] : ["unfinished"];
     if (!conversation.forgery.hidden) warnings.push("forgery");
-    leaveFor({ question, answer: typewriter.text, isInWords: visit.writesWords, warnings });
+    const [{ prompt }, answer] = [order, typewriter.text];
+    leaveFor({ question, prompt, answer, isInWords: visit.writesWords, warnings });
   };
-  conversation.back.onclick = leave;
+  conversation.followUp.onclick = keep;
+  conversation.back.onclick = () => (isIn("working") && typewriter.text ? keep() : leave());
   conversation.clear.onclick = () => leaveFor(null);
   show(conversation, conversation.title);
   settle();
@@ -145,31 +162,46 @@ export async function converse(
     if (error instanceof TooLong) {
       conversation.inParts.onclick = () => again({ mostParts: error.parts });
       conversation.shorter.onclick = () => again({ maxTokens: error.fits }, { parts: 0 });
-      offerChoice(error, order, visit.rules.deadlineS);
+      const hasSlowed = order.mostParts > 1 || typewriter.text !== progress.before;
+      offerChoice(error, order, visit.rules.deadlineS, hasSlowed);
     } else if (error instanceof Paused) void tellOfPause(error, stop.signal);
+    else if (!progress.before && utf8(order.prompt).length > roomFor(order, visit))
+      tell("failed", "outgrown");
     else tell("failed", error instanceof UnknownCode ? "revoked" : troubleOf(error));
   }
 }
 
 /** A new question, whose prompt ends with the answer so far. */
-function restOf({ prompt, seed, maxTokens }: Order, answer: string, { rules }: Visit) {
-  const roomBytes = promptRoom(maxTokens, rules.longestPrompt);
-  return { prompt: lastPart(prompt + answer, roomBytes), seed: seed + 1n, mostParts: 1 };
+function restOf(order: Order, answer: string, visit: Visit) {
+  const prompt = lastPart(order.prompt + answer, roomFor(order, visit));
+  return { prompt, seed: order.seed + 1n, mostParts: 1 };
+}
+
+/** For a prompt, in bytes. */
+function roomFor({ maxTokens }: Order, { rules }: Visit): number {
+  return promptRoom(maxTokens, rules.longestPrompt);
+}
+
+function isIn(mood: Mood): boolean {
+  return conversation.status.dataset.mood === mood;
 }
 
 /** Only the asker may settle for a long wait, or for a shorter answer. Neither costs more. */
 function offerChoice(
   { parts, fits, promptFits }: TooLong,
-  { prompt, maxTokens, mostParts }: Order,
+  { prompt, maxTokens }: Order,
   deadlineS: number,
+  hasSlowed: boolean,
 ): void {
-  const offer = mostParts > 1 || typewriter.text ? "offerMoreParts" : "offerParts";
+  const offer = hasSlowed ? "offerMoreParts" : "offerParts";
   if (parts) tell("choosing", offer, parts, Math.ceil((parts * deadlineS) / 60));
   else if (promptFits)
     tell("failed", "longQuestion", lettersToCut(prompt, utf8(prompt).length - promptFits));
   else tell("failed", "longAnswer");
   say(conversation.shorter, "shorter", Math.round((100 * fits) / maxTokens));
   conversation.shorter.hidden = !fits || fits >= maxTokens;
+  // She may have read on, and the buttons would then be in view without what they cost.
+  conversation.status.scrollIntoView({ block: "nearest" });
 }
 
 async function tellOfPause({ retryAfterS }: Paused, left: AbortSignal): Promise<void> {
@@ -190,8 +222,8 @@ async function tellOfCutOffs(left: AbortSignal): Promise<void> {
 }
 
 function tellOfParts({ parts, hasEnded }: Progress): void {
-  say(conversation.partial, "comesInParts", parts);
-  conversation.partial.hidden = !parts || hasEnded;
+  say(conversation.partial, parts ? "comesInParts" : "unfinished", parts);
+  conversation.partial.hidden = !(parts || typewriter.text) || hasEnded;
 }
 
 /** Its `given` is the answer so far, in the latest try. */
@@ -284,22 +316,25 @@ function goBack(): void {
   settle();
 }
 
-function tell(mood: Mood, status: Phrase, ...numbers: number[]): void {
+function tell(mood: Mood, news: Phrase, ...numbers: number[]): void {
+  const status = (typewriter.text && IN_MID_ANSWER[news]) || news;
+  const isFinished = mood === "done" || WHOLE.includes(status);
   // A countdown is announced once, and not at every second.
   if (page.announcement.dataset.text !== status) say(page.announcement, status, ...numbers);
   say(conversation.statusText, status, ...numbers);
-  say(conversation.clear, mood === "done" ? "another" : "stop");
+  say(conversation.back, mood === "working" ? "stopOnly" : "edit");
+  const clearsThis = isFinished ? "another" : "stop";
+  say(conversation.clear, transcript.hidden ? clearsThis : "clearAll");
   const mayHurry = ONE_MORE_BUTTON[status] === "hurry";
   say(conversation.hurry, mood === "waiting" ? "sendNow" : "skipWait");
   say(conversation.risk, mood === "waiting" ? "sendNowRisk" : "skipWaitRisk");
   conversation.risk.hidden = !mayHurry;
   conversation.status.dataset.mood = mood;
+  conversation.status.classList.toggle("finished", isFinished);
   // Not in the longer waits, for a crowd or for room, from which the asker may walk away.
-  if (mood === "working" || mood === "done" || status === "waitingAfterDraw") stayInView();
+  if (mood === "working" || mood === "done" || mayHurry) stayInView();
   conversation.progress.hidden = mood !== "working" && mood !== "waiting";
-  const wanted = [...BUTTONS_BY_MOOD[mood], ONE_MORE_BUTTON[status]].map((name) =>
-    name === "back" && hasAnswerToKeep ? "followUp" : name,
-  );
+  const wanted = buttonsFor(isFinished ? "done" : mood, status);
   for (const name of BUTTONS) {
     const isWanted = wanted.includes(name);
     // A button that vanishes would take the keyboard's place in the page with it.
@@ -307,4 +342,12 @@ function tell(mood: Mood, status: Phrase, ...numbers: number[]): void {
     if (conversation[name].hidden === isWanted) settle();
     conversation[name].hidden = !isWanted;
   }
+}
+
+function buttonsFor(mood: Mood, status: Phrase): Button[] {
+  const wanted = new Set<Button | undefined>([...BUTTONS_BY_MOOD[mood], ONE_MORE_BUTTON[status]]);
+  if (LASTING.includes(status)) wanted.delete("retry");
+  if (status === "showingSlowly") wanted.delete("back"); // It would drop the rest, which has come.
+  if (hasAnswerToKeep && mood !== "working" && wanted.delete("back")) wanted.add("followUp");
+  return BUTTONS.filter((name) => wanted.has(name));
 }

@@ -42,6 +42,7 @@ export const compose = {
   screen: part("compose"),
   clearAll: part("clear-all"),
   pilot: part("pilot"),
+  credit: part("credit"),
   form: part("question-form"),
   question: find("question", HTMLTextAreaElement),
   problem: part("question-problem"),

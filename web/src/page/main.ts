@@ -4,7 +4,7 @@ import { Courier } from "../client/courier.ts";
 import { Mirror } from "../client/mirror.ts";
 import { Purse } from "../client/purse.ts";
 import { Replayer } from "../client/replayer.ts";
-import { Wallet } from "../client/wallet.ts";
+import { CreditInDoubt, OutOfCredit, Wallet } from "../client/wallet.ts";
 import { openConfig } from "../protocol/config.ts";
 import { isAtWebsite } from "./address.ts";
 import { invite } from "./compose.ts";
@@ -15,6 +15,7 @@ import { showHelpline } from "./helpline.ts";
 import { armHiding } from "./hiding.ts";
 import { watchForFormerMirror } from "./launched.ts";
 import { armSettling } from "./settling.ts";
+import { troubleOf } from "./troubles.ts";
 import { Visit } from "./visit.ts";
 import { greet } from "./welcome.ts";
 import { offerLanguages, say } from "./words.ts";
@@ -31,7 +32,8 @@ const replayer = new Replayer(mirror, startWorker("replay"));
 const courier = new Courier(startWorker("courier"));
 
 async function open(code: string): Promise<void> {
-  const visit = new Visit(mirror, new Wallet(new Purse(code)), replayer, courier, showCrowd);
+  const wallet = new Wallet(new Purse(code));
+  const visit = new Visit(mirror, wallet, replayer, courier, showCrowd, showCredit);
   await visit.open();
   invite(visit);
 }
@@ -39,6 +41,12 @@ async function open(code: string): Promise<void> {
 function showCrowd(crowd: number): void {
   say(page.crowd, crowd < LEAST_CROWD ? "alone" : "crowd", crowd);
   page.crowd.classList.toggle("caution", crowd < LEAST_CROWD);
+}
+
+/** The first draw is at sign-in, so she hears of an empty account before she writes. */
+function showCredit(trouble: unknown): void {
+  const isOfCredit = trouble instanceof OutOfCredit || trouble instanceof CreditInDoubt;
+  say(compose.credit, isOfCredit ? troubleOf(trouble) : null);
 }
 
 /** A browser's own word only chooses the message: it says "offline" of a working local network. */

@@ -34,6 +34,8 @@ const LOOK_EVERY_S = 0.2;
 export class NoCrowd extends Refused {}
 
 export interface Order extends Wish {
+  /** The prompt of the turn before, if there is one. */
+  readonly follows: string;
   /** By `wallNowS`, the last key of a question that was typed. For one that was pasted, 0. */
   readonly typedAtS: number;
   readonly takesTime: boolean;
@@ -61,6 +63,7 @@ export class Visit {
   readonly #wallet: Wallet;
   readonly #replayer: Replayer;
   readonly #underWay = new Map<string, Promise<unknown>>(); // by prompt
+  readonly #onDrawn: (trouble: unknown) => void;
   #crowd = 0;
   #preparing = 0; // questions, which may be waiting for the model
   #seenAtS = 0; // by an issuer or a relay, to do what few others did just then
@@ -72,7 +75,9 @@ export class Visit {
     replayer: Replayer,
     courier: Courier,
     onCrowd: (crowd: number) => void,
+    onDrawn: (trouble: unknown) => void,
   ) {
+    this.#onDrawn = onDrawn;
     this.#mirror = mirror;
     this.#wallet = wallet;
     this.#replayer = replayer;
@@ -135,6 +140,8 @@ export class Visit {
       watcher.onPreparing();
       // The same words may have been stopped on the screen, and still be with their committee.
       await this.#underWay.get(order.prompt);
+      // Beside the last answer's padding, a follow-up would show a gateway where that began.
+      await this.#underWay.get(order.follows);
       watcher.cancelled.throwIfAborted();
       const prepared = await this.#prepareFor(order);
       await this.#drawFor(order);
@@ -233,7 +240,14 @@ export class Visit {
   }
 
   async #topUp(count: number): Promise<boolean> {
-    return this.#wallet.topUp(await this.#mirror.requireFresh(), count);
+    try {
+      const hasDrawn = await this.#wallet.topUp(await this.#mirror.requireFresh(), count);
+      if (count) this.#onDrawn(null);
+      return hasDrawn;
+    } catch (error) {
+      this.#onDrawn(error);
+      throw error;
+    }
   }
 
   async #prepareFor(order: Order): Promise<Prepared> {

@@ -44,7 +44,7 @@ export const en = {
   options: "More options",
   timeLabel: "Take longer, to hide me better",
   timeHint:
-    "A question that you paste as soon as you arrive may wait up to 150 seconds. When few people are asking, the answer is also shown slowly. Untick it, and neither happens.",
+    "A question that you paste as soon as you arrive may wait up to 150 seconds. So may one for which a new credit must be fetched. When few people are asking, the answer is also shown slowly. Untick it, and neither happens.",
   crowdLabel: "Wait for a crowd",
   crowdHint: "Hold my question until it can go in a crowd of {n} or more.",
   plainLabel: "Prefer common words",
@@ -65,6 +65,7 @@ export const en = {
   newCode: "Enter a new code",
   retry: "Try again",
   stop: "Stop and clear",
+  stopOnly: "Stop",
   followUp: "Follow up",
   edit: "Edit question",
   another: "Clear",
@@ -78,16 +79,22 @@ export const en = {
   busy: "The network is busy. Trying again in {n}\u00a0s.",
   waitingAfterDraw:
     "Your question leaves in {n}\u00a0s. The wait makes it hard to tell that it is yours.",
+  waitingToGoOn:
+    "The answer goes on in {n}\u00a0s. The wait makes it hard to tell that it is yours.",
   sendNowRisk:
     "If you send it now, someone who spies on the network and also manages to read your question could more easily tell that it is yours.",
   showingSlowly: "The whole answer has come. Showing it slowly hides you better: {n}\u00a0s more.",
-  ended: "That is the whole answer. Keep this page open for a moment, to hide how long it is.",
-  endedSlowly: "That is the whole answer. Staying for {n}\u00a0s more hides you better.",
+  ended:
+    "Finished. That is the whole answer. Keep this page open for a moment, to hide how long it is.",
+  endedSlowly: "Finished. That is the whole answer. Staying for {n}\u00a0s more hides you better.",
   skipWaitRisk:
     "If you skip this and close the page at once, it is easier to tell which question was yours.",
   waitingForCrowd: "Waiting for more people to ask. Your question has not been sent.",
+  waitingForCrowdToGoOn: "Waiting for more people to ask, before the answer goes on.",
   offerParts:
     "The network is slow just now. The whole answer would come in {n} parts, and could take {m} minutes. It costs the same.",
+  offerRestInParts:
+    "The network is slow just now. The rest would come in {n} parts, and could take {m} minutes. It costs the same: one more credit.",
   offerMoreParts:
     "The network has slowed down. What is left of the answer would come in {n} parts, and could take {m} minutes. It costs the same.",
   comesInParts: "This answer comes in {n} parts. It is not finished yet.",
@@ -96,7 +103,7 @@ export const en = {
   forgery:
     "This device caught volunteers changing the answer, and showed none of their changes. They may have read your question. Please tell your group.",
   done: "Finished. This device checked every letter.",
-  cut: "The answer reached its length limit before its end. This device checked every letter.",
+  cut: "The answer reached its length limit before its end. Going on costs one more credit. This device checked every letter.",
 
   noCode: "Enter your group’s code.",
   onlyCode: "Paste only your code, with no other words.",
@@ -104,6 +111,7 @@ export const en = {
   revoked: "Your code no longer works. Ask your group for a new one. Your question is still here.",
   noQuestion: "Type your question first.",
   longQuestion: "Your question is too long. Shorten it by about {n} letters.",
+  outgrown: "The network has a new model, which has less room. Edit your question, and ask again.",
   brokenSign: "A sign in your question is broken, perhaps half of an emoji. Please delete it.",
   badSeed: "The repeat number may have only digits.",
   noCredit:
@@ -113,6 +121,7 @@ export const en = {
   longAnswer:
     "The network is too slow just now for an answer of this length. Trying again from this page costs nothing extra.",
   noCrowd: "Too few people are asking just now, so your question was not sent.",
+  noCrowdToGoOn: "Too few people are asking just now, so the answer has not gone on.",
   unreachable:
     "We can’t reach the network. Check your connection and your device’s date. If both are fine, tell your group: a server may be down, or its certificate may have expired.",
   noModel:

@@ -44,7 +44,7 @@ export const es: Phrases = {
   options: "Más opciones",
   timeLabel: "Tardar más para ocultarme mejor",
   timeHint:
-    "Una pregunta que pegues nada más llegar puede esperar hasta 150 segundos. Si pregunta poca gente, la respuesta se muestra además despacio. Si lo desmarcas, no pasa ninguna de las dos cosas.",
+    "Una pregunta que pegues nada más llegar puede esperar hasta 150 segundos. También una para la que haya que pedir otro crédito. Si pregunta poca gente, la respuesta se muestra además despacio. Si lo desmarcas, no pasa ninguna de las dos cosas.",
   crowdLabel: "Esperar a que haya más gente",
   crowdHint: "Retener mi pregunta hasta que pueda ir en una tanda de {n} o más.",
   plainLabel: "Preferir palabras comunes",
@@ -65,6 +65,7 @@ export const es: Phrases = {
   newCode: "Escribir otro código",
   retry: "Reintentar",
   stop: "Parar y borrar",
+  stopOnly: "Parar",
   followUp: "Preguntar más",
   edit: "Editar",
   another: "Borrar",
@@ -77,16 +78,21 @@ export const es: Phrases = {
   reconnecting: "Se perdió la conexión. Probando otro camino…",
   busy: "La red está ocupada. Nuevo intento en {n}\u00a0s.",
   waitingAfterDraw: "Tu pregunta sale en {n}\u00a0s. La espera hace difícil saber que es tuya.",
+  waitingToGoOn: "La respuesta sigue en {n}\u00a0s. La espera hace difícil saber que es tuya.",
   sendNowRisk:
     "Si la envías ya, a quien espíe la red y además logre leer tu pregunta le será más fácil saber que es tuya.",
   showingSlowly: "Ya llegó toda la respuesta. Mostrarla despacio te oculta mejor: {n}\u00a0s más.",
-  ended: "Esa es toda la respuesta. Deja la página abierta un momento, para ocultar su largo.",
-  endedSlowly: "Esa es toda la respuesta. Quedarte {n}\u00a0s más te oculta mejor.",
+  ended:
+    "Listo. Esa es toda la respuesta. Deja la página abierta un momento, para ocultar su largo.",
+  endedSlowly: "Listo. Esa es toda la respuesta. Quedarte {n}\u00a0s más te oculta mejor.",
   skipWaitRisk:
     "Si no esperas y cierras la página enseguida, es más fácil saber cuál fue tu pregunta.",
   waitingForCrowd: "Esperando a que pregunte más gente. Tu pregunta no se ha enviado.",
+  waitingForCrowdToGoOn: "Esperando a que pregunte más gente para seguir con la respuesta.",
   offerParts:
     "La red va lenta ahora. La respuesta completa llegaría en {n} partes y podría tardar {m} minutos. Cuesta lo mismo.",
+  offerRestInParts:
+    "La red va lenta ahora. El resto llegaría en {n} partes y podría tardar {m} minutos. Cuesta lo mismo: un crédito más.",
   offerMoreParts:
     "La red va ahora más lenta. Lo que falta de la respuesta llegaría en {n} partes y podría tardar {m} minutos. Cuesta lo mismo.",
   comesInParts: "Esta respuesta llega en {n} partes. Todavía no ha terminado.",
@@ -95,7 +101,7 @@ export const es: Phrases = {
   forgery:
     "Este dispositivo detectó que unos voluntarios cambiaban la respuesta, y no mostró ninguno de sus cambios. Puede que hayan leído tu pregunta. Avisa a tu grupo.",
   done: "Listo. Este dispositivo comprobó cada letra.",
-  cut: "La respuesta llegó a su límite de largo antes de terminar. Este dispositivo comprobó cada letra.",
+  cut: "La respuesta llegó a su límite de largo antes de terminar. Seguir cuesta un crédito más. Este dispositivo comprobó cada letra.",
 
   noCode: "Escribe el código de tu grupo.",
   onlyCode: "Pega solo tu código, sin más palabras.",
@@ -103,6 +109,8 @@ export const es: Phrases = {
   revoked: "Tu código ya no funciona. Pide uno nuevo a tu grupo. Tu pregunta sigue aquí.",
   noQuestion: "Primero escribe tu pregunta.",
   longQuestion: "Tu pregunta es demasiado larga. Quítale unas {n} letras.",
+  outgrown:
+    "La red tiene un modelo nuevo, en el que cabe menos. Edita tu pregunta y vuelve a enviarla.",
   brokenSign: "Tu pregunta tiene un signo dañado, quizá medio emoji. Bórralo, por favor.",
   badSeed: "El número de repetición solo puede tener cifras.",
   noCredit:
@@ -114,6 +122,7 @@ export const es: Phrases = {
   longAnswer:
     "La red va demasiado lenta para una respuesta de este largo. Reintentar desde esta página no cuesta más.",
   noCrowd: "Ahora pregunta muy poca gente, así que tu pregunta no se envió.",
+  noCrowdToGoOn: "Ahora pregunta muy poca gente, así que la respuesta no ha seguido.",
   unreachable:
     "No podemos conectar con la red. Revisa tu conexión y la fecha de tu dispositivo. Si están bien, avisa a tu grupo: puede que un servidor esté caído o que su certificado haya caducado.",
   noModel:
