@@ -32,13 +32,15 @@ _BOOKMARK = string.Template(
     "<h3 id=p>Not opened. Try a new tab, or tell your group."
     "<p>No se abre. Prueba otra ventana o avisa a tu grupo.</h3>"
     "<script>b=['$root',[$mirrors],'$helpline'];"
-    "(async(d,t,f)=>{p.innerHTML='...';"
+    "(async(d,t,f)=>{p.innerHTML='Opening...<p>Abriendo...';"
     # A browser ignores a hash that a chat or a typist has damaged. So a wrong text must first fail.
     "for(m of await f('data:,x').then(_=>[],_=>b[1]))try{"
     "d.write(await(await f(m+'$path')).text());"
     "return d.close()"
     "}catch{}p.innerHTML=t})(document,p.innerHTML,async(u)=>fetch(u,"
-    "{integrity:'sha256-$hash',cache:'no-store',signal:AbortSignal.timeout(1e4)}))</script>"
+    "{integrity:'sha256-$hash',cache:'no-store',"
+    # A browser that lacks this still gets the launcher, which has room to say what is wrong.
+    "signal:(u=AbortSignal.timeout)&&u(1e4)}))</script>"
 )
 
 

@@ -44,6 +44,8 @@ export class Rejected extends BadInput {
 /** With a `body`, it is a POST. */
 export interface Call {
   readonly timeoutS: number;
+  /** For a long download: it is given up sooner, once nothing has come for so long. */
+  readonly quietS?: number;
   readonly maxBytes: number;
   readonly headers?: Record<string, string>;
   readonly body?: Bytes;
@@ -55,10 +57,11 @@ export interface Call {
  */
 export async function call(
   url: string,
-  { timeoutS, maxBytes, headers = {}, body }: Call,
+  { timeoutS, quietS, maxBytes, headers = {}, body }: Call,
   onHint?: (waitS: number) => void,
 ): Promise<Bytes> {
   silence.ofServers.begin();
+  const { signal, onBytes } = patience(timeoutS, quietS);
   try {
     const response = await fetch(url, {
       ...(body && { method: "POST", body: body.slice() }),
@@ -67,14 +70,14 @@ export async function call(
       credentials: "omit",
       redirect: "error",
       referrerPolicy: "no-referrer",
-      signal: AbortSignal.timeout(timeoutS * 1000),
+      signal,
     });
     if (response.status < 500) silence.ofServers.end();
     const hint = /^\d{1,9}$/.exec(response.headers.get("Retry-After") ?? "");
     const waitS = hint && Math.min(Number(hint[0]), RETRY_AFTER_MAX_S);
     if (waitS) onHint?.(waitS);
     if (response.status !== 200) throw failure(response.status, waitS);
-    return await read(response, maxBytes);
+    return await read(response, maxBytes, onBytes);
   } catch (error) {
     throw error instanceof BlindpairError
       ? error
@@ -82,9 +85,23 @@ export async function call(
   }
 }
 
-async function read(response: Response, maxBytes: number): Promise<Bytes> {
+function patience(timeoutS: number, quietS?: number) {
+  if (!quietS) return { signal: AbortSignal.timeout(timeoutS * 1000), onBytes: () => {} };
+  const stop = new AbortController();
+  const stopIn = (timeS: number) => setTimeout(() => stop.abort(), timeS * 1000);
+  stopIn(timeoutS);
+  let quiet = stopIn(quietS);
+  const onBytes = () => {
+    clearTimeout(quiet);
+    quiet = stopIn(quietS);
+  };
+  return { signal: stop.signal, onBytes };
+}
+
+async function read(response: Response, maxBytes: number, onBytes: () => void): Promise<Bytes> {
   const [reader, chunks] = [response.body?.getReader(), [] as Bytes[]];
   for (let size = 0; size <= maxBytes; ) {
+    onBytes();
     const chunk = (await reader?.read())?.value;
     if (!chunk) return concat(...chunks);
     chunks.push(chunk);

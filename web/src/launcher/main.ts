@@ -11,7 +11,7 @@ import { readHandout } from "./handout.ts";
 import { examine, type Finding } from "./proof.ts";
 
 const PROOF_LIMITS = { timeoutS: 10, maxBytes: 8 * 2 ** 20 };
-const PAGE_LIMITS = { timeoutS: 60, maxBytes: 8 * 2 ** 20 }; // over a slow phone's link
+const PAGE_LIMITS = { timeoutS: 60, quietS: 10, maxBytes: 8 * 2 ** 20 }; // over a slow phone's link
 
 type Trouble = Exclude<Finding, "genuine"> | "unreachable";
 
@@ -21,6 +21,7 @@ const { root: trustedRoot, mirrors: knownMirrors, helpline } = readHandout();
 /** One mirror at a time, so that usually only one learns that this address came. */
 async function launch(mirrors: readonly string[]): Promise<void> {
   if (isAtWebsite()) return show("website");
+  if (!AbortSignal.timeout) return show("old");
   show("opening");
   const troubles = new Set<Trouble>();
   for (const mirror of mirrors) {
@@ -51,7 +52,7 @@ function run(page: Bytes): void {
   document.close();
 }
 
-function show(state: Trouble | "opening" | "website"): void {
+function show(state: Trouble | "opening" | "website" | "old"): void {
   if (!document.body.childElementCount) return;
   document.body.dataset.state = state;
   for (const part of document.querySelectorAll<HTMLElement>("[data-states]")) {
