@@ -11,6 +11,6 @@
 **Fix.** Stop is a button of its own, and erases nothing. If some of the answer has come, that joins the conversation, marked as only a start. Otherwise the question goes back to the form. Below earlier turns the other button says "Clear the conversation".
 An answer is called finished at its end token, and can be followed up from then. The page still asks her to stay.
 
-**Cost.** Such a follow-up leaves only once the earlier answer's padding has come, since a gateway could otherwise tell where that began. So does one after Stop. A question that is stopped after it was accepted is still paid for.
+**Cost.** The next question leaves only once that padding has come, since a gateway could otherwise tell where it began. A question that is stopped after it was accepted is still paid for.
 
 **Tests.** The first three in `tests/web/test_keeping.py`. The bug had no script.

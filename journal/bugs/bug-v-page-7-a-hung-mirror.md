@@ -12,7 +12,7 @@
 
 **The gap.** Saved launchers and printed bookmarks cannot be updated, so those of 0.7.0 behave as before until a group hands out new ones. A browser that is too old to parse the launcher shows its plain text, which asks for an up-to-date one.
 
-**Cost.** A link that stalls for 10 s moves on to the next mirror, which then also sees the address. The bookmark is 30 bytes longer.
+**Cost.** A link that stalls for 10 s moves on to the next mirror, which then also sees the address. The bookmark is 28 bytes longer.
 
 **Tests.** `tests/web/test_slow_mirrors.py`. Its old browser is Chromium without that function; no real one was tried. The bugs had no scripts.
 

@@ -17,7 +17,6 @@ const MOST_AT_ONE_KEY = 20; // letters: a phone's keyboard can put in a whole wo
 
 let earlier = ""; // the chat that the question in the form follows up
 let hasLeftOut = false; // some turns that are still on the screen
-let lastPrompt = ""; // of the last turn
 // By prompt, so that asking the same again continues the same answer, until the form is cleared.
 // After that the same words get a new answer, though still on any credit that they left unfinished.
 const drawnSeeds = new Map<string, Bytes>();
@@ -74,7 +73,6 @@ async function reviewUnderEachModel(visit: Visit): Promise<never> {
 function onward(visit: Visit, last: Turn | null): void {
   earlier = last ? `${earlier}${turn(last.question)}${last.answer}\n` : "";
   hasLeftOut &&= last !== null;
-  lastPrompt = last?.prompt ?? "";
   if (last) addToTranscript(last);
   else clearTranscript();
   compose.question = erased(compose.question);
@@ -141,7 +139,6 @@ function orderInForm(visit: Visit): Order {
     temperature: compose.plain.checked ? PLAIN_TEMPERATURE : 1,
     isSeedDrawn: !compose.seed.value,
     mostParts: 1,
-    follows: lastPrompt,
     typedAtS: writing.typedAtS,
     takesTime: compose.takeTime.checked,
     waitsForCrowd: compose.waitForCrowd.checked,

@@ -133,8 +133,7 @@ export async function converse(
     const isWhole = isIn("done") ? !isCut() : progress.hasEnded;
     const warnings: Phrase[] = isWhole ? [] : ["unfinished"];
     if (!conversation.forgery.hidden) warnings.push("forgery");
-    const [{ prompt }, answer] = [order, typewriter.text];
-    leaveFor({ question, prompt, answer, isInWords: visit.writesWords, warnings });
+    leaveFor({ question, answer: typewriter.text, isInWords: visit.writesWords, warnings });
   };
   conversation.followUp.onclick = keep;
   conversation.back.onclick = () => (isIn("working") && typewriter.text ? keep() : leave());
@@ -247,6 +246,7 @@ function watcher(
     cancelled,
     haste,
     given: "",
+    hasShownEnd: () => progress.hasEnded,
     onPreparing: () => report("working", "preparing"),
     onSending() {
       if (cancelled.aborted) return;

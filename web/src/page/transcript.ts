@@ -5,7 +5,6 @@ import { type Phrase, say } from "./words.ts";
 
 export interface Turn {
   readonly question: string;
-  readonly prompt: string;
   readonly answer: string;
   readonly isInWords: boolean;
   /** What was said of the answer, and is still worth knowing. */

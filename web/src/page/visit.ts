@@ -34,8 +34,6 @@ const LOOK_EVERY_S = 0.2;
 export class NoCrowd extends Refused {}
 
 export interface Order extends Wish {
-  /** The prompt of the turn before, if there is one. */
-  readonly follows: string;
   /** By `wallNowS`, the last key of a question that was typed. For one that was pasted, 0. */
   readonly typedAtS: number;
   readonly takesTime: boolean;
@@ -50,6 +48,7 @@ export interface Watcher extends Reader {
   readonly cancelled: AbortSignal;
   /** The waits that the asker has chosen to skip, so far. */
   readonly haste: { readonly sendsNow: boolean; readonly showsAll: boolean };
+  hasShownEnd(): boolean;
   onPreparing(): void;
   onSending(): void;
   onWaitingAfterDraw(leftS: number): void;
@@ -64,6 +63,7 @@ export class Visit {
   readonly #replayer: Replayer;
   readonly #underWay = new Map<string, Promise<unknown>>(); // by prompt
   readonly #onDrawn: (trouble: unknown) => void;
+  #last: { watcher: Watcher; prompt: string } | null = null; // to have been sent
   #crowd = 0;
   #preparing = 0; // questions, which may be waiting for the model
   #seenAtS = 0; // by an issuer or a relay, to do what few others did just then
@@ -140,8 +140,8 @@ export class Visit {
       watcher.onPreparing();
       // The same words may have been stopped on the screen, and still be with their committee.
       await this.#underWay.get(order.prompt);
-      // Beside the last answer's padding, a follow-up would show a gateway where that began.
-      await this.#underWay.get(order.follows);
+      // Beside the last answer's padding, a question would show a gateway where that began.
+      if (this.#last?.watcher.hasShownEnd()) await this.#underWay.get(this.#last.prompt);
       watcher.cancelled.throwIfAborted();
       const prepared = await this.#prepareFor(order);
       await this.#drawFor(order);
@@ -160,6 +160,7 @@ export class Visit {
       };
       try {
         watcher.onSending();
+        this.#last = { watcher, prompt: order.prompt };
         await this.#track(order.prompt, this.#send(order, prepared, watcher, mayGo));
         return;
       } catch (error) {
