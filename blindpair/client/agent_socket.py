@@ -94,14 +94,6 @@ def stop_mark(home: Path) -> int:
         return os.fstat(lock.fileno()).st_mtime_ns
 
 
-def look_in(home: Path) -> Ready | None:
-    """What the agent of the wallet in `home` says to a caller, if one is running."""
-    if not (dialled := _dial(home)):
-        return None
-    with Line(dialled, PATIENCE_S) as line:
-        return _greet(line)
-
-
 def stop(folder: str | os.PathLike[str]) -> bool:
     """End the folder's agent, which forgets every question. Returns whether there was one."""
     path = Path(folder, settings.SETTINGS_FILE).expanduser()

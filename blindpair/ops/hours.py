@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import groupby
+from itertools import chain, groupby, pairwise
 from typing import Self
 
 from blindpair.base.errors import BadInput
@@ -68,9 +68,18 @@ class Hours:
 
 def check_typed(text: str) -> None:
     """Refuses what could be read as more than its owner meant. Saved hours keep their meaning."""
-    for runs in map(_runs, text.split(";")):
-        if doubt := next(_doubts(runs), None):
-            raise BadInput(f"the hours are not clear: {doubt}")
+    parts = [runs for runs in map(_runs, text.split(";")) if runs]
+    for doubt in chain(*map(_doubts, parts), _doubts_between(parts)):
+        raise BadInput(f"the hours are not clear: {doubt}")
+
+
+def _doubts_between(parts: list[list[_Run]]) -> Iterator[str]:
+    """`mon-fri; 18-23` would be all of five days, and every evening."""
+    alone = [runs[0] for runs in parts if len(runs) == 1]
+    if len({bool(run[0]["span"]) for run in alone}) > 1:
+        yield f"give each span its days, with no semicolon between them. {_EXAMPLES}"
+    if len(parts) > 1 and any(word[0] in _EVERY_DAY for run in alone for word in run):
+        yield f"they name all of every day, and also some hours. {_EXAMPLES}"
 
 
 def _doubts(runs: list[_Run]) -> Iterator[str]:
@@ -81,7 +90,8 @@ def _doubts(runs: list[_Run]) -> Iterator[str]:
     for run in runs:
         if len(run) > 1 and any(word[0] in _EVERY_DAY for word in run):
             yield f"they name every day, and also some days. {_EXAMPLES}"
-        for word in filter(_may_be_day_or_night, run):
+        later = (second for first, second in pairwise(run) if _may_be_afternoon(first, second))
+        for word in (*filter(_may_be_day_or_night, run), *later):
             yield (
                 f"{word[0]!r} may be a day or a night. Give am and pm, "
                 "or go by the 24-hour clock, as in 9am-5pm or 23-07"
@@ -94,6 +104,13 @@ def _may_be_day_or_night(word: re.Match[str]) -> bool:
         return False
     start, end = ((int(word[at]), int(word[at + 1] or 0)) for at in (2, 5))
     return end <= start < (13, 0)
+
+
+def _may_be_afternoon(first: re.Match[str], second: re.Match[str]) -> bool:
+    """In `9-12, 2-6`, most mean 14-18."""
+    if not second["span"] or second[4] or second[2].startswith("0"):
+        return False
+    return int(second[2]) < int(first[2]) and int(second[5]) <= 12
 
 
 def _runs(part: str) -> list[_Run]:

@@ -222,9 +222,9 @@ def _duties_now(group: GroupFolder) -> list[str]:
     duties = group.duties()
     if "ledger" not in duties and is_seated(group.path / "ledger"):
         duties.append("ledger")
-    return [
-        it for it in duties if it not in LEDGER_USERS or (group.path / it / SEATS_FILE).exists()
-    ]
+    # A role whose folder cannot be read is still a duty, and fails by itself.
+    lacking = {it for it in LEDGER_USERS if _content(group.path / it / SEATS_FILE) == b""}
+    return [it for it in duties if it not in lacking]
 
 
 def _content(file: Path) -> bytes | None:

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.client import agent_socket
+from blindpair.client.line import Line
+from blindpair.client.messages import Ready
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import read_config, read_status
 from blindpair.ops import amendments
@@ -49,10 +51,18 @@ async def _until_the_agent_knows(layout: Layout, config: Config) -> None:
     """It hears of rosters by its own clock, so the next `ask` could still get the old model."""
     with contextlib.suppress(TimeoutError, BlindpairError):
         async with asyncio.timeout(_AGENT_S):
-            while ready := await asyncio.to_thread(agent_socket.look_in, layout.wallet):
+            while ready := await asyncio.to_thread(_look_in, layout.wallet):
                 if ready.rules == config.rules:
                     return
                 await asyncio.sleep(_LOOK_EVERY_S)
+
+
+def _look_in(home: Path) -> Ready | None:
+    """What the agent of the wallet in `home` says to a caller, if one is running."""
+    if not (dialled := agent_socket._dial(home)):
+        return None
+    with Line(dialled, agent_socket.PATIENCE_S) as line:
+        return agent_socket._greet(line)
 
 
 def signed(layout: Layout, changes: Sequence[str], edit: Edit = lambda config: config) -> Amendment:

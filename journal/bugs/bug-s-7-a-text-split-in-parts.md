@@ -21,3 +21,5 @@ A tokenizer of Llama 2's kind puts a space before each text, and strips one when
 **The gap.** *Not reached.* A chat model that 0.7.0 imported has no such text, and its prefix's keys are fixed. It is split in parts, as before, until it is imported again. For SmolLM2 that differed in one of twelve prompts, which began with blank lines. A prompt that spells a special token is also split apart, so that it stays mere text.
 
 **Tests.** `tests/model/test_checkpoint_text.py`, and with PyTorch `test_a_chat_is_read_as_its_own_library_splits_it`. They use a small tokenizer of that kind; no real Llama 2 was tried. Neither bug had a script.
+
+**W-models-1.** An independent test of this fix found that a prompt which spells a special token lost the template's last new line: `<|im_start|>userWhat goes in <filename>`. The prefix now ends before that line, and only the whole chat's path put it back. Such a prompt is now set between the template's two halves, each split by itself. `test_a_chats_question_cannot_spell_a_special_token` shows it.

@@ -12,6 +12,8 @@
 
 With it goes half of V-ledger-5. A role's or the group's `config` with a flipped bit is told by its root's hash, and replaced by the latest copy that the bundle and the amendments prove (`ops/mending.py`). A copy that is later than all that the folder proves cannot be judged, and stays.
 
+**W-models-2.** An independent test of this fix found one step outside any chore: at the start, a role's unreadable folder still kept all roles from starting. Such a role now counts as a duty, and fails by itself.
+
 **Not done.** A role that hangs is not restarted. `status` names it.
 
 **Test.** `tests/ops/test_supervisor.py`. The first script and its control pass.

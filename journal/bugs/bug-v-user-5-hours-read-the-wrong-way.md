@@ -21,3 +21,5 @@ Whatever the program says back can be typed again. The zone is read at each look
 **Tests.** `tests/ops/test_limits.py`, and `test_hours_follow_a_change_of_time_zone`.
 
 Both first scripts, and their controls, now pass.
+
+**W-models-3.** An independent test of this fix found three more spellings: `mon-fri; 18-23`, `daily; 22:00-07:00` and `mon-fri 9-12, 2-6`. Each part was judged alone. Bare days beside a bare span are now refused, as is a later span that may be an afternoon's.

@@ -272,7 +272,7 @@ async def test_a_canarys_verdict_outlasts_its_gateway_and_that_gateways_disk(
     member = mock.Mock(config=live.federation.config, publish=mock.AsyncMock())
     member.links = Links(live.federation.signers[live.gateway.key])
     member.follower = live.nodes[live.committee().dealers[0]].member.follower
-    with mock.patch("blindpair.gateway.node.Core"):
+    with mock.patch("blindpair.gateway.node.Core"), mock.patch("blindpair.gateway.node.Copybook"):
         await Gateway(member, mock.Mock(), mock.Mock())._report(verdict)
     for judge in judges:
         await eventually(partial(len, judge.follower.directory.verdicts), 10)

@@ -45,7 +45,9 @@ def test_a_text_that_is_to_be_continued_begins_as_any_text_does() -> None:
 
 def test_a_chats_question_cannot_spell_a_special_token() -> None:
     pieces = SENTENCE_PIECE | {"model": {**SENTENCE_PIECE["model"], "unk_token": "a"}}
-    assert 0 not in read(replace(CHAT, tokenizer=json.dumps(pieces)), "may<end>")
+    found = read(replace(CHAT, tokenizer=json.dumps(pieces)), "may<end>")
+    assert 0 not in found
+    assert found[0] == PIECES.index("\n"), "W-models-1: the template's own new line is still read"
 
 
 @pytest.mark.parametrize(("template", "due"), [(PLAIN, " may"), (CHAT, "may")])

@@ -24,7 +24,7 @@ def founded(tmp_path_factory):
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
     apart.found()
-    for group in ("holly", "dunes"):
+    for group in ("holly", "dunes", "alder"):
         apart.accept(group)
     return apart
 
@@ -105,6 +105,22 @@ async def test_roles_start_without_the_files_that_they_do_not_need(holly, watche
     async with watched.running(holly):
         await watched.some_rounds()
         assert watched.logged("RoleExited") == []
+
+
+def test_a_role_whose_folder_cannot_be_read_keeps_no_other_from_starting(founded, monkeypatch):
+    """W-models-2."""
+
+    def refusing(call):
+        def refuse(path, *arguments, **options):
+            if path.parent.name == "gateway":
+                raise PermissionError(errno.EACCES, "Permission denied")
+            return call(path, *arguments, **options)
+
+        return refuse
+
+    for name in ("stat", "open"):
+        monkeypatch.setattr(type(founded.root), name, refusing(getattr(type(founded.root), name)))
+    assert {*Supervisor(founded.root / "alder")._duties} == {*GROUPS["alder"].split(",")}
 
 
 async def test_a_chore_that_keeps_failing_is_logged_once_with_its_file(holly, watched):
