@@ -139,10 +139,14 @@ def test_the_limits_are_just_the_issues_that_have_a_proof() -> None:
         assert (outcome(line) == "Unfixable") != listed.isdisjoint(names.split(", ")), names
 
 
-@pytest.mark.parametrize("age", ["Old", "New", "Of 0.5.0"])
+def age_of(names: str) -> str:
+    ages = {"N": "New", **dict.fromkeys("TKU", "Of 0.5.0"), **dict.fromkeys("VWSJREB", "Of 0.7.0")}
+    return ages.get(names.partition("-")[0], "Old")
+
+
+@pytest.mark.parametrize("age", ["Old", "New", "Of 0.5.0", "Of 0.7.0"])
 def test_the_journals_totals_are_those_of_its_list(age: str) -> None:
-    ages = {"N-": "New", **dict.fromkeys(("T-", "K-", "U-"), "Of 0.5.0")}
-    lines = [line for names, _, line in listed_bugs() if ages.get(names[:2], "Old") == age]
+    lines = [line for names, _, line in listed_bugs() if age_of(names) == age]
     counts = Counter(map(outcome, lines))
     cells = (age, len(lines), *(counts[each] for each in ("Fixed", *_MARKS)))
     row = f"| {' | '.join(map(str, cells))} |"

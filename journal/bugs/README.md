@@ -16,6 +16,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Old | 96 | 87 | 2 | 0 | 7 |
 | New | 132 | 112 | 3 | 4 | 13 |
 | Of 0.5.0 | 248 | 188 | 4 | 3 | 53 |
+| Of 0.7.0 | 68 | 58 | 0 | 0 | 10 |
 
 ## Bugs up to 0.5.0
 
@@ -474,7 +475,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 - [U-record-2](bug-u-record-2-an-unheard-charge-at-a-retirement.md): a charge that its client has not heard of is made again when its key is retired. Fixed.
 - [U-record-3](bug-u-record-3-a-whole-answer-is-not-fetched.md): an accepted ask fails while its whole answer lies at the gateway. Fixed.
 - [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. Fixed.
-- [U-record-5](bug-u-record-5-a-backup-alone-lacks-the-last-charges.md): a restore from a backup alone loses the last charges, and their pay. **Open.** *Not reached.*
+- [U-record-5, J-5](bug-u-record-5-a-backup-alone-lacks-the-last-charges.md): a restore from a backup alone lost the last charges, draws and pay. Gateways and issuers now send them again. Fixed, but for a gap. *Not reached.*
 - [U-record-6](bug-u-record-6-a-stalled-device-fails-late.md): a device that stalls at the deadline reports its failure late. **Open.** *Tried and failed.*
 - [U-restores-1](bug-u-restores-1-a-late-salvage-drops-live-pay.md): a late salvage drops the live ledger's draws and pay. Fixed, but for a gap. *Not reached.*
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
@@ -510,7 +511,80 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 - [U-waits-1](bug-u-waits-1-signing-in-after-an-amendment-pays-again.md): signing in again after an amendment forgets a paid question. Fixed.
 - [U-affairs-1](bug-u-affairs-1-a-cap-times-a-members-draws.md): a group could time a member's draws by probing her cap. By spending with her code it can still learn the hour. **Partly fixed.** *Not reached.*
 - [U-affairs-2](bug-u-affairs-2-a-restore-dropped-a-take-back.md): a restore could drop a take-back, or a salvage's draws and charges because of one. Fixed.
-- [U-pay-1](bug-u-pay-1-a-lost-count-overpays.md): an attempt whose counts are lost is overpaid. They now outlast a gateway, but not a loss of power. **Partly fixed.** *Not reached.*
-- [U-link-2](bug-u-link-2-a-gateways-death-tells-askers-apart.md): where and when clients leave a dead gateway helps to link them to their attempts. **Open.** *Not reached.*
+- [U-pay-1, J-9, V-leads-3](bug-u-pay-1-a-lost-count-overpays.md): an attempt whose counts were lost was overpaid. A member now keeps its count until the ledger has it (also R-6). Fixed, but for a gap. *Not reached.*
+- [U-link-2](bug-u-link-2-a-gateways-death-tells-askers-apart.md): where and when clients leave a dead gateway helps to link them to their attempts. It is no longer worse than in 0.6.0. **Partly fixed.** *Not reached.*
 - [U-wire-1](bug-u-wire-1-two-groups-feign-a-slow-line.md): two groups can shrink a quiet dealer's offer to one slot. **Open.** *Not reached.*
 - [U-locks-1](bug-u-locks-1-keys-outlast-a-pause.md): a volunteer that paused or stopped while it was offline left its keys in memory. Fixed.
+
+## Bugs of 0.7.0
+
+Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A name with W was found in the work that followed.
+
+- [V-operators-1, V-leads-1, J-7, W-operators-3](bug-v-operators-1-a-restore-left-copies-out.md): a restore left whole copies out, in silence. Fixed.
+- [V-leads-8, J-6](bug-v-leads-8-a-late-merge-charged-twice.md): a late merge charged one question twice. Fixed, but for a gap. *Not reached.*
+- [V-operators-2, V-leads-4, V-leads-5, V-leads-6, W-operators-2, W-operators-6](bug-v-operators-2-a-slip-in-a-restore-hid-the-disks.md): a slip in a restore hid every disk, or gave up the live ledger. Fixed.
+- [V-leads-2, V-user-9, V-user-10, V-operators-5, J-57](bug-v-leads-2-two-backups-erased-the-last-copy.md): backups erased the last copy, and the status misjudged them. Fixed.
+- [V-user-2, V-leads-7, V-operators-6](bug-v-user-2-a-grant-paid-half-the-groups.md): a grant or a take-back happened in part, twice, or to a removed group. Fixed.
+- [V-user-1](bug-v-user-1-pay-had-no-name.md): a night volunteer's pay had no name. Fixed.
+- [V-limits-4](bug-v-limits-4-a-restore-held-every-draw.md): a restore held every draw of every copy in memory. Fixed.
+- [V-user-7](bug-v-user-7-a-pasted-code-could-not-be-revoked.md): a pasted code signed in, but could not be revoked. Fixed.
+- [J-14](bug-j-14-a-spoilt-row-stopped-the-fold.md): a spoilt account or payout stopped the fold. **Partly fixed.** *Not reached.*
+- [V-books-1](bug-v-books-1-a-full-ledger-takes-tokens.md): a full ledger accepted questions, and took their tokens. Fixed.
+- [V-limits-7, R-1](bug-v-limits-7-a-backlog-of-draws-never-clears.md): after a stall, a busy group's draws went on failing. Fixed.
+- [V-limits-2](bug-v-limits-2-an-issuer-never-starts-on-a-slow-line.md): with 32,000 codes, an issuer on 30 Mbit/s never started. Fixed.
+- [V-operators-7](bug-v-operators-7-a-restore-loses-a-new-keys-codes.md): a restore lost the codes of a group's new key. Fixed.
+- [V-ledger-6](bug-v-ledger-6-a-paid-draw-is-refused-at-the-cap.md): a paid draw was refused at the cap. Fixed.
+- [V-ledger-2, V-limits-3, V-limits-6, R-2, R-11](bug-v-ledger-2-an-issuer-on-a-full-disk.md): an issuer exited on a full disk, or ignored a failed save. **Partly fixed.** *Not reached.*
+- [W-record-2](bug-w-record-2-tickets-that-nobody-heard-of.md): tickets that no volunteer heard of were paid in full. Fixed.
+- [R-12](bug-r-12-a-bug-in-the-core-is-swallowed.md): a bug in the gateway's core was swallowed halfway. Fixed.
+- [V-user-3](bug-v-user-3-the-model-read-its-padding.md): an imported model read its padding. Fixed.
+- [S-7, J-1](bug-s-7-a-text-split-in-parts.md): an imported model read another text, or lost a space. Fixed, but for a gap. *Not reached.*
+- [J-2](bug-j-2-attentions-total-wrapped.md): attention's total outgrew its wire. Fixed.
+- [V-clients-1](bug-v-clients-1-a-deep-model-crashed-gateways.md): a model of 19 layers crashed every gateway. Fixed.
+- [V-record-1](bug-v-record-1-pay-in-two-units.md): an imported model's pay was halved. Fixed.
+- [V-user-8](bug-v-user-8-no-estimate-for-an-imported-model.md): no estimate before joining, under an imported model. Fixed.
+- [V-user-5, V-user-6](bug-v-user-5-hours-read-the-wrong-way.md): a machine lent at hours that were not offered. Fixed.
+- [V-user-4](bug-v-user-4-a-lower-cap-dropped-the-work.md): lowering the cap dropped the answer in hand. Fixed.
+- [V-clients-4](bug-v-clients-4-a-retry-paid-again.md): a retry paid again if its first try was still waiting. Fixed.
+- [V-record-4](bug-v-record-4-a-paid-question-exited-with-75.md): a paid question exited with 75, which means free. Fixed.
+- [V-record-2](bug-v-record-2-a-long-answer-forgot-its-parts.md): a long answer forgot its parts after a crash. Fixed, but for a gap. *Not reached.*
+- [W-clients-1](bug-w-clients-1-a-model-that-nobody-runs.md): a paid question was sent again and again to a model that nobody ran. Fixed.
+- [W-clients-2](bug-w-clients-2-another-request-for-a-paid-question.md): after a crash and a new model, a request that named its model paid again. Fixed.
+- [W-clients-3](bug-w-clients-3-a-fork-while-the-agent-starts.md): a fork while the agent started had a question blame a healthy agent. Fixed.
+- [V-clients-3](bug-v-clients-3-draws-that-some-issuers-refuse.md): the page could not draw a group's last credits while an issuer was down. Fixed.
+- [S-5](bug-s-5-a-killed-write-left-a-copy.md): a killed write left a copy of the wallet for good. Fixed.
+- [S-8](bug-s-8-tls-sessions-were-resumed.md): TLS sessions were resumed, which ties a person's connections together. Fixed.
+- [V-clients-2, W-clients-4](bug-v-clients-2-400-for-what-passes.md): `serve` said 400 to a request that a short outage had delayed. Fixed.
+- [V-clients-5](bug-v-clients-5-health-ignored-the-wallet.md): `/health` was 200 while every question failed. Fixed.
+- [V-clients-7](bug-v-clients-7-asks-at-once-blamed-the-agent.md): asks that started together blamed the agent for an outage. Fixed.
+- [V-clients-8](bug-v-clients-8-a-slow-device-was-always-refused.md): a very slow device was always refused, and the network got the blame. Fixed.
+- [V-user-11](bug-v-user-11-a-second-serve-took-the-socket.md): a second `serve` took the socket, and left the first deaf. Fixed.
+- [S-10](bug-s-10-too-many-interim-responses.md): `serve` sent more interim responses than new Pythons take. Fixed.
+- [V-page-5](bug-v-page-5-a-code-among-other-words.md): a right code among other words was called unknown. Fixed.
+- [V-answers-3](bug-v-answers-3-no-adoption-without-a-committee.md): no adoption while the roster had no committee. Fixed.
+- [V-books-2, S-6, E-18](bug-v-books-2-failed-repairs-fill-the-disk.md): failed repairs filled a seat's disk. Fixed.
+- [V-books-3, E-19](bug-v-books-3-a-file-that-cannot-be-opened.md): a file that could not be opened was never repaired. Fixed.
+- [S-9](bug-s-9-a-failed-sync-can-hide-a-lost-write.md): a failed sync could hide later votes. Fixed.
+- [V-ledger-4](bug-v-ledger-4-a-disk-on-its-own-volume.md): a disk on its own volume was never repaired. Fixed.
+- [J-58](bug-j-58-a-replaced-seat-is-never-told.md): a seat that was away as it was replaced was never told. Fixed.
+- [V-ledger-8](bug-v-ledger-8-an-outage-charges-askers-who-have-left.md): an outage charged askers who had left. **Partly fixed.** *Not reached.*
+- [V-limits-1](bug-v-limits-1-a-fold-leaves-slow-seats-behind.md): during a fold, one death stopped the ledger. Fixed.
+- [V-ledger-7, V-ledger-1, S-3](bug-v-ledger-7-the-status-took-each-seats-word.md): the status took each seat's word. Fixed.
+- [V-books-4](bug-v-books-4-a-seat-that-moves.md): a seat that moved blocked later changes. Fixed.
+- [V-books-6](bug-v-books-6-short-lived-keys-are-never-folded.md): short-lived keys were never folded. Fixed.
+- [S-1](bug-s-1-a-large-call-stops-the-ledger.md): a large call stops the ledger on narrow lines. **Partly fixed.** *Not reached.*
+- [S-2](bug-s-2-a-slow-block-is-never-decided.md): a slow block was never decided. Fixed.
+- [S-4](bug-s-4-a-seat-that-is-put-back-with-its-memory.md): a seat put back with its memory was mute. Fixed.
+- [W-record-1](bug-w-record-1-a-replaced-seat-stops-too-soon.md): replacing a seat while two were away halted the ledger. Fixed.
+- [S-11](bug-s-11-a-seat-that-signs-two-votes.md): a seat that signs two votes is never named. **Open.** *Not reached.*
+- [V-limits-8, R-9, V-ledger-5, W-models-2](bug-v-limits-8-one-file-stopped-every-role.md): one unreadable file stopped every role of a group, and one bad bit a seat. Fixed.
+- [V-operators-3, V-operators-4](bug-v-operators-3-cover-under-the-unit.md): under the systemd unit, cover could not draw or start. Fixed.
+- [W-operators-5](bug-w-operators-5-a-withdrawal-under-a-new-key.md): a withdrawal under a group's new key was saved nowhere. Fixed.
+- [W-operators-1](bug-w-operators-1-two-releases-called-themselves-protocol-8.md): two releases that could not work together both called themselves protocol 8. Fixed.
+- [J-51, B-1, B-2, B-4, B-5, E-13, E-14](bug-j-51-a-lie-that-nobody-saw.md): the checker demanded an eviction for a lie that nobody had seen. Fixed.
+- [E-17](bug-e-17-tests-skipped-in-silence.md): fault tests could be skipped in silence. Fixed.
+- [V-page-2](bug-v-page-2-stopping-erased-every-answer.md): the only way to stop a follow-up erased every earlier answer. Fixed.
+- [V-page-1](bug-v-page-1-buttons-covered-the-answer.md): on a small phone, the buttons covered the answer and the offer's cost. Fixed.
+- [V-page-3, V-page-6, V-page-8](bug-v-page-3-words-that-were-not-true.md): the page said what was not so, or said it late. Fixed.
+- [V-page-7, S-12](bug-v-page-7-a-hung-mirror.md): a hung mirror held the launcher up, and an old browser got the wrong advice. Fixed, but for a gap. *Not reached.*
+- [V-clients-6, V-page-4](bug-v-clients-6-the-third-typed-question-waits.md): the page's third typed question waits for up to 150 s. **Open.** *Not reached.*

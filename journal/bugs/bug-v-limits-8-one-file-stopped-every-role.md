@@ -17,3 +17,4 @@ With it goes half of V-ledger-5. A role's or the group's `config` with a flipped
 **Not done.** A role that hangs is not restarted. `status` names it.
 
 **Test.** `tests/ops/test_supervisor.py`. The first script and its control pass.
+A damaged `ledger-seats`, the other half of V-ledger-5, is replaced by the bundle's, or by a later one of the same ledger from another role's folder. Its test is `test_a_damaged_list_of_seats_is_replaced_by_the_latest_of_its_ledger`.

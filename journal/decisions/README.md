@@ -4,6 +4,7 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## The model and the engine
 
+- [Padding that nothing reads](padding-that-nothing-reads.md): an imported model skips a secret count of positions.
 - [The second engine](the-second-engine.md): rounding by garbled borrow tables cut an answer to a third of the bytes, at twice the processor time. *In part.*
 - [Six exchanges, a tree, and half the work](six-exchanges.md).
 - [Seven exchanges a token, and a prompt of 6,144 bytes](seven-exchanges.md). *In part.*
@@ -52,6 +53,7 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## The clients
 
+- [The third question](the-third-question.md): why two tokens, no wait and a hidden draw cannot all hold.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway. *In part.*
 - [The launcher](the-launcher.md): whoever serves a page can change it, so the root of trust is a file on the asker's device. *In part.*
 - [The bookmark](the-bookmark.md): a way in for a phone, in one QR code.
@@ -69,6 +71,7 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## Credit and pay
 
+- [Gateways and issuers keep what they saw confirmed](a-copybook-at-each-writer.md), and send it again to a restored ledger.
 - [Tickets in place of the meter](tickets.md): a credit token is a book of attempts that open over time, so no fault or liar can use an answer up. *In part.*
 - [The offer is the acceptance](the-offer-is-the-acceptance.md). *In part.*
 - [Working on trust: a committee starts before the write, and its output waits for the receipt](working-on-trust.md): a committee starts before the write, and its output waits for the ledger's receipt. *In part.*
@@ -154,6 +157,8 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## The ledger
 
+- [Copies of the ledger are merged by their descent](merging-by-descent.md).
+- [One sync stands for a height's first rounds](one-sync-for-the-first-rounds.md).
 - [The agreement: seven seats, any two of which may do anything](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
 - [The books: the ledger's rules as a function of blocks](the-books.md): the ledger's rules as a function of blocks.
 - [The seat: the new ledger as seven processes](the-seat.md): the new ledger as seven processes, its trials and its speed.
@@ -169,6 +174,7 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## Founding and releases
 
+- [Protocol 9](protocol-9.md): an upgrade that keeps the ledger.
 - [Amending a running federation](amendments.md): a chain of roots that the groups sign, in force only with a roster. *In part.*
 - [Founding in three commands](founding-in-three-commands.md). *In part.*
 - [Founding on separate machines, and restoring the ledger](founding-apart.md). *In part.*
