@@ -88,12 +88,12 @@ class Supervisor:
         """Until cancelled, and then until every role has drained."""
         if self._group.config.awaits_upgrade:
             log(AwaitingUpgrade(HOW_TO_UPGRADE))
-        async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
+        async with Caller() as caller:
             mirror = Mirror(self._group.config, caller, str(self._group.path / CONFIG_FILE))
             with self._chore("reading the bundle's relays"):
                 mirror = self._group.mirror(caller)
             keepers = map(self._keep, founding.ROLES)
-            chores = self._outlast_relays(mirror), self._watch_expiries(mirror)
+            chores = self._outlast_relays(mirror), self._watch_expiries(mirror), self._meter()
             async with background(*keepers, *chores):
                 await self._follow(mirror)
 
@@ -144,6 +144,13 @@ class Supervisor:
                 else:
                     _LEDGER.clear()
             await asyncio.sleep(_ROSTER_EVERY_S)
+
+    async def _meter(self) -> None:
+        while True:
+            with self._chore("serving the metrics"):
+                async with serve_metrics(self._group.metrics_listen("supervisor")):
+                    await asyncio.Future()
+            await asyncio.sleep(_LONGEST_PAUSE_S)
 
     async def _watch_expiries(self, mirror: Mirror) -> None:
         while True:

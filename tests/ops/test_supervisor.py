@@ -5,10 +5,12 @@ import contextlib
 import errno
 import json
 import shutil
+import socket
 
 import pytest
 
 from blindpair.base.codec import encode
+from blindpair.net.links import split_address
 from blindpair.net.member import background, read_config
 from blindpair.ops import amendments, supervisor
 from blindpair.ops.group import GroupFolder
@@ -121,6 +123,12 @@ def test_a_role_whose_folder_cannot_be_read_keeps_no_other_from_starting(founded
     for name in ("stat", "open"):
         monkeypatch.setattr(type(founded.root), name, refusing(getattr(type(founded.root), name)))
     assert {*Supervisor(founded.root / "alder")._duties} == {*GROUPS["alder"].split(",")}
+
+
+async def test_roles_start_though_the_port_for_the_metrics_is_taken(holly, watched):
+    with socket.create_server(split_address(GroupFolder(holly).metrics_listen("supervisor"))):
+        async with watched.running(holly):
+            assert [it["chore"] for it in watched.logged("ChoreFailed")] == ["serving the metrics"]
 
 
 async def test_a_chore_that_keeps_failing_is_logged_once_with_its_file(holly, watched):

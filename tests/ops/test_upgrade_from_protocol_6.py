@@ -73,7 +73,8 @@ def test_an_upgrade_loses_nothing(tmp_path_factory, at_scale, release):
         else:
             asyncio.run(life.check_the_launcher("alder/launcher.html"))
             asyncio.run(life.check_the_old_launcher_is_retired())
-        asyncio.run(life.go_on_with_the_charged_token())
+        life.note_the_accounts()
+        asyncio.run(life.go_on_with_the_charged_token())  # by no gateway, so the restore loses it
         life.clean_up()
         life.restore_the_old_backup()
 
@@ -216,8 +217,17 @@ class Life:
         files = (file for each in folders for file in each.glob("*.key"))
         return [Folder(it.parent).signer(it.stem) for it in files if it.stat().st_size == 32]
 
+    def accounts_now(self):
+        return [self.apart.office(it) for it in ("balances", "payouts")]
+
+    def note_the_accounts(self):
+        """The old backup lacks what came after it, which the gateway and the issuer send again."""
+        command("stop", "--dir", self.member)
+        in_the_backup, self.accounts = self.accounts, self.accounts_now()
+        assert self.accounts != in_the_backup
+
     def check_the_accounts(self):
-        assert [self.apart.office(it) for it in ("balances", "payouts")] == self.accounts
+        assert self.accounts_now() == self.accounts
         assert "/ana" in self.accounts[1]
         with pytest.raises(BadInput, match="code is not known"):
             self.sign_in("thief", self.revoked)
@@ -289,5 +299,6 @@ class Life:
         for group in GROUPS:
             apart.accept(group)
         wait_until(self.is_well)
+        wait_until(lambda: self.accounts_now() == self.accounts)
         self.check_the_accounts()
         self.check_the_wallet(self.idle)

@@ -51,6 +51,7 @@ def test_an_upgrade_under_the_unit_loses_nothing(tmp_path_factory, old):
         life.check_the_wallet(life.member)
         asyncio.run(life.check_the_launcher("launcher.html"))
         life.check_the_late_seats_books()
+        life.note_the_accounts()
         life.restore_the_old_backup()
 
 
