@@ -392,7 +392,10 @@ class Directory:
         return True
 
     def _drop_void_revocations(self) -> None:
-        kept = {name: [*filter(self.would_take, its)] for name, its in self.revocations.items()}
+        def stands(it: Revocation) -> bool:  # A group that has left may return with its key.
+            return self.would_take(it) or not self.config.group(it.operator.partition("/")[0])
+
+        kept = {name: [*filter(stands, its)] for name, its in self.revocations.items()}
         self.revocations = {name: its for name, its in kept.items() if its}
 
     def _add_conflict(self, notice: ConflictNotice, now_s: float, sender: bytes) -> bool:

@@ -15,6 +15,8 @@
 
 The mark is a new field of the block, and blocks without it give the same books as before.
 
+**W-seats-1.** An independent test of this fix found that a seat with a closed port, which is heard but gets no block, held every fold to a crawl. Now only books that have risen in the last 20 s are waited for. `test_chores_do_not_wait_for_books_that_stand_still` shows it.
+
 **What it costs.** A fold goes at the slowest seat's pace. A liar can slow it to that of light blocks, which gateways bring with every batch, but cannot stop it.
 
 **Tests.** `test_chores_wait_for_the_slowest_books_but_not_for_a_seat_that_is_away`, in `tests/seats/test_health.py`, and `test_a_light_block_folds_few_records`, in `tests/ledger/books/test_members.py`.

@@ -48,3 +48,16 @@ def test_a_withdrawal_counts_under_the_key_that_signed_it() -> None:
         known.add_notice(revoke(Signer.generate(), "gate/eve"), 0)
     known.add_roster(roster_under(later, chain, listing, federation.registries))
     assert known.lasting == [again]
+
+
+def test_a_withdrawal_stands_while_its_group_is_out_of_the_federation() -> None:
+    federation = Federation().populate(4)
+    config, signers = federation.config, [*federation.groups.values(), new := Signer.generate()]
+    maple = replace(config.groups[0], name="maple", key=new.public, roles=(), relay_url="")
+    joined, chain = amended(config, signers, groups=(*config.groups, maple))
+    left, later_chain = amended(joined, signers, chain, groups=config.groups)
+    known, listing = directory.Directory(config), federation.roster().listing
+    known.add_roster(roster_under(joined, chain, listing, federation.registries))
+    assert known.add_notice(notice := revoke(new, "maple/eve"), 0)
+    known.add_roster(roster_under(left, later_chain, listing, federation.registries))
+    assert known.lasting == [notice]

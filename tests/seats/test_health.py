@@ -131,6 +131,16 @@ async def test_chores_wait_for_the_slowest_books_but_not_for_a_seat_that_is_away
     assert pool.has_work()
 
 
+@pytest.mark.parametrize("is_moving", [True, False])
+async def test_chores_do_not_wait_for_books_that_stand_still(peers, is_moving):
+    """W-seats-1. Such a seat is heard, as when only its own port is closed."""
+    for second in range(25):
+        peers.clock.now_s += 1
+        behind = replace(WELL, state=State.CATCHING_UP, applied=second * is_moving)
+        peers.hear(KEYS[1], behind, 99)
+    assert peers.is_any_behind(99) == is_moving
+
+
 # Each is switched on by a file of its name.
 FAULTS = """
 import time

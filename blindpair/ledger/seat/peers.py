@@ -36,6 +36,7 @@ class Peers:
         self._heard_s: dict[bytes, float] = {}
         self._ahead_s: dict[bytes, float] = {}  # of our clock
         self._due: dict[bytes, tuple[int, float]] = {}  # our books' height, and when they had it
+        self._moved: dict[bytes, tuple[int, float]] = {}  # its books' greatest height, since when
         self._faults: dict[bytes, tuple[State, float]] = {}  # that each sees in us, and since when
         self.leavers = Guest(most_links=MAX_SEATS, most_open=MAX_SEATS)  # who may not know yet
         self._began_s = time.monotonic()
@@ -69,6 +70,8 @@ class Peers:
         is_level = standing.applied >= self._due.get(seat, (0, 0))[0]
         if is_level or not {standing.state, self.state_of(seat)} <= {State.SERVING, State.LAGGING}:
             self._due[seat] = applied, time.monotonic()
+        if standing.applied > self._moved.get(seat, (-1, 0))[0]:
+            self._moved[seat] = standing.applied, time.monotonic()
         if (fault := standing.faults.get(self._me)) is None:
             self._faults.pop(seat, None)
         elif seat not in self._faults or self._faults[seat][0] is not fault:
@@ -99,10 +102,12 @@ class Peers:
         return witnessed(seen, len(self.succession.keys))
 
     def is_any_behind(self, height: int) -> bool:
-        """Any two may be lost, so a quorum is safe only if the books of all keep up."""
+        """Any two may be lost, so a quorum is safe only if the books of all keep up. Books that
+        stand still gain nothing by a wait, and are one of the two."""
         states = State.SERVING, State.REFILLING, State.CATCHING_UP, State.LAGGING
-        heard = self._heard().values()
-        return any(it.applied + _MOST_BEHIND < height for it in heard if it.state in states)
+        since_s = time.monotonic() - _LAGGING_AFTER_S
+        moving = (it for seat, it in self._heard().items() if self._moved[seat][1] > since_s)
+        return any(it.applied + _MOST_BEHIND < height for it in moving if it.state in states)
 
     def _heard(self) -> dict[bytes, Standing]:
         return {
