@@ -455,8 +455,7 @@ class Follower:
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
                     self._take_told(notice, session.link.peer)
-                    if isinstance(notice, Lasting) and not session.has_shown_all.is_set():
-                        session.shown.add(notice.name)
+                    self._acknowledge(session, notice)
             is_last = len(update.notices) < heartbeat.MAX_NOTICES_PER_REPLY
             if is_last or len(session.shown) >= _MOST_SHOWN:
                 session.has_shown_all.set()
@@ -488,6 +487,12 @@ class Follower:
         if letter.name not in had and not self.letters.full():
             had.append(letter.name)
             self.letters.put_nowait((letter.sender, letter.body))
+
+    def _acknowledge(self, session: Session, notice: Notice) -> None:
+        if isinstance(notice, Lasting) and not session.has_shown_all.is_set():
+            session.shown.add(notice.name)
+        elif isinstance(notice, Letter) and notice.name in self._letters_had.get(notice.sender, ()):
+            session.link.post(encode(heartbeat.Read(notice.name)))
 
     def _was_partner(self, key: bytes) -> bool:
         own = self.enrolment.machine.key

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import msgspec
 
-from blindpair.base.codec import Bytes32, Count, Decoder, Message
+from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.directory import MAX_EPOCHS
 from blindpair.protocol.enrolment import Enrolment
@@ -32,6 +32,7 @@ SUMMONS_S = 8.0  # a host waits about so long for the link of a dealer that it h
 FRAMES_PER_CHECK = 30  # what checking a notice against a large roster takes from a link's rate
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
+READ_WITHIN_S = 8.0  # A host that leaves a letter unread for longer is as good as silent.
 
 _Port = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
 
@@ -114,6 +115,12 @@ class Report(Message, tag="report"):
     """Answered by a `Ruling`."""
 
     notice: Notice
+
+
+class Read(Message, tag="read"):
+    """A host has taken that letter, and is past all that came before it. Nothing answers this."""
+
+    letter: Bytes64  # its name
 
 
 class Second(Message, tag="second"):
@@ -224,6 +231,7 @@ Request = (
     | Fetch
     | FetchSince
     | Report
+    | Read
     | Second
     | Listening
     | Punch

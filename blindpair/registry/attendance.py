@@ -12,7 +12,7 @@ from blindpair.base.codec import Message
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND
 from blindpair.protocol.config import Config, Role
-from blindpair.protocol.directory import Directory
+from blindpair.protocol.directory import PASSING_S, Directory
 from blindpair.protocol.enrolment import (
     MAX_SERVICES_PER_GROUP,
     MAX_VOLUNTEERS_PER_GROUP,
@@ -20,6 +20,7 @@ from blindpair.protocol.enrolment import (
     check_enrolment,
     is_same_but_for_keys,
 )
+from blindpair.protocol.heartbeat import READ_WITHIN_S
 from blindpair.protocol.roster import (
     UNLIMITED,
     Certificate,
@@ -89,6 +90,7 @@ class Presence:
     is_recalled: bool = False  # how it can be reached was found on an earlier link
     matched: tuple[object, str] = None, ""  # the last result of `address_for`, and what it was of
     summoned_at_s: dict[bytes, float] = field(default_factory=dict)  # lately, by each host
+    unread: dict[bytes, float] = field(default_factory=dict)  # when we first sent each letter
 
     @property
     def finding(self) -> Finding | None:
@@ -106,6 +108,18 @@ class Presence:
             self.reachable, self.mapped = finding.reachable, finding.mapped
             self.outside, self.holes = finding.outside, finding.holes
             self.is_recalled = True
+
+    def note_letter(self, name: bytes, clock_s: float) -> None:
+        self.unread = {it: at_s for it, at_s in self.unread.items() if clock_s - at_s <= PASSING_S}
+        self.unread.setdefault(name, clock_s)
+
+    def note_read(self, name: bytes) -> None:
+        while name in self.unread:
+            del self.unread[next(iter(self.unread))]
+
+    def is_deaf(self, clock_s: float) -> bool:
+        """Heartbeats pass on a line that loses only large packets, or is choked one way."""
+        return any(READ_WITHIN_S < clock_s - at_s <= PASSING_S for at_s in self.unread.values())
 
     def can_open_as(self, listed: Machine) -> bool:
         return not self.sealing_keys or listed.sealing_key in self.sealing_keys
@@ -242,7 +256,8 @@ class Attendance:
         if presence and presence.draining and machine.role is not Role.JUDGE:  # It may be needed.
             return Removal.DRAINING
         has_lost_key = presence and not presence.can_open_as(machine)
-        return Removal.GONE if has_lost_key or self._is_silent(machine) else None
+        is_deaf = presence and presence.unread and presence.is_deaf(self.clock_s)
+        return Removal.GONE if has_lost_key or is_deaf or self._is_silent(machine) else None
 
     def is_staying(self, key: bytes) -> bool:
         """Whether we hear that machine, and it has not asked to leave."""
@@ -294,7 +309,7 @@ class Attendance:
         presence = Presence(enrolment, self.clock_s, reachable, ousted=ousted, source=source)
         finding = self.recalled.pop(peer, None)
         if earlier := self.presences.get(peer):
-            presence.home = earlier.home
+            presence.home, presence.unread = earlier.home, earlier.unread
             finding = earlier.finding if earlier.enrolment == enrolment else None
         if finding:
             presence.recall(finding)

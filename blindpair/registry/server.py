@@ -411,6 +411,8 @@ class Server:
                 case heartbeat.Report(notice):
                     link.post(encode(await self._rule_on(notice, link.peer)))
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
+                case heartbeat.Read(letter):
+                    presence.note_read(letter)
                 case heartbeat.Second():
                     link.post(encode(await self._rule_on_second(request)))
                     await rate_limit.pay(heartbeat.FRAMES_PER_CHECK)
@@ -505,6 +507,9 @@ class Server:
     def _tell_now(self, link: Link, feed: Feed, must_post: bool = False) -> bool:
         """Whether more may be waiting."""
         update = feed.take(gives_rosters=self._news.gives_rosters)
+        if update and update.notices and (presence := self._attendance.presences.get(link.peer)):
+            for letter in (each for each in update.notices if isinstance(each, Letter)):
+                presence.note_letter(letter.name, self._attendance.clock_s)
         try:
             if update or must_post:
                 link.post(encode(update or heartbeat.Update()))

@@ -7,16 +7,18 @@ only a machine that has left the roster can lack:
     what follows                              what the asking host does
     the opening comes                         finishes the check, and reports it if it fails
     none comes, though the letters arrive     complains, which rests both
-    the registries do not hear the partner    gives up, since they will remove it
+    the partner is silent, or reads none      gives up, since the registries will remove it
+    the roster has lost either meanwhile      gives up, since one may have forgotten what it owes
 
 The letters are sealed, because a registry may not learn which attempts a pair has run.
 """
 
 import hmac
+from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -25,7 +27,9 @@ from blindpair.base.errors import PeerFault
 from blindpair.mpc.check import Conflict, Result, SignedStatement
 from blindpair.mpc.job import Side
 from blindpair.protocol import envelopes, hpke
+from blindpair.protocol.committee_messages import SILENCE_S
 from blindpair.protocol.dispatch import Outcome
+from blindpair.protocol.roster import Removal
 from blindpair.volunteer.channels import Context
 from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.disputes import Disputes, HostedPart
@@ -48,11 +52,21 @@ class _Letter(Message):
 _decode_letter: Decoder[_Letter] = Decoder(_Letter)
 
 
+class _Moment(NamedTuple):
+    """What we knew at one tick."""
+
+    counted_s: float
+    real_s: float
+    epoch: int
+    removals: Mapping[bytes, Removal]
+
+
 @dataclass(repr=False)
 class _Wait:
     """For the openings of one exchange."""
 
     step: int
+    since: _Moment  # the earliest at which the partner may have committed
     give_up_at_s: float  # by the real clock, since the partner forgets while we are frozen
     ask_at_s: float
     unanswered: int = 0
@@ -69,23 +83,25 @@ class Openings:
         self._context, self._clock = context, context.clock
         self._sealing_secrets = sealing_secrets
         self._disputes, self._complaints = disputes, complaints
-        self._started_at_s = self._ticked_at_s = self._clock.real_s()
+        self._started_at_s = self._clock.real_s()
+        self._moments = deque[_Moment]()
         self.awaited: dict[bytes, _Wait] = {}  # by manifest
 
     def tick(self) -> None:
+        self._note_moment()
         parts = [part for part in self._disputes.hosted() if part.last_check.is_awaited]
         self.awaited = {part.request.id: self._wait_of(part) for part in parts}
-        self._ticked_at_s = self._clock.real_s()
         due: dict[bytes, list[HostedPart]] = {}  # by partner
         for part in parts:
             request, wait = part.request, self.awaited[part.request.id]
-            if self._ticked_at_s > wait.give_up_at_s:
+            if self._clock.real_s() > wait.give_up_at_s:
                 part.last_check.is_awaited = False
             elif self._clock.now_s() < wait.ask_at_s:
                 continue
             elif wait.unanswered >= UNANSWERED_LETTERS:
                 part.last_check.is_awaited = False
-                self._complaints.of_breach(request, request.partner_seat)
+                if not self._has_either_gone(request.partner.key, wait.since):
+                    self._complaints.of_breach(request, request.partner_seat)
             else:
                 wait.ask_at_s = self._clock.now_s() + ASK_EVERY_S
                 due.setdefault(request.partner.key, []).append(part)
@@ -113,9 +129,30 @@ class Openings:
         step, wait = part.last_check.step, self.awaited.get(part.request.id)
         if wait and wait.step == step:
             return wait
-        # After a pause of our own, we may have only just read what it sent long ago.
-        since_s = min(self._ticked_at_s, part.due_at_real_s)
-        return _Wait(step, since_s + GIVE_UP_S, self._clock.now_s() + ASK_EVERY_S)
+        since = self._moments[0]
+        give_up_at_s = min(since.real_s, part.due_at_real_s) + GIVE_UP_S
+        return _Wait(step, since, give_up_at_s, self._clock.now_s() + ASK_EVERY_S)
+
+    def _note_moment(self) -> None:
+        """After a pause we may tick before we read what came long ago. But a link that is silent
+        for `SILENCE_S` of our own time is cut, so no frame is older than the oldest moment kept."""
+        now_s, rosters = self._clock.now_s(), self._context.directory.rosters
+        epoch = max(rosters, default=0)
+        removals = rosters[epoch].removals if rosters else {}
+        self._moments.append(_Moment(now_s, self._clock.real_s(), epoch, removals))
+        while self._moments[0].counted_s < now_s - SILENCE_S:
+            self._moments.popleft()
+
+    def _has_either_gone(self, partner: bytes, since: _Moment) -> bool:
+        """It shows what no clock of ours can: that ours all stood still, or that another copy of
+        the partner has taken over. A cheater gains nothing, since it could as well have left."""
+        return any(
+            roster.removals.get(key) is Removal.GONE
+            and (epoch > since.epoch or key not in since.removals)
+            for epoch, roster in self._context.directory.rosters.items()
+            for key in (partner, self._context.signer.public)
+            if epoch >= since.epoch
+        )
 
     def _ask(self, partner: bytes, parts: list[HostedPart]) -> None:
         results = tuple(own for part in parts if (own := part.last_check.own()))

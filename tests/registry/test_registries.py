@@ -33,6 +33,7 @@ from blindpair.protocol.roster import Publication, Removal, Roster, SignedRoster
 from blindpair.registry.amendments import CHAIN_FILE
 from blindpair.registry.archive import WRITE_S
 from blindpair.registry.handover import Handover
+from blindpair.volunteer.openings import ASK_EVERY_S, UNANSWERED_LETTERS
 from tests.support.asking import Asking
 from tests.support.federation import JUDGES, operator_of
 from tests.support.known_bugs import known_bug
@@ -414,6 +415,23 @@ async def test_a_letter_is_passed_on_only_while_the_partner_cannot_be_removed(
     assert partner.follower.letters.empty()
     ledger.start(*ledger.everyone)
     await ledger.leader()
+
+
+async def test_a_host_that_is_heard_but_reads_no_letter_is_removed_before_five_can_count(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """V-answers-2. A line that loses large packets, or a cheater that pretends to have one."""
+    deaf, reader = world.roster.pairs[0]
+    hosts = [world.volunteer(it).follower for it in (deaf, reader)]
+    await world.until(lambda: all(world.roster.epoch in it.directory.rosters for it in hosts))
+    monkeypatch.setattr(hosts[0], "_take_letter", lambda _: None)
+    await hosts[0].pass_on(reader, b"open it")
+    await hosts[1].pass_on(deaf, b"open it")
+    await world.until_removed(world.volunteer(deaf), Removal.GONE)
+    assert world.roster.is_serving(reader)
+    with pytest.raises(Unavailable):
+        await hosts[1].pass_on(deaf, b"open it now")
+    assert heartbeat.READ_WITHIN_S < (UNANSWERED_LETTERS - 2) * ASK_EVERY_S
 
 
 async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> None:

@@ -12,7 +12,8 @@ from blindpair.protocol import envelopes, hpke
 from blindpair.protocol.dispatch import Cancel
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Ground
-from blindpair.volunteer.channels import Engine
+from blindpair.protocol.roster import Removal
+from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.openings import _SEALED_AS, GIVE_UP_S
 from blindpair_lab.cheating.cheaters import flipped, miscount
 from blindpair_lab.trial.exclusion import EXCLUSION_S
@@ -111,6 +112,45 @@ def test_a_host_that_has_lost_its_opening_in_a_restart_leaves_the_roster() -> No
     silence.rig.wait(2 * GIVE_UP_S)
     assert silence.rig.member(Seat.HOST_B).away_until_s > 0
     assert silence.quarrels() == []
+
+
+@pytest.mark.parametrize("paused_s", [20, 40, 70])
+def test_a_host_that_wakes_to_the_commitment_of_a_partner_since_restarted_rests_nobody(
+    paused_s: int,
+) -> None:
+    """V-answers-1. It ticks once before it reads, and takes a while to find the registries."""
+    silence = Silence()
+    rig, honest = silence.rig, silence.honest
+    part = honest.core._disputes.hosted_part(silence.asking.id)
+    assert part
+    assert part.last_check.is_awaited
+    part.last_check.is_awaited, honest.is_frozen = False, True  # The frame is in its socket.
+    honest.core._openings.awaited.clear()
+    rig.restart(silence.quiet.key)
+    rig.wait(paused_s)
+    honest.is_frozen = False
+    honest.pass_on = lambda partner, letter, then: then(False)  # type: ignore[method-assign]
+    rig.wait(TICK_S)
+    part.last_check.is_awaited = True
+    rig.wait(10)
+    del honest.pass_on
+    rig.wait(GIVE_UP_S)
+    assert silence.quarrels() == []
+
+
+@pytest.mark.parametrize("gone", [Seat.HOST_A, Seat.HOST_B])
+@pytest.mark.parametrize("is_news", [True, False])
+def test_no_opening_is_owed_across_a_removal_of_either_host(gone: Seat, is_news: bool) -> None:
+    """The asker's clocks may all have stood still, or the partner's copy have taken its place."""
+    (silence := Silence()).ignore_letters()
+    rig, openings = silence.rig, silence.honest.core._openings
+    removals = {rig.member(gone).key: Removal.GONE}
+    rig.directory.add_roster(rig.federation.sign(rig.roster.listing, removals))
+    if not is_news:  # Or else a cheater could choose a partner that has just been removed.
+        openings._moments.clear()
+        openings.awaited.clear()
+    rig.wait(GIVE_UP_S)
+    assert silence.quarrels() == [Ground.BREACH] * (not is_news)
 
 
 def test_a_partner_cannot_make_a_host_leave_by_asking_for_what_it_has_forgotten() -> None:
