@@ -36,6 +36,7 @@ class Complaints:
         self._stalls: dict[Accusation, float] = {}  # when each is due
         self._unlinked: dict[Accusation, Channel] = {}  # of those that a link would undo
         self._summoned: dict[Channel, _Summons] = {}
+        self.on_missed_link: Callable[[], None] = lambda: None  # The fault may be our router's.
 
     @property
     def awaited(self) -> Collection[Channel]:
@@ -66,6 +67,7 @@ class Complaints:
 
     def of_absence(self, request: Request) -> None:
         """The link to our partner has not come up. That is a stall, unless it soon does."""
+        self.on_missed_link()
         self._await_link(request, request.partner_seat, request.partner)
 
     def of_absent_host(self, request: Request) -> None:
@@ -79,6 +81,7 @@ class Complaints:
     def of_absent_dealer(self, request: Request) -> None:
         """A hidden host's dealer cannot report it. So the host has the registries tell the dealer
         to link, envelope or not, and only a link that still does not come is a stall."""
+        self.on_missed_link()
         if request.forwarder or self._is_host_dialled(request) or request.feed in self._summoned:
             return
         stall = self._stall(request, request.dealer_seat)

@@ -118,6 +118,9 @@ class Volunteer:
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
+    def on_missed_link(self, then: Callable[[], None]) -> None:
+        self._complaints.on_missed_link = then
+
     def count_hosted(self) -> int:
         """Gateways open by this, so work that one has yet to pay for is left out."""
         hosted = (it for it in self._requests.values() if it.seat.is_host)

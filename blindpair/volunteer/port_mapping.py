@@ -44,6 +44,11 @@ class PortMapper:
         self._own = own
         self._is_wanted.set()
 
+    def renew(self) -> None:
+        """Early. It starts no search for a machine that has mapped nothing."""
+        if self._mapped_port:
+            self._is_wanted.set()
+
     async def run(self) -> None:
         await self._is_wanted.wait()
         try:

@@ -26,6 +26,7 @@ _BETWEEN_PUNCHES_S = 0.5  # or a registry could keep us shaking hands
 # nobody chooses them, whereas a gateway could have us wait for any number of dealers.
 PARTNERS_TO_GIVE_UP = 3
 _GIVEN_UP_S = 3600.0
+_BETWEEN_DOUBTS_S = 30.0
 
 
 class Whereabouts:
@@ -44,7 +45,8 @@ class Whereabouts:
         self._anchors: dict[int, Link] = {}  # by hole
         self._anchors_lost: Counter[bytes] = Counter()  # by registry
         self._unmet: set[bytes] = set()  # partners, since the last punch that worked
-        self._given_up_until_s = 0.0
+        self._given_up_until_s = self._trusted_until_s = 0.0
+        self._has_router = False  # by any registry's word
         # Its owner may have had the router pass the enrolled port on, without telling us more.
         enrolled = member.enrolment.machine.address
         port = split_address(enrolled)[1] if listen and enrolled else own_port
@@ -78,6 +80,16 @@ class Whereabouts:
             self._given_up_until_s = time.monotonic() + _GIVEN_UP_S
             self._ask_for_probes(self._listening.port)
 
+    def doubt_router(self) -> None:
+        """A fellow member's link has not come. A router forgets a port without a word, and the
+        links that are open stay up. So we ask it again, and the registries see what came of it."""
+        now_s = time.monotonic()
+        if self._has_router and self.reach is Reach.OPEN and now_s >= self._trusted_until_s:
+            self._trusted_until_s = now_s + _BETWEEN_DOUBTS_S
+            if self._mapper:
+                self._mapper.renew()
+            self._ask_for_probes(self._listening.port)
+
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -93,7 +105,10 @@ class Whereabouts:
         """No one registry's word makes us search the network around us, or open its router."""
         own, _ = session.near_end
         self._kept_out.discard(session.peer)
-        if self._mapper and found.reach is not Reach.OPEN and is_behind_router(own, found.host):
+        if not is_behind_router(own, found.host):
+            return
+        self._has_router = True
+        if self._mapper and found.reach is not Reach.OPEN:
             self._kept_out.add(session.peer)
             if len(self._kept_out) >= witnesses(self._member.config):
                 self._mapper.want(own)

@@ -19,6 +19,7 @@ from blindpair.net import clock, upnp
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.heartbeat import Found
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.routes import Reach, outside_address
@@ -35,6 +36,7 @@ from tests.support.federation import Federation, operator_of
 from tests.support.homes import PORT, inside, needs_root, own_internet
 from tests.support.ledger import EVERYONE, LocalLedger
 from tests.support.registries import Registries
+from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
 pytestmark = needs_root
@@ -388,6 +390,26 @@ def test_only_a_home_on_the_internet_searches_for_its_router(
     own: str, seen: str, searches: bool
 ) -> None:
     assert port_mapping.is_behind_router(own, seen) is searches
+
+
+@pytest.mark.parametrize("has_router", [True, False])
+def test_a_dealer_that_never_calls_has_its_host_ask_its_router_and_the_registries_again(
+    monkeypatch: pytest.MonkeyPatch, has_router: bool
+) -> None:
+    """V-user-12. Once, however many calls it misses."""
+    monkeypatch.setattr(whereabouts, "PortMapper", make_mapper := Mock())
+    rig = Rig()
+    member = Mock(config=rig.directory.config)
+    member.enrolment.machine.address = ""
+    found = whereabouts.Whereabouts(member, f"0.0.0.0:{PORT}", open_router=True)
+    seen = str(SEEMINGLY_PUBLIC[1]) if has_router else MACHINE_ADDRESS
+    for registry in member.config.registries:
+        found.hear(Mock(peer=registry.key, near_end=(MACHINE_ADDRESS, 1)), Found(Reach.OPEN, seen))
+    rig.member(Seat.HOST_A).core.on_missed_link(found.doubt_router)
+    rig.member(Seat.DEALER_A).is_frozen = True
+    rig.ask()
+    rig.wait(5)
+    assert make_mapper().renew.call_count == member.follower.listening.changes == has_router
 
 
 def test_nor_does_one_lying_registry_make_it_search(monkeypatch: pytest.MonkeyPatch) -> None:
