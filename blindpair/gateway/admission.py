@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from blindpair.gateway.attempt import Attempt
+from blindpair.gateway.batch import POLLS_BETWEEN_PARTS
 from blindpair.gateway.forecast import (
     Forecast,
     Hosted,
@@ -23,10 +24,16 @@ from blindpair.gateway.forecast import (
 from blindpair.gateway.health import Volunteer, prompt_s
 from blindpair.model.tokenizer import LONGEST_ANSWER, PROMPT_LENGTHS
 from blindpair.mpc.job import Job
-from blindpair.protocol.assignment import MAX_COMMITTEES
+from blindpair.protocol.assignment import COMMITTEE_LIFE_S, MAX_COMMITTEES
 from blindpair.protocol.config import Rules
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.lengths import ANSWER_LENGTHS, USUAL_MAX_TOKENS, always_whole, round_down
+from blindpair.protocol.lengths import (
+    ANSWER_LENGTHS,
+    USUAL_MAX_TOKENS,
+    always_whole,
+    count_parts,
+    round_down,
+)
 from blindpair.protocol.needs import Need, last_retry
 from blindpair.protocol.polls import Ask, Reason
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS
@@ -87,6 +94,8 @@ def objection_to_newcomer(
     # The last part reads all the others. If it could not, the first would be paid for in vain.
     end = given + ask.answer_length
     part = _longest(fits, lambda length: trial.fits_alone(Job(end - length, length)))
+    if trial.in_parts_s(ask.job, round_down(part), rules) > COMMITTEE_LIFE_S:
+        part = 0  # Its client could not wait for them all.
     may_pass = trial.fits_when_idle(ask.job)
     return Objection(Reason.TOO_LONG, fits, None if part == fits else part, may_pass=may_pass)
 
@@ -191,6 +200,21 @@ class _Trial(NamedTuple):
             if _with_a_retry_s(longest.length, reading_s, token_s) > self.span_s:
                 return False
         return True
+
+    def in_parts_s(self, job: Job, longest: int, rules: Rules) -> float:
+        """All its parts, the holds between them, and one retry of the last."""
+        if not longest:
+            return math.inf
+        count = count_parts(job.answer_length, longest)
+        length = math.ceil(job.answer_length / count)
+        first, last = (
+            forecast(self.members, needs_of(self.members, Job(given, length), self.model), one_more)
+            for given in (job.input_length, job.input_length + job.answer_length - length)
+        )
+        part_s = START_S + (first.reading_s + last.reading_s) / 2
+        part_s += length * (first.token_s + last.token_s) / 2
+        holds_s = (count - 1) * POLLS_BETWEEN_PARTS * rules.poll_period_s
+        return count * part_s + holds_s + START_S + last.reading_s
 
     def longest_prompt(self, length: int) -> int:
         """Beside an answer of that length, or failing that beside the shortest."""

@@ -66,7 +66,7 @@ class Ending(enum.Enum):
     OBJECTED = enum.auto()  # the client disputed a tag, or exposed a canary
     REPLACED = enum.auto()  # by a later ticket of its token, saved here
     LATE = enum.auto()
-    CUT_OFF = enum.auto()  # We lost a link after we had heard nobody, so it may well be running.
+    CUT_OFF = enum.auto()  # We lost a link by a fault at our end, so it may well be running.
     ADOPTED = enum.auto()  # by another gateway, or again by us
 
 

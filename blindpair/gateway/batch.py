@@ -21,7 +21,7 @@ _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
 _MOST_UNDER_WAY = 2  # batches, which last a ledger until it counts as lost
 _POLL_JITTER_S = 0.05
-_POLLS_BETWEEN_PARTS = 15  # to fetch, ask and submit, if each is held for as long as a client bears
+POLLS_BETWEEN_PARTS = 15  # to fetch, ask and submit, if each is held for as long as a client bears
 _DEADLINES_ALIKE_S = 10  # Any finer, and their order would show who had asked first in a batch.
 _FEWEST_PLACES = 4  # for restarts, at each volunteer
 _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each have more to restart
@@ -69,7 +69,7 @@ class Queue:
         Otherwise a relay could hold one client's polls, and a host or a replica would see whose
         next ticket came a batch late.
         """
-        attempt.hold_until(earlier.ended_at_s + _POLLS_BETWEEN_PARTS * self.rules.poll_period_s)
+        attempt.hold_until(earlier.ended_at_s + POLLS_BETWEEN_PARTS * self.rules.poll_period_s)
         self.add(attempt, is_restart=False)
 
     def offers_from_s(self, lost_at_s: float) -> float:

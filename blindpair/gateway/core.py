@@ -674,6 +674,7 @@ class Core:
         heard = health.count_heard(pairs, now_s)
         self._served_s += 0 if self._cannot_serve else self._rules.batch_s
         self._hears_no_pair, lacks_pairs = not heard, not epoch or 2 * heard < len(listed)
+        lacks_pairs |= self.health.is_cut_off(now_s)  # The roster may have lost them all too.
         lacks_pairs |= self.is_draining  # so that all who can move do, whether they ask or not
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):
             lacks_pairs = self.health.is_partly_cut_off(self._directory.newest)
@@ -798,7 +799,7 @@ class Core:
             self._effects += (Send(volunteer, each) for each in self._reminders.of(volunteer))
         self.health.hear(volunteer, advert, now_s)
 
-    def lose(self, volunteer: bytes, now_s: float) -> None:
+    def lose(self, volunteer: bytes, now_s: float, *, is_our_fault: bool = False) -> None:
         """Its link has dropped. If only the link has failed, its work may yet be adopted.
 
         What has yet to start ends only once its ticket is saved. If it were refused for nothing, a
@@ -807,8 +808,8 @@ class Core:
         self._suspects.alarm(now_s)
         if lost := self.health.volunteers.pop(volunteer, None):
             for attempt in filter(None, map(self.attempts.get, [*lost.hosting, *lost.dealing])):
-                ending = Ending.CUT_OFF if attempt.was_unheard else Ending.MEMBER_LOST
-                self._fail(attempt, ending, now_s)
+                may_run = is_our_fault or attempt.was_unheard
+                self._fail(attempt, Ending.CUT_OFF if may_run else Ending.MEMBER_LOST, now_s)
 
     def read_directory(self, now_s: float) -> None:
         """A rest does not wait for the boundary: until then, a host would have no voice."""

@@ -263,6 +263,9 @@ class Health:
         heard = self._heard_at_s.items()
         self._heard_at_s = {key: at_s for key, at_s in heard if now_s - at_s < _CUT_OFF_AFTER_S}
 
+    def is_cut_off(self, now_s: float) -> bool:
+        return now_s - self.last_heard_at_s >= _CUT_OFF_AFTER_S
+
     def is_partly_cut_off(self, roster: Roster) -> bool:
         """Whether many of the committees that clients draw have a member whom we do not hear."""
         pairs, heard = roster.working_pairs(), self._heard_at_s.keys()

@@ -180,7 +180,7 @@ class Gateway:
 
     def close(self, server: Post) -> None:
         for volunteer in [key for key, (post, _) in self._links.items() if post == server]:
-            self._drop(volunteer)
+            self._drop(volunteer, is_our_fault=True)
         self._carry_out()
 
     def _take(self, server: Post, message: messages.ToCore, now_s: float) -> None:
@@ -236,8 +236,8 @@ class Gateway:
         is_welcome = role is Role.VOLUNTEER and self._member.follower.has_read_log
         server(messages.Admit(link) if is_welcome else messages.Dismiss(link))
 
-    def _drop(self, volunteer: bytes) -> None:
-        self.core.lose(volunteer, time.monotonic())
+    def _drop(self, volunteer: bytes, *, is_our_fault: bool = False) -> None:
+        self.core.lose(volunteer, time.monotonic(), is_our_fault=is_our_fault)
         if place := self._links.pop(volunteer, None):
             server, link = place
             del self._volunteers[place]
