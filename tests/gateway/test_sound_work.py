@@ -10,6 +10,7 @@ from blindpair.gateway.node import Gateway
 from blindpair.protocol.dispatch import Cancel
 from blindpair.protocol.envelopes import Seat
 from tests.support.known_bugs import known_bug
+from tests.support.metered import SharedProcessor
 from tests.support.rehearsal import Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -80,3 +81,13 @@ def test_an_answer_that_would_be_in_time_is_not_lost_by_a_move(start_s: float) -
         volunteer.first_token_s = start_s
     world.finish()
     assert person.is_answered, person.request.error
+
+
+@known_bug("V-load-1", "accepted asks failed")
+def test_machines_that_overrate_themselves_take_no_more_than_they_can_finish() -> None:
+    """They share a processor, so each pace that was measured before the load is far too good."""
+    world = SharedProcessor(volunteers=24, seats=30)
+    world.tokens_per_s /= 8
+    people = [world.ask() for _ in range(60)]
+    world.finish()
+    assert all(it.is_answered or it.is_refused for it in people), "accepted asks failed"
