@@ -44,10 +44,11 @@ class PortMapper:
         self._own = own
         self._is_wanted.set()
 
-    def renew(self) -> None:
-        """Early. It starts no search for a machine that has mapped nothing."""
+    def renew(self) -> bool:
+        """Early, if there is a mapping. Returns whether there is."""
         if self._mapped_port:
             self._is_wanted.set()
+        return bool(self._mapped_port)
 
     async def run(self) -> None:
         await self._is_wanted.wait()

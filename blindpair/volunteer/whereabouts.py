@@ -86,9 +86,8 @@ class Whereabouts:
         now_s = time.monotonic()
         if self._has_router and self.reach is Reach.OPEN and now_s >= self._trusted_until_s:
             self._trusted_until_s = now_s + _BETWEEN_DOUBTS_S
-            if self._mapper:
-                self._mapper.renew()
-            self._ask_for_probes(self._listening.port)
+            if not (self._mapper and self._mapper.renew()):  # which asks for them once it is done
+                self._ask_for_probes(self._listening.port)
 
     async def run(self) -> None:
         try:

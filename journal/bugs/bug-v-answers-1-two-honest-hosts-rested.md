@@ -1,6 +1,6 @@
 # V-answers-1, V-answers-2: two honest hosts rested, with no liar
 
-**Status: fixed.**
+**Status: fixed, but for a gap.**
 
 **Found by** an independent test of f22a852b.
 

@@ -14,4 +14,4 @@
 
 **Test.** `tests/gateway/test_sound_work.py`.
 
-**The first script** passes.
+**The first script** passes, with four answers on one ticket each, once it decodes only the tokens' rows. It could not decode another row that the ledger now holds.

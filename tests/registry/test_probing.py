@@ -409,7 +409,8 @@ def test_a_dealer_that_never_calls_has_its_host_ask_its_router_and_the_registrie
     rig.member(Seat.DEALER_A).is_frozen = True
     rig.ask()
     rig.wait(5)
-    assert make_mapper().renew.call_count == member.follower.listening.changes == has_router
+    assert make_mapper().renew.call_count == has_router
+    assert not member.follower.listening.changes, "a probe would come before the port is open"
 
 
 def test_nor_does_one_lying_registry_make_it_search(monkeypatch: pytest.MonkeyPatch) -> None:
