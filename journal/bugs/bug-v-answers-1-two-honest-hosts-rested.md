@@ -22,4 +22,4 @@
 
 **Tests.** `tests/volunteer/test_quiet_cheaters.py`: a host that wakes to a commitment, and a removal of either host. `tests/registry/test_registries.py`: a host that reads no letter.
 
-**The first scripts** both pass.
+**The first scripts** both pass, and so do their controls.

@@ -14,4 +14,4 @@
 
 **Test.** `tests/gateway/test_sound_work.py`.
 
-**The first script** passes.
+**The first script** passes, and so does its control.

@@ -16,4 +16,4 @@
 
 **Test.** `tests/registry/test_probing.py`: a dealer that never calls.
 
-**The first script** passes, but it can do so without the fix, since its one ask may need no new call. A copy that waits 15 s and asks four times ran twice, on starved cores. The ports came back both times, and 7 of 8 asks finished. The other failed after 90 s, and was not traced. The probe then ran beside the renewal, and could have found the port shut. It now follows it.
+**The first script** passes, but it can do so without the fix, since its one ask may need no new call. A copy that waits 15 s and asks four times ran twice, on starved cores. The ports came back both times, and 7 of 8 asks finished. The other failed after 90 s, and was not traced. The probe then ran beside the renewal, and could have found the port shut. It now follows it, and in one run since, 4 of 4 finished.

@@ -15,3 +15,5 @@
 **The gap.** An ask that meets the ten minutes all the same, after faults, is still told that it "did not finish within 90 s".
 
 **Test.** `tests/gateway/test_sound_work.py`.
+
+**The first script** passes: at 163 ms the ask is refused for free after 5 s, and told that 150 tokens would fit.
