@@ -19,9 +19,9 @@ from typing import Any
 
 import msgspec
 
-from blindpair.ledger.succession import SEATS_FILE
 from blindpair.model.catalogue import SHIPPED
 from blindpair.ops.page import PAGE_FILE, template
+from tools import books
 from tools import fault_schedule as plan
 from tools.fault_schedule import (
     ASKERS,
@@ -41,6 +41,8 @@ LEDGER_PORT, RELAY_PORT, FIRST_VOLUNTEER_PORT = 7400, 7409, 7440
 
 _STARVING_PERIOD_S = 0.2
 _DRAIN_S = 100
+_SIGNING_S = 120  # ahead, for the last amendment, or a slow machine would end before its folds
+_LOOK_EVERY_S = 1.0
 _READ_BYTES = 4 << 20
 
 
@@ -77,7 +79,8 @@ class Player:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._held: set[str] = set()  # nodes that are down on purpose
         self._lock = threading.Lock()
-        self._signed_in = threading.Event()
+        self._signed_in, self._has_a_ledger = threading.Event(), threading.Event()
+        self._has_a_ledger.set()
         anchor = out / "start.json"
         self._is_back = anchor.exists()
         if not self._is_back:
@@ -107,6 +110,8 @@ class Player:
         self._note("playing", is_back=self._is_back, nodes=list(self._commands), asks=asks)
         for node, command in self._commands.items():
             self._spawn(node, command)
+            if node in plan.REPLICAS:
+                self._begin(self._read_books, node)
 
     def _unpack(self) -> None:
         self._out.mkdir(parents=True, exist_ok=True)
@@ -242,9 +247,7 @@ class Player:
             if source.exists():
                 _copy(source, self._data / node)
             self._sync()
-        # As `blindpair run` would. A replica has no ledger from `new-ledger` until the restore.
-        while node in plan.REPLICAS and not (self._data / node / SEATS_FILE).exists():
-            time.sleep(0.2)
+        self._has_a_ledger.wait()  # `blindpair run` starts no role in the middle of a restore.
         with self._lock:
             self._spawn(node, self._commands[node])
             self._held.remove(node)
@@ -296,7 +299,8 @@ class Player:
 
     def _amend(self, amendment: Amendment) -> None:
         """By the upgrading guide. The signers' folders are here only to save carrying the file."""
-        self._wait_until(amendment.at_s)
+        is_last = amendment.changes == plan.RETIRING
+        self._wait_until(amendment.at_s - _SIGNING_S * is_last)
         own, file, page = (self._data / name for name in (plan.PUBLISHER, "amendment", "page.html"))
         page.write_text(template(PAGE_FILE) + f"<!-- {amendment.at_s} -->")
         changes = [f"page={page}" if each == "page=" else each for each in amendment.changes]
@@ -305,15 +309,23 @@ class Player:
             if not (signer := self._data / "signers" / group).exists():
                 _copy(self._founded / group, signer)
             self._insist("amendment", "sign", file, "--dir", signer, "--yes")
+        self._wait_until(amendment.at_s)
         self._insist("amendment", "publish", file, "--dir", own)
         earlier = (each for each in self._schedule.events if isinstance(each, Amendment))
         version = 1 + sum(each.at_s <= amendment.at_s for each in earlier)
         model = "".join(digest for name, digest in SHIPPED.items() if f"model={name}" in changes)
         self._note("amended", version=version, model=model, epoch_s=plan.EPOCH_S)
-        if amendment.changes == plan.RETIRING:
+        if is_last:
             self._note("retired")
 
     # Watching
+
+    def _read_books(self, node: str) -> None:
+        reader = books.Reader(self._data / node)
+        while True:
+            time.sleep(_LOOK_EVERY_S)
+            for found in reader.look():
+                self._note("books", None, node=node, **found)
 
     def _search(self, at_s: float) -> None:
         """For the mark that is in every prompt: in memory, on disk and in the logs."""

@@ -358,19 +358,22 @@ def _three_blows() -> Schedule:
     return Schedule(100, [*events, Span(0, "bearable", 100)])
 
 
-def _rewinds(are_late: bool = False) -> Schedule:
-    """All replicas restart, two with bad disks. Once, only two of those that come back have the
-    last writes. If they `are_late` too, the rest must not serve."""
+def _rewinds(are_all_late: bool = False) -> Schedule:
+    """All replicas restart three times, two with bad disks. The second time, four lack the last
+    writes, and must not serve. One holder comes late, and two stay away while it serves with those.
+
+    If the holders `are_all_late` they come together, since one of the bad disks is then wiped.
+    """
     a, b, c, d, e, f, g = REPLICAS
     events: list[Event] = [
         *(Fault(at_s, "kill", each, 2) for at_s in (20, 100) for each in (f, g)),
-        *(Fault(56, "kill", each, 12 if are_late else 2) for each in (f, g)),
+        *(Fault(56, "kill", each, 12 if are_all_late else 35) for each in (f, g)),
         *(Fault(20, "rewind", a, 2, 15), Fault(20, "kill", b, 2), Fault(20, "kill", c, 2)),
         *(Fault(20, "rewind", d, 2, 15), Fault(20, "kill", e, 2)),
         Outage(50, "cut", ((2, 17), (0, 1, 16, 18, 19)), 7),
         *(Fault(56, "kill", a, 12), Fault(56, "rewind", b, 2, 45), Fault(56, "kill", c, 2)),
-        *(Fault(56, "wipe", d, 2), Fault(56, "kill", e, 2)),
-        Span(57, "outage", 11 if are_late else 1),
+        *(Fault(56, "wipe" if are_all_late else "rewind", d, 2, 25), Fault(56, "kill", e, 2)),
+        Span(57, "outage", 11),
         *(Fault(100, "kill", a, 2), Fault(100, "kill", b, 2), Fault(100, "rewind", c, 2, 95)),
         *(Fault(100, "kill", d, 2), Fault(100, "wipe", e, 2)),
     ]
@@ -508,7 +511,7 @@ FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "unfetched": _unfetched,
     "three-blows": _three_blows,
     "rewinds": _rewinds,
-    "late-holders": lambda: _rewinds(are_late=True),
+    "late-holders": lambda: _rewinds(are_all_late=True),
     "second-tries": _second_tries,
     "rolling": _rolling,
     "model-alone": _model_alone,

@@ -16,8 +16,7 @@ text of prompts or answers was found, which node ended by itself, and which logg
 {"is": "bug", "at": TIME, "node": NAME, "said": TEXT}
 If an amendment has retired every token key, all the pay must have been added up by the end:
 {"is": "retired", "at": TIME}
-A restored ledger forgets what came after its backup. So from a restore on, `restores` and `backups`
-judge what the new one kept, in place of the rule that adds up the payouts:
+A restored ledger lacks what came after its backup, until gateways and issuers send that again:
 {"is": "restored", "at": FROM, "until": TO}
 An accepted ask may fail only if it had no way to an answer for long enough. `Ways` works that out
 from the players' notes of their nodes and faults, and from any cuts between machines:
@@ -25,6 +24,8 @@ from the players' notes of their nodes and faults, and from any cuts between mac
 It may say when the only faults were of one gateway at a time, and which volunteers are homes:
 {"is": "adoptable", "at": FROM, "until": TO}
 {"is": "home", "at": TIME, "node": NAME, "router": "open", "punchable" or "strict"}
+Each reading of the ledger must be just what the seats' own books held, which books.py reads:
+{"is": "books", "at": TIME, "node": NAME, "ledger": NAME, "revision": NUMBER, "writes": [...]}
 """
 
 import json
@@ -33,10 +34,10 @@ import operator
 import os
 import re
 import sys
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from fractions import Fraction
-from itertools import pairwise
+from itertools import groupby, pairwise
 from multiprocessing import Pool
 from pathlib import Path
 from statistics import median
@@ -73,6 +74,10 @@ BACKUP_AGE_S = 15  # backups are made one after another, from this long before a
 RECOVERY_S = 5  # after an outage: one of 15 s may fail nothing that had 20 s to spare
 START_S = 6  # a batch, the prompt, and the polls at either end
 LEDGER_SILENCE_S = 10  # while replicas lie. The recorder reads every second.
+BOOKS_LAG_S = 10  # They are read every second too, but not once a restore has set them aside.
+COUNTED_S = 150  # A member hands in its count 120 s after it heard of the attempt.
+STOPPING_S = 2  # for which hosts may work on, after their gateway has ended their attempt
+LOT = 16  # of tokens, which hosts may have signed and not yet sent
 VEIL = "#[A-Za-z0-9_-]{24}"
 MEMBERS = 4
 DOWNING = ("kill", "pause", "wipe", "rewind", "restart", "power")
@@ -295,6 +300,11 @@ def parts(record: Record) -> Iterator[str]:
                     yield f"parts: {ask.name} waited over {DEADLINE_S} s for its next"
 
 
+def _paces_s(record: Record) -> list[float]:
+    steps = (step for ask in record.asks for step in pairwise(ask.every("piece")))
+    return [(b["at"] - a["at"]) / max(1, b["stop"] - b["index"]) for a, b in steps]
+
+
 class Ways:
     """When an asker could reach, through a relay, a gateway with the ledger and a committee."""
 
@@ -308,9 +318,7 @@ class Ways:
             for line in record.of["fault"]
             if line["do"] in DOWNING
         ]
-        steps = (step for ask in record.asks for step in pairwise(ask.every("piece")))
-        paces_s = [(b["at"] - a["at"]) / max(1, b["stop"] - b["index"]) for a, b in steps]
-        self._pace_s = median(paces_s or [0])
+        self._pace_s = median(_paces_s(record) or [0])
 
     def were_too_few(self, ask: Ask) -> bool:
         """A record that does not say where its nodes ran excuses nothing."""
@@ -465,6 +473,8 @@ def tickets(record: Record) -> Iterator[str]:
         token, ticket = attempt["token"], record.ask_of[attempt["ask"]].ticket(attempt)
         runs[token, ticket.number, record.restores_before(attempt["at"])] += 1
         due_at = next((line["at"] for line in readings if line["began"] > read_at), math.inf)
+        if record.restores_before(due_at) != record.restores_before(attempt["at"]):
+            due_at = math.inf  # That ledger was lost unread, so its gateway must send it again.
         if not (saved_at := record.saved[token].get(ticket)) or saved_at > due_at:
             yield f"ticket: token {token} gave output before the ledger had ticket {ticket.number}"
     for (token, number, _), count in runs.items():
@@ -489,10 +499,61 @@ def wages(record: Record) -> Iterator[str]:
         attempt = record.attempts[line["manifest"]]
         read[attempt["token"]].update(dict.fromkeys(attempt["committee"], line["count"]))
     for token, gave in read.items():
-        asks, book = record.asks_by_token[token], record.books.get(token)
-        spans = {record.restores_before(line["at"]) for ask in asks for line in ask.lines}
-        if book and len(spans) < 2 and (short := gave - book.pay):
+        book = record.books.get(token)
+        if book and (short := gave - book.pay):
             yield f"wage: on token {token}, a member went unpaid for {max(short.values())}"
+
+
+def overpayments(record: Record) -> Iterator[str]:
+    """Nor for more than it computed, unless a fault may have cost it its counts."""
+    lead = LOT + STOPPING_S / (median(_paces_s(record) or [0]) or math.inf)
+    for name, due, made in _counted_tickets(record):
+        if due > made + lead:
+            yield f"overpayment: {name} pays for {due}, and its committee gave {made}"
+
+
+def _counted_tickets(record: Record) -> Iterator[tuple[str, int, int]]:
+    """Each one's name, its pay, and the most output that any gateway or client had of it."""
+    tokens = {line["holder"]: line["token"] for line in record.of["c_begin"]}
+    ends = defaultdict(list)
+    for line in record.of["g_end"]:
+        ends[tokens.get(line["holder"]), line["number"]].append(line)
+    read: Counter[tuple[str, int]] = Counter()
+    for line in record.of["read"]:
+        attempt = record.attempts[line["manifest"]]
+        read[attempt["token"], attempt["ticket"]] += line["count"]
+    signed_at = {(it["token"], it["ticket"]): it["at"] for it in reversed(record.of["attempt"])}
+    folds = (line["at"] for line in record.of["ledger"] if line["changed"].get("floor"))
+    last_at = max((line["began"] for line in record.of["ledger"]), default=0)
+    last_at = min([last_at, *folds])
+    for token, book in record.books.items():
+        for ticket, due in zip(book.tickets, book.dues, strict=True):
+            if not ends[key := (token, ticket.number)] or key not in signed_at:
+                continue  # It is cover's, or its gateway died.
+            span = signed_at[key], ends[key][-1]["at"] + STOPPING_S
+            if span[1] + COUNTED_S <= last_at and _could_count(record, ticket.committee, *span):
+                made = max(read[key], *(line["made"] for line in ends[key]))
+                yield f"ticket {ticket.number} of token {token}", due, made
+
+
+def _could_count(record: Record, committee: tuple[str, ...], since: float, until: float) -> bool:
+    """Its hosts were honest and stayed up, and nothing let them work on unheard meanwhile."""
+    hosts = {record.listed.get(key, [""])[0].partition("/")[2] for key in committee[:2]}
+    machines = {it["machine"] for it in record.of["playing"] if hosts & {*it.get("nodes", ())}}
+    counted_at = until + COUNTED_S
+    for line in record.of["fault"]:
+        is_hosts = line["node"] in hosts or (not line["node"] and line["machine"] in machines)
+        is_gateways = line["node"].endswith("/gateway") or line["do"] == "power"
+        is_over = line["at"] + line["for_s"] + RECOVERY_S < since
+        if not is_over and line["at"] < (counted_at if is_hosts else until if is_gateways else 0):
+            return False
+    liars = (it for it in record.of["liar"] if it["node"].endswith("/gateway"))
+    return not (
+        any(line["machine"] in committee[:2] for line in record.of["cheat"])
+        or any(since <= line["at"] <= until for line in record.of["cut"])
+        or any(it["at"] < counted_at and since < it["until"] for it in liars)
+        or any(line["at"] < until and since < line["until"] for line in record.of["outage"])
+    )
 
 
 def earnings(record: Record) -> Iterator[str]:
@@ -500,8 +561,6 @@ def earnings(record: Record) -> Iterator[str]:
     keys = {_key_epoch(key) for key in record.ledger if key.startswith("token/")}
     if record.of["retired"] and max(keys, default=-1) >= record.ledger.get("totals", [0])[0]:
         yield "payout: every token key was retired, and some pay was never added up"
-    if record.of["restored"]:
-        return
     if record.ledger.get("totals", [0])[0] < record.ledger.get("floor", 0):
         yield "payout: the retired keys' records had not all been added up when the record ended"
     owed: Counter[str] = Counter()
@@ -541,6 +600,49 @@ def durability(record: Record) -> Iterator[str]:
                 continue  # It is folded, and `refunds` accounts for it.
             elif old and _has_gone_back(*(_lasting(key, each) for each in (old, new))):
                 yield f"durability: {key} went back from {old} to {new}"
+
+
+def seats_books(record: Record) -> Iterator[str]:
+    """The other rules judge what a caller read. That must be all that honest seats had written."""
+    liars = {line["node"] for line in record.of["liar"]}
+    writes: dict[str, dict[tuple[int, str], Any]] = defaultdict(dict)  # by ledger
+    looks = [line for line in record.of["books"] if line["node"] not in liars]
+    for look in looks:
+        for revision, key, value in look["writes"]:
+            if writes[look["ledger"]].setdefault((revision, key), value) != value:
+                yield f"books: {look['node']} differs from another seat on {key}"
+    for name, readings in groupby(record.of["ledger"], lambda line: line.get("ledger")):
+        if name:
+            revisions = (line["revision"] for line in looks if line["ledger"] == name)
+            yield from _misreadings(record, [*readings], writes[name], max(revisions, default=-1))
+    seen = {line["node"] for line in record.of["books"]}
+    for node in sorted({it for line in record.of["playing"] for it in line.get("nodes", ())}):
+        if node.endswith("/ledger") and node not in seen:
+            yield f"record: the books of {node} were never read"
+
+
+def _misreadings(
+    record: Record, readings: list[Line], writes: dict[tuple[int, str], Any], furthest: int
+) -> Iterator[str]:
+    """Of one ledger, whose seats' books were read as far as revision `furthest`."""
+    earlier = (line for line in record.of["ledger"] if line["at"] < readings[0]["at"])
+    told = {key: value for line in earlier for key, value in line["changed"].items()}
+    held: dict[str, Any] = {}
+    pending, touched = deque(sorted(writes)), set(told)
+    for line in readings:
+        if line["revision"] > furthest:
+            if readings[-1]["at"] - line["at"] > BOOKS_LAG_S:
+                yield f"books: no seat had revision {line['revision']}, which was read"
+            return
+        while pending and pending[0][0] <= line["revision"]:
+            revision, key = pending.popleft()
+            held[key] = writes[revision, key]
+            touched.add(key)
+        told |= line["changed"]
+        for key in sorted(touched.union(line["changed"])):
+            if told.get(key) != held.get(key):
+                yield f"books: a caller read {key} otherwise than the seats had written it"
+        touched.clear()
 
 
 def _lasting(key: str, value: Any) -> Any:
@@ -643,25 +745,38 @@ def _last_values(readings: Iterable[Line]) -> dict[str, Any]:
 
 
 def backups(record: Record) -> Iterator[str]:
-    """A restore keeps every draw and all the pay that was settled before its backup."""
+    """A restore keeps every draw and all the pay that its backup had, but for later counts."""
     for restored in record.of["restored"]:
         readings, at = record.of["ledger"], restored["at"]
         saved = _last_values(line for line in readings if line["at"] < at - BACKUP_AGE_S)
         after = _last_values(line for line in reversed(readings) if line["at"] > at)  # the first
-        last = _last_values(line for line in readings if line["at"] < at)
         owed: Counter[str] = Counter()
         for key, old in saved.items():
             if key.startswith("group/") and after.get(key, old)[1] < old[1]:
                 yield f"restore: {key} got back credit that it had drawn"
-            if key.startswith("token/") and last[key] == old:
-                owed += Book.of(old).pay
+            if key.startswith("token/"):
+                owed += _recounted(Book.of(old), Book.of(record.ledger[key])).pay
+        unfolded = _unfolded_pay(record)
         for machine, due in owed.items():
-            if (paid := record.ledger.get(f"payout/{machine}", 0)) < due:
+            if (paid := record.ledger.get(f"payout/{machine}", 0) + unfolded[machine]) < due:
                 yield f"restore: {machine[:8]} has {paid} shares, and had earned {due}"
 
 
+def _unfolded_pay(record: Record) -> Counter[str]:
+    rows = {key: value for line in record.of["ledger"] for key, value in line["changed"].items()}
+    books = books_in({"changed": rows}).values()
+    return sum((book.pay for book in books), Counter[str]())
+
+
+def _recounted(old: Book, last: Book) -> Book:
+    """`wages` holds these counts to what was read."""
+    counts = dict(zip(last.tickets, last.counts, strict=True))
+    each = zip(old.tickets, old.counts, strict=True)
+    return old._replace(counts=[counts.get(ticket, had) for ticket, had in each])
+
+
 def restores(record: Record) -> Iterator[str]:
-    """No grant is lost. A spent token may serve again, within `bound`."""
+    """No grant is lost, nor any ticket, since gateways send again what a backup lacks."""
     for restored in record.of["restored"]:
         before: dict[str, Any] = {}
         after: dict[str, Any] = {}
@@ -671,6 +786,18 @@ def restores(record: Record) -> Iterator[str]:
         for key, old in before.items():
             if old and key.startswith("group/") and (after[key] or [0])[0] < old[0]:
                 yield f"restore: {key} lost a grant"
+        yield from _lost_tickets(record, restored, _under("token/", before))
+
+
+def _lost_tickets(record: Record, restored: Line, before: dict[str, Any]) -> Iterator[str]:
+    readings = record.of["ledger"]
+    count = 1 + sum(line["began"] <= restored["until"] for line in readings)
+    first = {key: value for line in readings[:count] for key, value in line["changed"].items()}
+    kept = first | _last_values(readings[count:])
+    for key, old in before.items():
+        had, has = (Book.of(each).tickets if each else [] for each in (old, kept[key]))
+        if has[: len(had)] != had and _key_epoch(key) >= (first.get("floor") or 0):
+            yield f"restore: {key} lost a ticket"
 
 
 def rejections(record: Record) -> Iterator[str]:
@@ -1226,6 +1353,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks += (wages, parts, rejections, forgers, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
     checks += (restores, backups, refunds, adoptions, lying_replicas, homes)
+    checks += (overpayments, seats_books)
     found = [*answers(record, reference), *pages(record, reference)]
     return found + [each for check in checks for each in check(record)]
 
@@ -1254,6 +1382,7 @@ def figures(record: Record) -> dict[str, object]:
         "charged_with_cover": len(record.books),
         "tokens_by_tickets": dict(sorted(Counter(len(it.tickets) for it in books).items())),
         "shares_paid": sum(n for key, n in record.ledger.items() if key.startswith("payout/")),
+        "tickets_held_from_above": sum(1 for _ in _counted_tickets(record)),
         "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
         "seen_evicted": len(evicted_at(record)),
         "honest_suspended": len(honest_suspended(record)),

@@ -1,7 +1,7 @@
 """Records for outside_check.py, as JSON Lines on standard output. See docs/PROMISES.md.
 
 record.py asks MEMBER_FOLDER --rate 1 --seconds 300     what real clients send and get back
-record.py ledger OFFICE_FOLDER                          what the ledger holds, as it changes
+record.py ledger OFFICE_FOLDER                          what a caller is told that the ledger holds
 record.py roster RELAY_URL  ...                         whom the roster strikes off, and when
 record.py cheat INVITATION ... --after UNIX_TIME        runs a volunteer that lies, and notes when
 record.py collude INVITATION RING ... --after UNIX_TIME one that forges with the others of RING
@@ -71,7 +71,7 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
-from tools import attacks, tracing
+from tools import attacks, books, tracing
 from tools.fault_schedule import EACH_SEATS_LIE_S, MARK
 from tools.notes import note
 
@@ -349,10 +349,11 @@ def ledger(office: Path, seconds: float = 60.0) -> None:
     while time.monotonic() < ends_at_s:
         time.sleep(_LOOK_EVERY_S)
         began = clock.unix_s()
-        if (now := asyncio.run(_read_accounts(office))) is not None:
+        with contextlib.suppress(Unavailable):
+            place, now = asyncio.run(_read_accounts(office))
             keys = known.keys() | now.keys()
             changed = {key: now.get(key) for key in keys if now.get(key) != known.get(key)}
-            note("ledger", began=began, changed=changed)
+            note("ledger", began=began, changed=changed, **place)
             known = now
 
 
@@ -365,33 +366,16 @@ def leads(office: Path, replica: str, at: float = 0.0) -> None:
     raise typer.Exit(place is None or seats[place][0] != replica)
 
 
-async def _read_accounts(office: Path) -> dict[str, Any] | None:
-    """What a quorum of seats hold, decoded by docs/protocol/ledger.md alone."""
-    try:
-        async with Store(StoreSettings(str(office))) as store:
-            found = await store.list("accounts/")
-    except Unavailable:
-        return None
-    return {
-        key.removeprefix("accounts/"): _decoded(entry.stored)
+async def _read_accounts(office: Path) -> tuple[dict[str, object], dict[str, Any]]:
+    """With its place in history, at which the checker holds it to the seats' own books."""
+    async with Store(StoreSettings(str(office))) as store:
+        revision = await store.revision()
+        found = await store.list(books.ACCOUNTS, revision)
+    return {"ledger": store.line.ledger[:8].hex(), "revision": revision}, {
+        key.removeprefix(books.ACCOUNTS): books.decoded(entry.stored)
         for key, entry in found.items()
-        if not key.startswith(("accounts/batch", "accounts/grant/"))
+        if books.is_judged(key)
     }
-
-
-def _decoded(value: bytes) -> object:
-    try:
-        return _in_hex(msgspec.msgpack.decode(value[8:]))
-    except (ValueError, msgspec.DecodeError):
-        return None  # so a record that was there before has vanished
-
-
-def _in_hex(value: object) -> object:
-    if isinstance(value, list):
-        return [_in_hex(each) for each in value]
-    if isinstance(value, dict):
-        return {str(key): _in_hex(each) for key, each in value.items()}
-    return value.hex() if isinstance(value, bytes) else value
 
 
 @app.command()

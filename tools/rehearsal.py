@@ -214,23 +214,33 @@ class _Player(Player):
         office, copies = ("--dir", self._data / "office"), [self._data / "accounts.backup"]
         self._wait_until(restore.at_s + 1)
         self._insist("office", "new-ledger", "--yes", *office)
+        self._step_done(0).touch()
         self._wait_until(restore.at_s + plan.RESTORING_STEPS_S[1])
         if restore.salvages:
             copies += (self._salvage_of(each.partition("/")[0]) for each in plan.REPLICAS)
         self._insist("office", "restore", *copies, *office)
+        self._step_done(1).touch()
         kind = "salvaged" if restore.salvages else "restored"
         self._note(kind, at_s=restore.at_s, until=clock.unix_s())
 
     def _accept(self, restore: Restore) -> None:
         bundle = self._data.with_name(str(plan.ASKERS[0])) / "office" / "federation.bundle"
         first_s, _, last_s = plan.RESTORING_STEPS_S
-        for after_s in (first_s, last_s):
+        self._wait_until(restore.at_s)
+        self._has_a_ledger.clear()
+        for step, after_s in enumerate((first_s, last_s)):
             self._wait_until(restore.at_s + after_s)
+            while not self._step_done(step).exists():  # On a slow machine, the office is late.
+                time.sleep(0.2)
             for group in self._groups:
                 own = "--dir", self._data / group
                 self._insist("group", "accept", *own, bundle)
                 if after_s == first_s and restore.salvages and f"{group}/ledger" in plan.REPLICAS:
                     self._insist("group", "salvage", self._salvage_of(group), *own)
+        self._has_a_ledger.set()
+
+    def _step_done(self, step: int) -> Path:
+        return self._out.with_name(f"restoring-{step}")
 
     def _salvage_of(self, group: str) -> Path:
         return self._data.with_name(str(plan.GROUPS[group][0])) / f"{group}.salvage"

@@ -242,6 +242,7 @@ RESTORED: dict[str, Any] = UNPUNISHED | {
 }
 BACKED_UP = RESTORED | {"restored": RESTORED["restored"] | {"at": 165.1}}
 THIRD_READING = {"is": "ledger", "at": 310, "began": 309, "changed": {"group/g": [9, 0]}}
+SENT_AGAIN = {"third": THIRD_READING | {"changed": {"token/0/t1": book(FIRST, charged_at=305)}}}
 MADE_UP = suspending("d") | {
     "made up": {"is": "falsehood", "at": 100, "role": "dealer", "machine": "x"}
 }
@@ -347,6 +348,8 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("ended as failed", {"page": PAGE | {"status": "failed"}}),
     ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": [8, 1]}}}),
     ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": None}}}),
+    ("lost a ticket", RESTORED),
+    ("has 17 shares", BACKED_UP | {"reread": {"changed": FOLDED | {"payout/a": 17}}}),
     ("got back credit", BACKED_UP),
     ("has 0 shares, and had earned 16", BACKED_UP),
     ("more tokens exist", RESTORED | {"second": SECOND}),
@@ -518,7 +521,7 @@ def test_so_does_what_a_promise_itself_excepts() -> None:
     assert judged({"moved": MOVED}) == []
     assert judged(returned([9, 2, 1])) == []
     assert judged(beside_cover(1, 0)) == []
-    assert judged(RESTORED | {"page": PAGE}) == []
+    assert judged(RESTORED | SENT_AGAIN | {"page": PAGE}) == []
     assert judged(BACKED_UP | {"reread": {"changed": FOLDED | {"group/g": [9, 2]}}}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
     found = judged(HALF | {"tried": TRIED_2} | reread(PAID_2, "t2"))  # Its charge is in order.
@@ -587,6 +590,92 @@ def test_so_do_an_adoption_a_lying_replica_that_stops_nothing_and_homes_at_work(
 @pytest.mark.parametrize("shown_by", [{}, SAVED_LATE | TOLD_IN_TIME])
 def test_a_second_try_may_read_in_an_outage_what_was_saved_before(shown_by: dict[str, Any]) -> None:
     assert judged(READS_ON | shown_by) == ["survival: ask 1 was accepted, and failed"]
+
+
+@pytest.mark.parametrize(("paid", "is_named"), [(4, False), (3, True)])
+def test_a_count_may_lower_the_pay_that_a_backup_had(paid: int, is_named: bool) -> None:
+    """U-record-7."""
+    counted = {"reread": {"changed": {"token/0/t1": book((*FIRST, 4, 4))}}, "fetched": {"count": 4}}
+    folded = FOLDED | {f"payout/{member}": paid for member in COMMITTEE}
+    found = judged(BACKED_UP | counted | {"third": THIRD_READING | {"changed": folded}})
+    assert ("restore: a has 3 shares, and had earned 4" in found) == bool(found) == is_named
+
+
+def stopped_short(*counts: int, **more: Any) -> dict[str, Any]:
+    """Of 300 tokens, 16 were made. Hosts make two a second."""
+    stored = book((0, 300, COMMITTEE, *counts))
+    return UNPUNISHED | {
+        "sent": {"max_tokens": 300},
+        "accepted": {"stop": 300},
+        "end": {"outcome": "left"},
+        "begin": TOLD_IN_TIME["begin"],
+        "ended": {"is": "g_end", "at": 104, "holder": "h", "number": 0, "made": 16},
+        "outage": None,
+        "early": {"changed": {"token/0/t1": stored}},
+        "read": {"changed": ACCOUNTS | {"token/0/t1": stored}},
+        **listing(a=["thorn/v1", "volunteer"], c=["aspen/v3", "volunteer"]),
+        **more,
+    }
+
+
+def killed(node: str, at: float) -> dict[str, Any]:
+    return FILLED | {"at": at, "do": "kill", "node": node, "for_s": 1}
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_named"),
+    [
+        (stopped_short(16, 36), False),
+        (stopped_short(16, 37), True),
+        (stopped_short(16), True),
+        (stopped_short(), True),
+        (stopped_short(reread={"at": 256, "began": 255.9}), False),
+        (stopped_short(death=killed("v1", 200)), False),
+        (stopped_short(death=killed("v1", 90)), True),
+        (stopped_short(death=killed("v3", 103)), True),
+        (stopped_short(death=killed("gorse/gateway", 103)), False),
+        (stopped_short(death=killed("gorse/gateway", 200)), True),
+    ],
+)
+def test_pay_is_too_high_if_two_hosts_had_time_to_say_so(
+    changes: dict[str, Any], is_named: bool
+) -> None:
+    kinds = [each.split(":")[0] for each in judged(changes)]
+    assert kinds == ["record", *["overpayment"] * is_named]  # Its only ask has left.
+
+
+def on_disk(*writes: list[Any], node: str = "a/ledger", revision: int = 9) -> dict[str, Any]:
+    """The three readings were at revisions 2, 4 and 9."""
+    look = {"is": "books", "at": 301, "node": node, "ledger": "l", "revision": revision}
+    places = zip(("early", "read", "reread"), (2, 4, 9), strict=True)
+    readings = {name: {"ledger": "l", "revision": at} for name, at in places}
+    return readings | {node: look | {"writes": list(writes)}}
+
+
+WRITES = ([1, "token/0/t1", PAID], [3, "group/g", [9, 1]], [4, "group/g", [9, 2]])
+EMBEZZLER = on_disk([4, "group/g", [99, 2]], node="b/ledger")
+
+
+@pytest.mark.parametrize(
+    ("said", "changes"),
+    [
+        ("", on_disk(*WRITES, [10, "group/g", None])),
+        ("", on_disk(*WRITES) | EMBEZZLER | {"liar": LYING_REPLICA["liar"] | {"node": "b/ledger"}}),
+        ("b/ledger differs from another seat", on_disk(*WRITES) | EMBEZZLER),
+        ("read token/0/t9 otherwise", on_disk(*WRITES, [5, "token/0/t9", PAID])),
+        ("read token/0/t1 otherwise", on_disk(*WRITES, [5, "token/0/t1", None])),
+        ("read token/0/t1 otherwise", on_disk(*WRITES[1:])),
+        ("read group/g otherwise", on_disk(*WRITES[:2])),
+        ("no seat had revision 4", on_disk(*WRITES, revision=3)),
+        (
+            "a/ledger were never read",
+            {"p": {"is": "playing", "at": 0, "machine": 0, "nodes": ["a/ledger"]}},
+        ),
+    ],
+)
+def test_what_a_caller_read_is_held_to_the_seats_books(said: str, changes: dict[str, Any]) -> None:
+    found = judged(changes | {"told": LYING_REPLICA["told"]})
+    assert {said in each for each in found} == ({True} if said else set())
 
 
 @pytest.mark.parametrize(("said", "changes"), PLANTS)

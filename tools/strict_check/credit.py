@@ -51,8 +51,8 @@ def ticket_first(run: Run) -> Cases:
             continue
         at, token, ticket = run.reads[manifest][0]["at"], attempt["token"], run.ticket(attempt)
         due_at = next((line["at"] for line in run.of["ledger"] if line["began"] > at), math.inf)
-        if run.life(due_at) != run.life(attempt["at"]) and (token, ticket) not in run.seen:
-            continue  # The old ledger was destroyed before the recorder could read it again.
+        if run.life(due_at) != run.life(attempt["at"]):
+            due_at = math.inf  # The old ledger was destroyed unread, so it must be sent again.
         used[name := (token, ticket.number, run.life(at))] += 1
         is_unsaved = (token, ticket) not in run.seen or run.seen[token, ticket] > due_at
         yield is_unsaved or used[name] > 1, f"ticket {ticket.number} of {token[:8]}, at {at:.0f} s"
@@ -104,8 +104,6 @@ def wages(run: Run) -> Cases:
 
 @rule("D4", "folded payouts equal the records' pay")
 def folded(run: Run) -> Cases:
-    if run.of["restored"]:
-        return
     last = {key: value for line in run.of["ledger"] for key, value in line["changed"].items()}
     owed: Counter[str] = Counter()
     for (token, _), book in run.books.items():

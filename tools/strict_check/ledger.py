@@ -11,6 +11,7 @@ from tools.strict_check.run import Line, Run, Try, paid_on
 _MISSED_S = 3  # By two boundaries after its loss, a gateway has missed the ledger.
 _LONGEST_SILENCE_S = 10  # The recorder reads every second.
 _STARTING_S = 5
+_SENT_AGAIN_S = 100  # to restart the gateways, and for a charge's seventh ticket to open anew
 _ABSENCES = ("kill", "pause", "wipe", "rewind", "restart", "power", "fill")
 
 
@@ -77,10 +78,11 @@ def durable(run: Run) -> Cases:
 
 @rule("D3, D57", "a restore keeps every charge and ticket, and so its pay")
 def restored(run: Run) -> Cases:
-    """A backup alone cannot keep what came after it. That is a loss all the same."""
+    """What came after its backup, gateways send again once they are back."""
     for restore in run.of["restored"]:
         life, readings = run.life(restore["at"]), run.of["ledger"]
-        next_at = next((it["at"] for it in readings if it["began"] > restore["until"]), math.inf)
+        due_at = restore["until"] + _SENT_AGAIN_S
+        next_at = next((it["at"] for it in readings if it["began"] > due_at), math.inf)
         before = _rows(it for it in readings if run.life(it["at"]) <= life)
         after = _rows(it for it in readings if it["at"] <= next_at)
         for key in (it for it in before if it.startswith("token/")):

@@ -114,14 +114,14 @@ class Run:
         return cls(lines)
 
     def _read_books(self) -> None:
-        lives: dict[tuple[str, int, str], int] = {}  # A restore may carry a charge over.
+        lives: dict[tuple[str, str], int] = {}  # A restore carries a charge over, with any date.
         for line in self.of["ledger"]:
             for key, value in line["changed"].items():
                 if not (key.startswith("token/") and value):
                     continue
                 _, number, token = key.split("/")
-                _token, _holder, dated, entries = value
-                life = lives.setdefault((token, dated, entries[0][1]), self.life(line["at"]))
+                _token, _holder, _dated, entries = value
+                life = lives.setdefault((token, entries[0][1]), self.life(line["at"]))
                 book = {Ticket(it[0][0], it[0][1], tuple(it[0][2])): paid_on(it) for it in entries}
                 self.key_of[token] = int(number)
                 self.books[Charge(token, life)] = book
