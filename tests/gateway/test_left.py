@@ -5,6 +5,8 @@ from collections import Counter
 import pytest
 
 from blindpair.gateway.attempt import Ending
+from blindpair.gateway.batch import Save
+from blindpair.gateway.core import Core
 from blindpair.protocol.tickets import paid_output
 from tests.support.mishaps import close_to, record_of, reopen, send, submission
 from tests.support.rehearsal import Person, Rehearsal, midway
@@ -155,3 +157,26 @@ def test_a_ticket_that_was_saved_unanswered_and_then_followed_by_another_starts_
     assert world.ledger.charges == 1
     assert world.given(person.attempts[0].manifest) == 0
     assert list(paid_output(record_of(world)))[1:] == [300]
+
+
+def test_nor_is_it_paid_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As a real gateway does, this one reads before it writes, and so tells the committee."""
+    world = Rehearsal(gateways=2)
+    save = world._save
+
+    def read_and_save(core: Core, batch: Save) -> None:
+        if not world.ledger.records:
+            world.read(core, batch)
+        save(core, batch)
+
+    monkeypatch.setattr(world, "_save", read_and_save)
+    world.ledger.loses_replies = True
+    person = world.ask()
+    world.run_until(lambda: world.ledger.records)
+    world.ledger.loses_replies = False
+    world.without_ledger.add(first := world.core_of(person))
+    world.unreachable.add(first)
+    world.run_until(lambda: person.is_answered)
+    world.without_ledger.clear()
+    assert is_paid_once(world)
+    assert (world.given(person.attempts[0].manifest), world.ledger.pay.total()) == (0, 4 * 300)

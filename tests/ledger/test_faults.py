@@ -33,6 +33,7 @@ async def test_pairs_of_bad_disks_lose_or_double_no_charge(tmp_path: Path, is_to
     """A few cells of the table in `ledger_trials.py`."""
     async with under_load(tmp_path) as (rig, load):
         for pair in (
+            ("rewound", "rewound"),
             ("wiped", "rewound"),
             ("log bit", "rewound"),
             ("database bit", "database bit"),

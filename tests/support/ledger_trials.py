@@ -21,13 +21,15 @@ from tests.support.ledger_storm import DAMAGES, Storm, spoil
 
 _RATE, _PERIOD_S = 40, 0.3
 _ROUNDS_PER_LEDGER = 10
+_LATE_S = 3.0
 
 Trial = Callable[[Rig, Load], Awaitable[object]]  # It returns what it has to say.
 
 
 async def two_bad_disks(damages: Sequence[str], is_total: bool, rig: Rig, load: Load) -> str:
-    """The leader's disk is one of them. Before a total stop the last writes are on just three
-    disks, and the two that go bad are among those."""
+    """The leader's disk is one of them. Before a total stop the last writes are on just five
+    disks, and the two that go bad are among those. One sound holder then comes back late, and the
+    other two only once it has had its chance to serve with those that lack the writes."""
     ledger, leader = rig.ledger, await rig.ledger.leader()
     second, _, *others = random.sample(sorted(set(ledger.everyone) - {leader}), 4)
     bad = dict(zip(random.sample((leader, second), 2), damages, strict=True))
@@ -42,13 +44,24 @@ async def two_bad_disks(damages: Sequence[str], is_total: bool, rig: Rig, load: 
     with contextlib.ExitStack() as filled:
         for index, damage in bad.items():
             spoil(rig, load, index, damage, filled)
-        ledger.start(*stopped)
+        holders = sorted(set(stopped) - {*bad, *others})
+        ledger.start(*(each for each in stopped if each not in holders))
+        if holders:
+            await _return_late(holders, rig, load, must_serve=set(damages) == {"rewound"})
         await progress(load)
         served_s = time.monotonic() - began_s
         rig.restart(*(each for each in bad if bad[each] == "full"))
         await progress(load)  # while the disks are still full
     await rig.whole()
     return f"served after {served_s:.1f} s, whole after {time.monotonic() - began_s:.1f} s"
+
+
+async def _return_late(holders: list[int], rig: Rig, load: Load, *, must_serve: bool) -> None:
+    """Rewound disks look sound, so with two of those the first holder makes a quorum."""
+    await asyncio.sleep(_LATE_S)
+    rig.ledger.start(holders[0])
+    await (progress(load) if must_serve else asyncio.sleep(_LATE_S))
+    rig.ledger.start(*holders[1:])
 
 
 async def storm(
