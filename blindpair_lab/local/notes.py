@@ -139,6 +139,13 @@ class Notes:
         """Likewise, for each attempt whose receipt it took. Only then may output leave."""
         return self._timed("receipts")
 
+    def note_work(self, manifest: bytes, tokens: int) -> None:
+        self.append("work", f"{manifest.hex()} {tokens}")
+
+    def computed(self) -> dict[str, int]:
+        """By manifest, the output tokens that it had worked on when it stopped."""
+        return {manifest: int(tokens) for manifest, tokens in map(str.split, self.lines("work"))}
+
     def note_swindle(self, _: object, manifest: bytes) -> None:
         self.append("swindles", manifest.hex(), durable=True)
         self.note_corruption(manifest)
@@ -147,9 +154,9 @@ class Notes:
         """The manifests of the submissions that it has lied about, as a gateway."""
         return self.lines("swindles")
 
-    def note_wait(self, queued_at_s: float, batch_s: float, ledger_s: float) -> None:
+    def note_wait(self, queued_at_s: float, *waits_s: float) -> None:
         """The time is given by the steady clock, and noted in Unix time."""
-        self.append("waits", f"{clock.BOOTED_AT_UNIX_S + queued_at_s} {batch_s} {ledger_s}")
+        self.append("waits", " ".join(map(str, (clock.BOOTED_AT_UNIX_S + queued_at_s, *waits_s))))
 
     def waits(self) -> list[tuple[float, ...]]:
         return [tuple(map(float, line.split())) for line in self.lines("waits")]

@@ -41,7 +41,7 @@ from blindpair_lab.linking.passages import watch_gateway
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import CoverManifests, Notes
 from blindpair_lab.local.plan import Plan
-from blindpair_lab.local.taps import Taps, noting_deals, watch_receipts
+from blindpair_lab.local.taps import Taps, noting_deals, watch_receipts, watch_work
 from blindpair_lab.local.timing import time_gateway, time_host
 from blindpair_lab.local.waits import watch_waits
 
@@ -127,6 +127,7 @@ class Program:
         colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_forgery, cheater)
         node = volunteer.Node(settings, noting_deals(colluder.engine, notes.note_dealing))
         watch_receipts(notes.note_receipt)
+        watch_work(notes.note_work)
         notes.note_key(node.member.signer.public)
         covers = CoverManifests(Layout(self.root))
         async with background(_watch(node, notes, covers), _count_forwarding(node, notes)):

@@ -23,6 +23,8 @@ from blindpair.protocol.dispatch import Run
 from blindpair.protocol.polls import Poll, Submit
 from blindpair.relay.service import Relay
 from blindpair.volunteer.channels import Engine
+from blindpair.volunteer.dealer import Dealing
+from blindpair.volunteer.host import Hosting
 from blindpair.volunteer.trust import Trust
 from blindpair_lab.local.notes import Notes
 
@@ -109,6 +111,12 @@ def watch_receipts(note: Callable[[bytes], None]) -> None:
             note(run.part.manifest.id())
 
     after(Trust, "_use", checked)
+
+
+def watch_work(note: Callable[[bytes, int], None]) -> None:
+    """`note` gets each attempt's manifest as a volunteer stops, and its output tokens so far."""
+    for half in (Hosting, Dealing):
+        after(half, "stop", lambda _, request, tokens: note(request.id, tokens))
 
 
 def after(owner: object, method: str, observe: Callable[..., None]) -> None:

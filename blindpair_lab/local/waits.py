@@ -4,17 +4,23 @@ A gateway's metrics give only the longest waits of its life. The checker must kn
 since a slow ledger breaks a promise only while it is whole.
 """
 
+import math
 from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
-from blindpair.gateway.attempt import Attempt, Submitted
+from blindpair.gateway.attempt import Attempt, Ending, Submitted
 from blindpair.gateway.core import Core
 from blindpair.protocol.tickets import opens_after_s
 from blindpair_lab.local.taps import after
 
+Note = Callable[[float, float, float, float], None]
 
-def watch_waits(note: Callable[[float, float, float], None]) -> None:
+
+def watch_waits(note: Note) -> None:
     """`note` gets the steady time at which it was queued, and its waits for the batch and ledger.
+
+    If its committee began before its ticket was saved, `note` is called once more: with the time
+    of that beginning, and with the wait for the receipt as the last figure, even if none came.
 
     A restart may be held back over further boundaries, until its committee has room. That is a
     wait for volunteers, and is in neither. Nor is the fixed rest between two parts of an answer.
@@ -35,11 +41,25 @@ def watch_waits(note: Callable[[float, float, float], None]) -> None:
 
     def started(attempt: Attempt, now_s: float, *_: object) -> None:
         if attempt in opened_at_s:
-            note(opened_at_s[attempt], 0, max(0, now_s - opened_at_s[attempt]))
+            note(opened_at_s[attempt], 0, max(0, now_s - opened_at_s[attempt]), 0)
             return
         queued_at_s = attempt.due_at_s
-        note(queued_at_s, first_boundary_s[attempt] - queued_at_s, now_s - attempt.left_at_s)
+        note(queued_at_s, first_boundary_s[attempt] - queued_at_s, now_s - attempt.left_at_s, 0)
 
     after(Core, "tick", ticked)
     after(Attempt, "start", saved)
     after(Attempt, "send", started)
+    _watch_receipts(note)
+
+
+def _watch_receipts(note: Note) -> None:
+    def answered(attempt: Attempt, now_s: float, *_: object) -> None:
+        if attempt.is_sent:
+            note(attempt.sent_at_s, 0, 0, now_s - attempt.sent_at_s)
+
+    def ended(attempt: Attempt, _: Ending, now_s: float, __: object) -> None:
+        if attempt.started_at_s == math.inf:
+            answered(attempt, now_s)
+
+    after(Attempt, "start", answered)
+    after(Attempt, "end", ended)

@@ -29,6 +29,7 @@ RECOVERY_S = 15.0
 _START_S = 6.0  # a batch, the prompt, and the polls at either end
 _ACCEPTED_WITHIN_S = 45.0  # for a second try
 _STEP_S = 0.25
+_BLIP_S = 0.1
 _FOR_GOOD = (Harm.KILL, Harm.LEAVE, Harm.MEDDLE, Harm.FRAME, Harm.CHEAT)
 _OF_THE_WHOLE_ROLE = (Harm.MEDDLE, Harm.SWINDLE, Harm.ABORT, Harm.FRAME)
 _RESTARTS = (Harm.RESTART, Harm.POWER_CUT, Harm.WIPE)
@@ -75,9 +76,20 @@ class Chances:
         for first, ask in zip(self._history.records, self._history.asks, strict=True):
             if first.outcome == "failed" and first.accepted_at is None:
                 yield Violation(Kind.NEEDLESS_FAILURE, f"ask {first.ask}", "was never decided")
+            if first.outcome == "refused" and self._met_an_idle_network(first, ask):
+                yield Violation(Kind.NEEDLESS_FAILURE, f"ask {first.ask}", "was refused needlessly")
             for record in first.tries:
                 if record.outcome == "failed" and not ask.replay_early:
                     yield from self._needless_failure(first, record, ask)
+
+    def _met_an_idle_network(self, record: Record, ask: Ask) -> bool:
+        """With a usual length, before any fault, and while nobody else had asked."""
+        until_s = record.ended_at or math.inf
+        others = (each for each in self._history.records if each is not record)
+        is_first = all(each.sent_at > until_s for each in others)
+        is_unharmed = all(each.from_s > until_s for each in self._outages)
+        is_usual = ask.max_tokens <= lengths.USUAL_MAX_TOKENS and not ask.replay_early
+        return is_first and is_unharmed and is_usual and self._has_way(record, until_s, set())
 
     def _needless_failure(self, first: Record, record: Record, ask: Ask) -> Iterator[Violation]:
         subject = f"ask {record.ask}"
@@ -204,9 +216,14 @@ def _exclusions(volunteers: Iterable[Conduct]) -> Iterator[_Outage]:
 
 
 def _outages(played: list[Played]) -> Iterator[_Outage]:
-    """A machine that is slow, or lies, is no way either. One that only repeats itself is."""
+    """A machine that is slow, or lies, is no way either. One that only repeats itself is.
+
+    So is a relay or a client that is a little slow, since no step of a committee waits for those.
+    """
     for at_s, fault, name in played:
-        if fault.harm not in (Harm.REPLAY, Harm.COLLUDE):
+        is_blip = fault.harm is Harm.SLOW and fault.delay_s <= _BLIP_S
+        is_harmless = is_blip and fault.role in ("relay", "client")
+        if fault.harm not in (Harm.REPLAY, Harm.COLLUDE) and not is_harmless:
             machine = fault.role if fault.harm in _OF_THE_WHOLE_ROLE else name
             until_s = math.inf if fault.harm in _FOR_GOOD else at_s + fault.for_s
             yield _Outage(machine, fault.others, at_s, until_s)

@@ -77,7 +77,7 @@ class Scenario:
         self._askers: list[Asker] = []
         self._books: list[Books] = []
         self._leaks: list[tuple[str, str]] = []
-        self._ended_at_s = 0.0
+        self._ended_at_s, self._paused_at_s = 0.0, math.inf
 
     def play(self) -> Result:
         with contextlib.redirect_stderr(self._log):
@@ -115,6 +115,7 @@ class Scenario:
         self._leaks = list(leaks(world))
         if self._schedule.seed % _ALL_RUN_ON_ONE_IN:
             # A gateway needs only the ledger to finish its writes. The others' idling is dear.
+            self._paused_at_s = world.now_s
             for machine in world.machines.values():
                 if machine.role != "gateway":
                     machine.process.pause()
@@ -200,6 +201,7 @@ class Scenario:
             roster_outages=list(self._faults.roster_outages()),
             misreported=frozenset(each.hex() for each in self._faults.misreported),
             waits=self._world.waits,
+            ran_until=self._paused_at_s,
         )
 
     def _reference(self, ask: Ask, record: Record) -> str:
@@ -229,6 +231,7 @@ class Scenario:
             dealings=volunteer.dealings,
             failed_checks=frozenset(volunteer.failed_checks),
             receipts=volunteer.receipts,
+            computed=volunteer.computed,
         )
 
     def _evicted_at_s(self, volunteer: Machine) -> float | None:

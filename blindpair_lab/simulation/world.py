@@ -34,7 +34,7 @@ from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
-from blindpair_lab.local.taps import noting_deals, watch_receipts
+from blindpair_lab.local.taps import noting_deals, watch_receipts, watch_work
 from blindpair_lab.local.waits import watch_waits
 from blindpair_lab.simulation import ledger, routers, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
@@ -75,6 +75,7 @@ class Machine:
     dealings: list[tuple[float, str]] = field(default_factory=list)
     failed_checks: set[str] = field(default_factory=set)
     receipts: list[tuple[float, str]] = field(default_factory=list)
+    computed: dict[str, int] = field(default_factory=dict)
     stopped_at_s: float | None = None  # for good
 
 
@@ -195,7 +196,11 @@ class World:
         def note_receipt(manifest: bytes) -> None:
             self.machines[self.scheduler.current.name].receipts.append((self.now_s, manifest.hex()))
 
+        def note_work(manifest: bytes, tokens: int) -> None:
+            self.machines[self.scheduler.current.name].computed[manifest.hex()] = tokens
+
         watch_waits(note_wait)
+        watch_work(note_work)
         watch_receipts(note_receipt)
         choose = Shortlist.choose
         seams.substitute(Shortlist, choose=note_choice)

@@ -5,6 +5,7 @@ The rules are those of docs/PROMISES.md, stated here again without the ledger's 
 
 import math
 from collections import Counter
+from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 from msgspec.structs import replace
@@ -18,6 +19,8 @@ OPENS_AFTER_S = (
     *(8192, 32_768, 131_072, 524_288, 2_097_152),  # 16 in all
 )
 COMMITTEE_SIZE = 4
+COUNTED_WITHIN_S = 150.0  # A member hands in its count 120 s after it heard of the attempt.
+_CARRY_COUNTS = ("gateway", "ledger", "node")
 _CONTEXT_TOKENS = 1024
 _ROUNDING_S = 1.0  # A record's time is in whole seconds.
 
@@ -35,6 +38,7 @@ def check_token(history: History, record: Record) -> Findings:
     yield from _check_wallet(record)
     if history.is_settled:
         yield from _check_settlement(history, record)
+        yield from _check_pay_from_above(history, record)
 
 
 def _check_bound(history: History, record: Record) -> Findings:
@@ -170,6 +174,51 @@ def _check_settlement(history: History, record: Record) -> Findings:
     for each in tries:
         if each.outcome == "failed" and each.attempts and not each.retry_after_s:
             yield Kind.DOUBLE_CHARGE, f"can go on only by paying again: {each.error}"
+
+
+def _check_pay_from_above(history: History, record: Record) -> Findings:
+    """Two members who came to no harm hold a ticket's pay to what they have computed.
+
+    A gateway that is struck, or lies, may never tell them of the ticket, or may lose their counts.
+    A ledger that is struck may take those late.
+    """
+    blows = (it for it in history.blows if it.fault.machine_role in _CARRY_COUNTS)
+    if history.tamperings or history.misreported or any(blows):
+        return
+    books = history.books[-1]
+    charge, counted_at = (
+        books.charges.get(record.token or ""),
+        min(books.from_at, history.ran_until),
+    )
+    for ticket in charge.tickets if charge else ():
+        sealed = [attempt for attempt in record.every_attempt if attempt.has(ticket)]
+        if not sealed or _saved_at(history, record, ticket) + COUNTED_WITHIN_S > counted_at:
+            continue
+        works = sorted(
+            max(computed.get(attempt.manifest, 0) for attempt in sealed)
+            for computed in _computed_by_the_unharmed(history, ticket)
+        )
+        if works[1:] and _due(ticket) > works[1]:
+            said = (
+                f"pays {_due(ticket)} on ticket {ticket.number}, for {works[1]} that were computed"
+            )
+            yield Kind.WRONG_PAYOUT, said
+
+
+def _saved_at(history: History, record: Record, ticket: Ticket) -> float:
+    """At the latest."""
+    charges = ((it.until_at, it.charges.get(record.token or "")) for it in history.books)
+    saved = (at for at, charge in charges if charge and len(charge.tickets) > ticket.number)
+    return next(saved, math.inf)
+
+
+def _computed_by_the_unharmed(history: History, ticket: Ticket) -> Iterator[dict[str, int]]:
+    struck = {name for blow in history.blows for name in blow.victims}
+    for each in (it for it in history.volunteers if not it.keys.isdisjoint(ticket.committee)):
+        ends = (each.stopped_at, each.evicted_at, each.suspended_at)
+        is_in = not each.rests and all(at is None for at in ends)  # or it is told of no ticket
+        if each.computed is not None and is_in and each.name not in struck:
+            yield each.computed
 
 
 def _was_truly_charged(history: History, record: Record) -> bool:

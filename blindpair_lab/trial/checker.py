@@ -13,6 +13,7 @@ DEADLINE_S = 90.0
 COMMITTEES_SHOWN = 3
 MOST_PARTS = 7
 LONGEST_WAIT_S = 2.0  # for the batch and the ledger together
+LONGEST_RECEIPT_S = 2.0  # for which a committee that has begun must then hold its output back
 _RECOVERS_WITHIN_S = 15.0  # of its return, a machine has caught up, and its callers have found it
 _LEAVE_IT_WHOLE = ("cheat", "collude")
 
@@ -137,14 +138,22 @@ def _check_committees(record: Record, removals: list[Removal]) -> Findings:
 def _check_waits(history: History) -> Iterator[Violation]:
     """One for each gateway, since a slow batch delays every attempt in it."""
     blows = [blow for blow in history.blows if blow.fault.do not in _LEAVE_IT_WHOLE]
-    late = (each for each in history.waits if each.batch_s + each.ledger_s > LONGEST_WAIT_S)
+    late = (each for each in history.waits if _excess_s(each) > 0)
     longest: dict[str, Wait] = {}
-    for wait in sorted(late, key=lambda each: each.batch_s + each.ledger_s):
+    for wait in sorted(late, key=_excess_s):
         if not any(_overlaps(wait, *span) for span in _troubles(history, blows, wait.gateway)):
             longest[wait.gateway] = wait
     for gateway, wait in longest.items():
-        waited = f"{wait.batch_s:.2f} s for the batch and {wait.ledger_s:.2f} s for the ledger"
-        yield Violation(Kind.LONG_WAIT, gateway, f"waited {waited}, at {wait.queued_at:.1f} s")
+        ledger_s = wait.ledger_s + wait.receipt_s
+        waited = f"{wait.batch_s:.2f} s for the batch and {ledger_s:.2f} s for the ledger"
+        what = "to save a ticket, " * bool(wait.receipt_s)
+        yield Violation(
+            Kind.LONG_WAIT, gateway, f"waited {waited}, {what}at {wait.queued_at:.1f} s"
+        )
+
+
+def _excess_s(wait: Wait) -> float:
+    return max(wait.batch_s + wait.ledger_s - LONGEST_WAIT_S, wait.receipt_s - LONGEST_RECEIPT_S)
 
 
 def _troubles(history: History, blows: list[Blow], gateway: str) -> Iterator[tuple[float, float]]:
@@ -163,5 +172,5 @@ def _back_at(blows: list[Blow], blow: Blow, victim: str) -> float:
 
 
 def _overlaps(wait: Wait, from_at: float, until_at: float) -> bool:
-    saved_at = wait.queued_at + wait.batch_s + wait.ledger_s
+    saved_at = wait.queued_at + wait.batch_s + wait.ledger_s + wait.receipt_s
     return from_at <= saved_at and wait.queued_at <= until_at + _RECOVERS_WITHIN_S

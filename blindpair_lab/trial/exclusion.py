@@ -224,20 +224,40 @@ def _was_cut_short(history: History, attempt: Attempt, liar: Conduct, lie: Corru
         or (lie.is_withheld and _counted_s(history, lie.at, lie.at + EXCLUSION_S) < EXCLUSION_S - 1)
         or any(_silences_gateway(blow, attempt, lie) for blow in near)
         or any(_forestalls(history, member, lie) for member in members if member is not liar)
-        or _was_overtaken(members, lie)
+        or _was_overtaken(history, attempt, members, lie)
     )
 
 
-def _was_overtaken(members: list[Conduct], lie: Corruption) -> bool:
+def _was_overtaken(
+    history: History, attempt: Attempt, members: list[Conduct], lie: Corruption
+) -> bool:
     """No host saw anything amiss in its attempt, which another lie had just brought to a stop."""
     seen = (each.failed_checks for each in members)
     if lie.is_output or lie.is_withheld or any(it is None or lie.manifest in it for it in seen):
         return False
-    out_at = (at for it in members for at in (it.evicted_at, *(rest.at for rest in it.rests)))
-    mute_at = (each.at for it in members for each in it.corruptions if each.is_withheld)
-    return any(at is not None and abs(at - lie.at) <= CHECKED_WITHIN_S for at in out_at) or any(
+    out_at = (at for each in members for at in _outs_for_other_lies(history, each, lie))
+    mute_at = (at for each in members for at in _silences(history, each, attempt.hosts))
+    return any(abs(at - lie.at) <= CHECKED_WITHIN_S for at in out_at) or any(
         -CHECKED_WITHIN_S <= lie.at - at <= DEMANDED_WITHIN_S for at in mute_at
     )
+
+
+def _outs_for_other_lies(history: History, member: Conduct, lie: Corruption) -> Iterator[float]:
+    """A rest or eviction that only this lie explains shows that somebody has seen it."""
+    outs = [] if member.evicted_at is None else [(member.evicted_at, [member])]
+    for rest in member.rests:
+        parties = [it for it in history.volunteers if any(map(it.has_key, rest.parties))]
+        outs.append((rest.at, parties))
+    for at, parties in outs:
+        told = (it for each in parties for it in (*each.corruptions, *each.forgeries))
+        yield from [at] * any(it is not lie and it.at <= at for it in told)
+
+
+def _silences(history: History, member: Conduct, hosts: list[str]) -> Iterator[float]:
+    """A host that withholds an opening falls silent only to that partner."""
+    for each in (it for it in member.corruptions if it.is_withheld):
+        its_pair = _committee(history, member, each)[:2] or hosts
+        yield from [each.at] * (set(its_pair) == set(hosts) and not member.keys.isdisjoint(hosts))
 
 
 def _is_between(rest: Rest, keys: Collection[str]) -> bool:

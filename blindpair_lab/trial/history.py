@@ -200,6 +200,8 @@ class Conduct:
     receipts: list[tuple[float, str]] = field(default_factory=list)  # as `dealings`, of those taken
     # The manifests in which, as a host, it saw one. None if that was not recorded.
     failed_checks: frozenset[str] | None = None
+    # By manifest, the output tokens that it had worked on when it stopped. None likewise.
+    computed: dict[str, int] | None = None
 
     @property
     def group(self) -> str:
@@ -233,6 +235,7 @@ class Wait:
     queued_at: float
     batch_s: float
     ledger_s: float
+    receipt_s: float = 0.0  # then, by a committee that was at work, for its ticket to be saved
 
 
 @dataclass(frozen=True)
@@ -266,6 +269,7 @@ class History:
     cover_attempts: list[Attempt] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
     always_whole: int = 300
+    ran_until: float = math.inf  # the volunteers, if they were stopped before the last reading
 
     @cached_property
     def starts(self) -> dict[str, list[float]]:

@@ -158,7 +158,7 @@ def summarise(history: History, violations: list[Violation], plan: Plan, cost: C
     writes = sum(
         len(it.tickets) for name, it in charged.items() if name not in history.cover_tokens
     )
-    ledger_waits_s = [wait.ledger_s for wait in history.waits]
+    ledger_waits_s = [wait.ledger_s for wait in history.waits if not wait.receipt_s]
     wrong, honest_evicted = subjects[Kind.WRONG_TOKEN], subjects[Kind.HONEST_EVICTED]
     finishers = [r.attempts[-1] for r in records if r.outcome == "finished" and r.attempts]
     hidden = {key for it in volunteers if it.router not in (None, Router.OPEN) for key in it.keys}

@@ -140,6 +140,7 @@ class Witness:
             dealings=[(at - origin_s, manifest) for at, manifest in notes.dealings()],
             receipts=[(at - origin_s, manifest) for at, manifest in notes.receipts()],
             failed_checks=notes.failed_checks(),
+            computed=notes.computed() or None,  # A stand-in notes none.
             router=notes.router,
             forwarded_bytes=notes.forwarded_bytes,
         )
@@ -162,9 +163,9 @@ class Witness:
 
     def waits(self) -> list[Wait]:
         return [
-            Wait(node.name, queued_at - self._origin_unix_s, batch_s, ledger_s)
+            Wait(node.name, queued_at - self._origin_unix_s, *waits_s)
             for node in self._network.of_role("gateway")
-            for queued_at, batch_s, ledger_s in Notes(self._network.layout, node.name).waits()
+            for queued_at, *waits_s in Notes(self._network.layout, node.name).waits()
         ]
 
     def misreported(self) -> frozenset[str]:

@@ -40,4 +40,6 @@ For a while it excused any ask whose last three committees each had some faulty 
 
 At bce3551, seeds 1 to 200 pass, and one of 760001 to 760600 fails. In 760557 a gateway was cut from the ledger as its first debit was saved, and the record was reported as never closed. The checker was wrong, as in 610324: a record stays open until its client's deadline, which starts at acceptance. It now allows for a reply that is lost at the gateway's end too, and with that alone the seed passes at bce3551.
 
+**Narrowed in 0.8.0.** A relay or a client that is slow by 0.1 s is no longer an outage. A refusal is a violation if it met an idle network: a usual length, no earlier ask, and no fault so far. Two of the three expected failures now pass. Any other refusal is still unjudged, since that needs a model of the network's room. A token that is spent twice at once still excuses its failure.
+
 **Cost.** None in the system.

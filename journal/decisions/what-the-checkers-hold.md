@@ -38,6 +38,8 @@ The simulator, trials and runs on many machines share one checker. Beside compar
 | Exclusion | A liar gets no new work 30 s after its lie, even without judges or the ledger. The time stops only while too few registries are up |
 | One for one | A machine rests only beside one that has cheated it, and no longer than that one does, at every registry. No honest one is evicted |
 | Waits | An attempt waits at most 2 s for its batch and the ledger together, unless a replica or its gateway was struck then or in the 15 s before. A restart's wait for room, and the hold before a next part, do not count |
+| Receipts | Since 0.8.0, a committee that has begun waits at most 2 s more for its ticket to be saved, with the same exceptions |
+| Pay from above | Since 0.8.0, a ticket pays no more than the second slowest of its unharmed members computed, once 150 s have passed. A fault or lie of any gateway excuses the whole run, as does one of a real replica |
 
 A failure with a hint breaks none of these rules, and only the simulator asks whether it was needless. The time between an answer's parts is not checked, and no restore is played.
 A promise that breaks just as D9, K-20, K-30, K-33 or N-pace-4 breaks it is listed under `known_bugs`, apart from the `violations`. `trial` and `simulate` exit with 1 for either. The suite's runs fail only for a violation, since each of those bugs has its own failing test.

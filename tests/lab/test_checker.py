@@ -759,6 +759,62 @@ def test_so_does_one_that_reaches_a_pair_whose_other_host_has_fallen_silent(
     assert (found_in(replace(clean(), volunteers=volunteers), "cheater") == set()) == is_allowed
 
 
+@pytest.mark.parametrize(
+    ("computed", "read_at", "blows", "is_named"),
+    [
+        ((2, 2, 9), 181, [], False),
+        ((0, 1, 9), 181, [], True),
+        ((0, 1, 9), 180, [], False),  # Their counts may still come.
+        ((0, 1, 9), 181, [Blow(2, Fault("kill", "host"), ["b"])], False),
+        ((0, 1, 1), 181, [Blow(2, Fault("kill", "host"), ["b"])], True),
+        ((0, 1, 1), 181, [Blow(2, Fault("kill", "gateway"), ["g0"])], False),
+    ],
+)
+def test_two_members_who_came_to_no_harm_hold_the_pay_to_what_they_computed(
+    computed: tuple[int, ...], read_at: float, blows: list[Blow], is_named: bool
+) -> None:
+    """The first ticket pays 2."""
+    members = [
+        Conduct(key, frozenset(key), [], None, computed={"m0": tokens, "m1": 14, "m5": 16})
+        for key, tokens in zip("bcd", computed, strict=True)
+    ]
+    readings = [BOOKS, replace(BOOKS, from_at=read_at, until_at=read_at)]
+    history = replace(clean(), volunteers=members, books=readings, blows=blows)
+    assert found_in(history, "ask 0") == ({Kind.WRONG_PAYOUT} if is_named else set())
+
+
+@pytest.mark.parametrize(("receipt_s", "found"), [(2.0, set()), (2.1, {Kind.LONG_WAIT})])
+def test_a_committee_waits_at_most_2_s_for_its_receipt(receipt_s: float, found: set[Kind]) -> None:
+    waits = [Wait("g0", 20, 1.5, 0.5), Wait("g0", 22, 0, 0, receipt_s)]
+    assert found_in(replace(clean(), waits=waits), "g0") == found
+
+
+@pytest.mark.parametrize(("mute", "committee"), [("c", "cefg"), ("b", "befg")])
+def test_a_silence_in_another_pair_hides_no_lie(mute: str, committee: str) -> None:
+    withheld = [Corruption(4.0, "m2", is_withheld=True)]
+    other = replace(UNSIGNED, name=mute, keys=frozenset(mute), rests=[], corruptions=withheld)
+    volunteers = among(replace(CHEATER, evicted_at=None), other)
+    history = replace(
+        clean(),
+        volunteers=[replace(it, failed_checks=frozenset()) for it in volunteers],
+        cover_attempts=[Attempt(0.5, "m2", [*committee])],
+    )
+    assert found_in(history, "cheater") == {Kind.LATE_EXCLUSION}
+
+
+def test_nor_does_a_rest_for_that_very_lie() -> None:
+    """No host noted it, but the rest shows that it was seen. The liar is freed, and works on."""
+    rests = [replace(each, until_at=7.0) for each in rest(6, "bxcd")]
+    liar = replace(CHEATER, evicted_at=None, rests=rests)
+    volunteers = among(liar, *(resting(key, rests) for key in "bcd"))
+    history = replace(
+        clean(),
+        volunteers=[replace(it, failed_checks=frozenset()) for it in volunteers],
+        cover_attempts=[Attempt(50, "m3", [*"xced"])],
+    )
+    assert found_in(history, "cheater") == {Kind.LATE_EXCLUSION}
+
+
 @pytest.mark.parametrize(("forgers", "is_allowed"), [("cd", True), ("c", False)])
 def test_its_partner_may_rest_for_as_long_as_both_of_those_dealers(
     forgers: str, is_allowed: bool

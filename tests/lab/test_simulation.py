@@ -24,6 +24,7 @@ from tests.support.network import blindpair
 WORKERS = 2
 SKETCHED = [seed for seed in range(1, 300) if seed % REAL_ENGINE_ONE_IN]
 REAL = range(0, 900, REAL_ENGINE_ONE_IN)
+RUN_ON = [seed for seed in SKETCHED if not seed % 10]  # Their volunteers live to hand in counts.
 SEEN_SOMEWHERE = (
     *("refused", "hung_up", "retries", "evictions", "replayed tokens", "in parts"),
     *("stopped by the device", "tokens with 7 tickets used", "adoptions"),
@@ -72,6 +73,8 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
         (bugs.a_client_believes_that_its_token_is_used_up, Kind.DOUBLE_CHARGE, SKETCHED),
         (bugs.a_token_in_doubt_goes_back_to_the_wallet, Kind.UNFAIR_CHARGE, SKETCHED),
         (bugs.a_committee_that_was_replaced_is_not_paid, Kind.WRONG_PAYOUT, SKETCHED),
+        (bugs.no_count_is_ever_signed, Kind.WRONG_PAYOUT, RUN_ON),
+        (bugs.a_receipt_takes_3_s, Kind.LONG_WAIT, SKETCHED),
         (bugs.the_ledger_pays_the_first_committee_for_all, Kind.WRONG_PAYOUT, SKETCHED),
         (bugs.an_attempt_is_refused_after_its_ticket_has_left, Kind.UNFAIR_CHARGE, SKETCHED),
         (bugs.a_usual_answer_comes_in_parts, Kind.NEEDLESS_PARTS, SKETCHED),
@@ -205,15 +208,17 @@ def findings(
     return [*Chances(history, [*played], machines, [*named]).needless_failures()]
 
 
+_SPENT_TWICE = known_bug("N-pace-3", "it was excused")
+
+
 @pytest.mark.parametrize(
     ("ask", "outcome", "played"),
     [
-        pytest.param(Ask("?", 100, 0, 0, replay_early=True), "failed", [], id="spent twice"),
+        pytest.param(Ask("?", 100, 0, 0, replay_early=True), "failed", [], marks=_SPENT_TWICE),
         pytest.param(Ask("?", 400, 0, 0), "failed", [_BLIP], id="a blip at a spare relay"),
         pytest.param(Ask("?", 100, 0, 0), "refused", [], id="refused on an idle network"),
     ],
 )
-@known_bug("N-pace-3", "it was excused")
 def test_nothing_else_excuses_an_ask_that_went_unanswered(
     ask: Ask, outcome: Any, played: list[Played]
 ) -> None:

@@ -140,6 +140,13 @@ def a_committee_that_was_replaced_is_not_paid(_: object) -> None:
     substitute(tabs.Tabs, note_end=lambda own, request, _: note_end(own, request, 0))
 
 
+def no_count_is_ever_signed(schedule: Schedule) -> Schedule:
+    """A member dies in mid-answer, so its committee is paid for the rest too."""
+    substitute(tabs.Tabs, _close=lambda _, __, ___, tab, ____: setattr(tab, "is_closed", True))
+    death = ScheduledFault(8, Harm.KILL, "committee", 0)
+    return dataclasses.replace(schedule, asks=[(1.0, Ask("why?", 300, 1, 0))], faults=[death])
+
+
 def the_ledger_pays_the_first_committee_for_all(_: object) -> None:
     pay = tickets.pay
     substitute(tickets, pay=lambda record: pay(replace(record, entries=record.entries[:1])))
@@ -168,12 +175,16 @@ def a_ticket_waits_for_a_slow_ledger(_: object) -> None:
     substitute(Core, read=lambda *_: None)
 
 
-def writes_are_slow(_: object) -> None:
+def a_receipt_takes_3_s(_: object) -> None:
+    writes_are_slow(_, 3.0)
+
+
+def writes_are_slow(_: object, by_s: float = 1.5) -> None:
     """By itself this is no bug."""
     write = charging._write
 
     async def dawdle(*arguments: Any) -> Any:
-        await asyncio.sleep(1.5)
+        await asyncio.sleep(by_s)
         return await write(*arguments)
 
     substitute(charging, _write=dawdle)
