@@ -43,4 +43,4 @@ Each had 14 volunteers and about one ask in two seconds. They show that the tool
 |---|---|---|
 | `rewinds,lying-seats,restore` | 118 | Replicas took over 20 s to start. The ledger served with one holder, and all 42 readings equalled the books. The restore's steps ran out of order, so the roles never had the new ledger, and the run was stopped. The steps now wait for each other |
 | `lying-seats,restore` | 98 | No accepted ask failed, and the restore lost no ticket. Three of 155 starts took over 2 s (G9). The last amendment took 148 s to sign, so the run ended before its fold, and the checker rightly missed the pay. That amendment is now signed ahead |
-THIRD
+| `restore` | 4 | The restore came before the first ask. The fold came in time, and its 12,600 shares were exact. The only complaint was that one of the two askers never signed in. That was not traced: its code may have been newer than the backup |
