@@ -141,17 +141,23 @@ def test_an_answer_goes_on_if_the_gateway_that_it_left_then_dies() -> None:
     assert person.took_s < 40
 
 
-def test_a_ticket_that_was_saved_unanswered_and_then_followed_by_another_starts_nothing() -> None:
-    world = Rehearsal(gateways=2)
-    person = world.ask()
-    world.run_until(lambda: world.core_of(person).in_flight)
-    world.ledger.loses_replies = True
+def finish_elsewhere(world: Rehearsal, person: Person) -> Core:
+    """Returns the gateway that was left, which never heard that its ticket was saved."""
     world.run_until(lambda: world.ledger.records)
     world.ledger.loses_replies = False
     world.without_ledger.add(first := world.core_of(person))
     world.unreachable.add(first)
     world.run_until(lambda: person.is_answered)
     world.without_ledger.clear()
+    return first
+
+
+def test_a_ticket_that_was_saved_unanswered_and_then_followed_by_another_starts_nothing() -> None:
+    world = Rehearsal(gateways=2)
+    person = world.ask()
+    world.run_until(lambda: world.core_of(person).in_flight)
+    world.ledger.loses_replies = True
+    first = finish_elsewhere(world, person)
     world.finish()
     assert first.totals.endings == {Ending.REFUSED: 1}
     assert world.ledger.charges == 1
@@ -172,11 +178,6 @@ def test_nor_is_it_paid_for(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(world, "_save", read_and_save)
     world.ledger.loses_replies = True
     person = world.ask()
-    world.run_until(lambda: world.ledger.records)
-    world.ledger.loses_replies = False
-    world.without_ledger.add(first := world.core_of(person))
-    world.unreachable.add(first)
-    world.run_until(lambda: person.is_answered)
-    world.without_ledger.clear()
+    finish_elsewhere(world, person)
     assert is_paid_once(world)
     assert (world.given(person.attempts[0].manifest), world.ledger.pay.total()) == (0, 4 * 300)
