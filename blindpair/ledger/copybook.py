@@ -1,8 +1,8 @@
 """A gateway's or an issuer's own copy of the writes that it saw confirmed.
 
 A backup lacks whatever came after it. So each row here is *owed* to every ledger but the one that
-was last seen to hold it, and is sent again. That ledger's ordinary rules check it, so a stale,
-damaged or lying copy can only leave something out.
+was last seen to hold it, and is sent again. That ledger's ordinary rules check it, so a stale or
+lying copy can do no more than its writer could. A row that fails its checksum is left out.
 
 It is a spare: the seats hold all of it too. So a bad disk costs the copy, and never the work.
 journal/decisions/a-copybook-at-each-writer.md has the designs that were turned down.
@@ -17,6 +17,7 @@ from itertools import islice
 from pathlib import Path
 
 from blindpair.base.errors import Unavailable
+from blindpair.base.hashing import digest
 from blindpair.ledger.calls import Denied, Reason
 from blindpair.ledger.database import Damaged, open_database, verdicts
 from blindpair.ledger.records import TokenId
@@ -30,6 +31,7 @@ _DISK_PATIENCE_S = 1.0
 _ROWS_AT_ONCE, _PAUSE_S = 256, 0.25  # so that new writes keep most of our share of the ledger
 _AGAIN_S = (2.0, 60.0)  # at first, and at most
 _ERASED_AT_ONCE = 10_000
+_SUM_BYTES = 8
 
 # Ledgers are numbered as we meet them. A row bears the number of the last that held it.
 _SCHEMA = """
@@ -150,6 +152,21 @@ class Copybook:
                 synced.set()
 
 
+def _sealed(key: str, value: bytes) -> bytes:
+    return digest("copybook", key.encode(), value)[:_SUM_BYTES] + value
+
+
+def _sound(found: Iterable[tuple[object, object]]) -> Rows:
+    """SQLite has no checksums, and one bad bit can even change a column's type."""
+    rows = {}
+    for key, stored in found:
+        if isinstance(key, bytes) and isinstance(stored, bytes):
+            name, value = key.decode(errors="replace"), stored[_SUM_BYTES:]
+            if stored == _sealed(name, value):
+                rows[name] = value
+    return rows
+
+
 class _File:
     """Any thread may call it. Each method may raise `OSError`, and has then changed nothing."""
 
@@ -167,7 +184,9 @@ class _File:
     def put(self, rows: Rows) -> None:
         """In the order of their keys, so that the file does not tell who came first in a batch."""
         with self._transaction() as database:
-            numbered = ((key, rows[key], TokenId.from_key(key).epoch) for key in sorted(rows))
+            numbered = (
+                (key, _sealed(key, rows[key]), TokenId.from_key(key).epoch) for key in sorted(rows)
+            )
             database.executemany(_KEEP, ((*row, self._number) for row in numbered))
             oldest = "(select max(rowid) from kept) - ?"
             database.execute(f"delete from kept where rowid <= {oldest}", [MOST_ROWS])
@@ -175,16 +194,14 @@ class _File:
 
     def owed_among(self, keys: Iterable[str]) -> Rows:
         with self._transaction() as database:
-            query = "select value from kept where key = ? and ledger < ?"
-            found = ((key, database.execute(query, (key, self._number)).fetchone()) for key in keys)
-            return {key: row[0] for key, row in found if row}
+            query = "select key, value from kept where key = ? and ledger < ?"
+            return _sound(row for it in keys for row in database.execute(query, (it, self._number)))
 
     def owed_before(self, place: _Place | None) -> tuple[Rows, _Place] | None:
         with self._transaction() as database:
             ledger, age = place or (self._number, 0)
             found = database.execute(_OWED, (ledger, age, _ROWS_AT_ONCE)).fetchall()
-        rows = {key.decode(errors="replace"): value for key, value, *_ in found}
-        return (rows, found[-1][2:]) if found else None
+        return (_sound(row[:2] for row in found), found[-1][2:]) if found else None
 
     def note_held(self, keys: Iterable[str]) -> None:
         with self._transaction() as database:

@@ -150,7 +150,6 @@ class Treasurer:
         short = await self._short_codes(group)
         await self._revoke(short)
         await self._renew_mandate(group, ends_short_codes=True)
-        write_if_room(_ended_file(self.office, group), b"")  # A backup may be from before this.
         return len(short)
 
     async def balances(self) -> dict[str, records.Group]:
@@ -207,7 +206,7 @@ class Treasurer:
     async def _renew_mandate(self, group: str, *, ends_short_codes: bool = False) -> str:
         """Returns the half that the group's long codes share."""
 
-        async def renew(transaction: Transaction) -> None:
+        async def renew(transaction: Transaction) -> bool:
             old, account = await transaction.read(key, records.GROUPS + group)
             del transaction.expect[records.GROUPS + group]  # Draws keep changing it.
             has_short = not ends_short_codes and (
@@ -215,9 +214,12 @@ class Treasurer:
             )
             if (new := _renewed_mandate(old, shared, has_short)) != old:
                 transaction.write[key] = new
+            return records.mandate(new).has_short_codes
 
         key, shared = records.MANDATES + group, _shared_half(self.office, group)
-        await self.store.transact(renew)
+        has_short, note = await self.store.transact(renew), _ended_file(self.office, group)
+        if not (has_short or note.exists()):  # A backup may be from before the mandate.
+            write_if_room(note, b"")
         return shared
 
     async def _revoke(self, hashes: Sequence[str]) -> None:

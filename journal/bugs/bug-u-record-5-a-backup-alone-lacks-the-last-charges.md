@@ -19,3 +19,7 @@
 - A machine that was seated only between the backup and the restore has no payout row, so its shares count as unlisted.
 
 **Tests.** `tests/ledger/test_copybook.py`, in which `test_and_both_of_its_committees_are_paid` is expected to fail. The earlier expected failure wrote a charge with no gateway at all, so nothing could have kept it. `python -m tests.support.restore_drill FOLDER --alone` plays it under load, on real processes. There 22 answers had 22 charges and exactly their pay, and all 84 drawn tokens were debited.
+
+**W-gate-1.** An independent test of this fix flipped one bit in an issuer's file. A draw was debited twice under its changed key, or held back the sound ones in its batch, or stopped the issuer at every start. SQLite has no checksums. Each row now has one, over its key too, and a row that fails is left out. `test_a_damaged_row_is_left_out_and_costs_no_other` shows it.
+
+The three tests of the upgrade that restore an old backup expected the loss. They now demand the balances, tickets and pay as they were just before the restore.

@@ -11,3 +11,5 @@
 **Test.** `test_a_floor_rises_although_later_ones_keep_coming`, in `tests/ledger/books/test_members.py`.
 
 **The first script** now passes under protocol 9, and still showed the bug under protocol 8.
+
+**W-seats-2.** An independent test of this fix found that an old block which retires a key replayed to other books. The new rule read the floor before it tested the protocol, and what a call reads is counted in its caller's share: 9 bytes. The read now follows the test. `test_a_block_of_an_earlier_protocol_reads_no_row_more_than_it_did` shows it.

@@ -34,7 +34,7 @@ from blindpair.net.folder import Folder
 from blindpair.net.http import serve
 from blindpair.net.member import background
 from blindpair.ops import affairs as asking
-from blindpair.ops.accounts import Treasurer, kept_grants
+from blindpair.ops.accounts import Treasurer, _renew_mandates, kept_grants
 from blindpair.ops.own_codes import OwnCodes
 from blindpair.protocol import affairs, code_lists, drawing, privacy_pass
 from blindpair.protocol.affairs import DRAWS_STEP, Visit
@@ -382,6 +382,15 @@ async def test_after_a_restore_from_before_it_a_revocation_stands(world, survivo
         with pytest.raises(OutOfCredit, match="capped"):
             await world.draw(later)
     assert (await Codes(world.ledger.office.store).list())[code_hash(leaked)] == REVOKED
+
+
+async def test_a_restore_gives_no_short_codes_to_a_group_whose_first_grant_the_backup_lacks(world):
+    """W-gate-2. With them, an issuer could debit it with no member's signature."""
+    backup = {records.FLOOR: encode(0), records.TOTALS: encode(records.Totals())}
+    Restore([backup, kept_grants(world.office.path)]).write(values := dict[str, bytes]())
+    _renew_mandates(world.office, values)
+    assert records.decode_group(values[records.GROUPS + OURS]).granted
+    assert not records.mandate(values[records.MANDATES + OURS]).has_short_codes
 
 
 async def test_the_office_takes_back_only_what_is_left_and_a_restore_keeps_that(world):

@@ -289,6 +289,29 @@ async def test_a_damaged_file_is_begun_anew(world):
     assert (await world.accounts())[0] == 2
 
 
+@pytest.mark.parametrize(
+    "damage",
+    [
+        "key = substr(key, 1, length(key) - 1) || iif(substr(key, -1) = '0', '1', '0')",
+        "key = null",
+        "value = 7",
+        "value = substr(value, 1, length(value) - 1) || x'00'",
+    ],
+)
+async def test_a_damaged_row_is_left_out_and_costs_no_other(world, damage):
+    """W-gate-1. Under another key it would be debited again."""
+    accounts, book = world.issuer()
+    await accounts.draw(GROUP, 1, b"in the backup", 0)
+    saved = world.copy()
+    await accounts.draw(GROUP, 2, b"after it", 0)
+    book._file.close()
+    with contextlib.closing(sqlite3.connect(world.root / "issuer" / copybook.FILE)) as database:
+        database.executescript(f"update kept set {damage} where rowid = 1")
+    await world.restore(saved)
+    await resend(world.issuer()[1])
+    assert (await world.accounts())[0] == 3
+
+
 async def test_the_file_is_bounded_and_forgets_keys_that_can_take_no_write(tmp_path, monkeypatch):
     def kept():
         with contextlib.closing(sqlite3.connect(tmp_path / copybook.FILE)) as database:

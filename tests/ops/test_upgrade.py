@@ -17,12 +17,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, NotUpgraded, Refused
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.client import Client
 from blindpair.client.mirror import follow
 from blindpair.client.purse import Purse
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.audit import Audit, take_audit
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.survey import serves
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
@@ -31,7 +34,9 @@ from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from blindpair.ops.sign_in import read_card
 from blindpair.ops.status import own_standing
+from blindpair.protocol.counts import counts_in
 from blindpair.protocol.roster import Publication
+from blindpair.protocol.tickets import Ticket
 from tests.support.apart import LENDERS, Apart, command
 from tests.support.drivers import chromium
 from tests.support.earlier_release import EarlierRelease
@@ -64,6 +69,26 @@ class Before:
     balances: str
     payouts: str
     fingerprint: str
+
+
+@dataclass
+class Accounts:
+    balances: str
+    payouts: str
+    tickets: dict[TokenId, list[Ticket]]
+    counts: set[bytes]  # of attempts that stopped short, which come two minutes late
+
+    @classmethod
+    def of(cls, apart: Apart) -> "Accounts":
+        balances, payouts = map(apart.office, ("balances", "payouts"))
+        found = asyncio.run(audit(apart)).tokens
+        tickets = {token: [it.ticket for it in each.entries] for token, each in found.items()}
+        counts = {encode(it) for each in found.values() for it in counts_in(each)}
+        return cls(balances, payouts, tickets, counts)
+
+    def keeps(self, earlier: "Accounts") -> bool:
+        is_paid = self.payouts == earlier.payouts or self.counts > earlier.counts
+        return is_paid and (self.balances, self.tickets) == (earlier.balances, earlier.tickets)
 
 
 def commands_in(guide: str, first: str, last: str) -> list[list[str]]:
@@ -400,7 +425,12 @@ def test_a_total_stop_is_survived_by_a_folder_that_knows_only_three_seats(
 
 
 def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: Before) -> None:
+    """It alone has what came before the upgrade. The gateway and the issuer have the rest."""
     keepers = [each.operator for each in Office(apart.root / "office").config.replicas]
+    for wallet in apart.root.glob("**/polling"):
+        stop_in(wallet.parent)
+    last = Accounts.of(apart)
+    assert (last.balances, last.payouts) != (before.balances, before.payouts)
     apart.office("new-ledger", "--yes")
     apart.stop(*keepers)
     for group in keepers:
@@ -410,7 +440,7 @@ def test_the_backup_that_was_made_before_can_be_restored(apart: Apart, before: B
     for group in {*SERVERS, *keepers}:
         apart.accept(group)
     wait_until(lambda: not apart.status().problems)
-    assert (apart.office("balances"), apart.office("payouts")) == (before.balances, before.payouts)
+    wait_until(lambda: Accounts.of(apart).keeps(last))
     ask(apart.root / "member")
 
 

@@ -31,6 +31,7 @@ from tests.ops.test_upgrade import (
     QUESTION,
     RENEW,
     SIGN,
+    Accounts,
     apply_for_seat,
     audit,
     commits,
@@ -217,18 +218,18 @@ class Life:
         files = (file for each in folders for file in each.glob("*.key"))
         return [Folder(it.parent).signer(it.stem) for it in files if it.stat().st_size == 32]
 
-    def accounts_now(self):
-        return [self.apart.office(it) for it in ("balances", "payouts")]
-
     def note_the_accounts(self):
         """The old backup lacks what came after it, which the gateway and the issuer send again."""
         command("stop", "--dir", self.member)
-        in_the_backup, self.accounts = self.accounts, self.accounts_now()
-        assert self.accounts != in_the_backup
+        self.last = Accounts.of(self.apart)
+        assert [self.last.balances, self.last.payouts] != self.accounts
 
     def check_the_accounts(self):
-        assert self.accounts_now() == self.accounts
+        assert [self.apart.office(it) for it in ("balances", "payouts")] == self.accounts
         assert "/ana" in self.accounts[1]
+        self.check_the_revoked_code()
+
+    def check_the_revoked_code(self):
         with pytest.raises(BadInput, match="code is not known"):
             self.sign_in("thief", self.revoked)
 
@@ -299,6 +300,6 @@ class Life:
         for group in GROUPS:
             apart.accept(group)
         wait_until(self.is_well)
-        wait_until(lambda: self.accounts_now() == self.accounts)
-        self.check_the_accounts()
+        wait_until(lambda: Accounts.of(apart).keeps(self.last))
+        self.check_the_revoked_code()
         self.check_the_wallet(self.idle)

@@ -148,10 +148,12 @@ def _take_publication(draft: Draft, publication: Publication) -> None:
     known = {**token_keys(draft), **vetting.keys_in(publication)}
     draft.put({_KEYS: encode(sorted((epoch, key.encoded) for (epoch, _), key in known.items()))})
     if publication.token_key_floor > _coming_floor(draft, _FLOOR)[0]:
-        rules, floor = members(draft).latest.rules, records.number(draft.value(records.FLOOR))
-        is_reached = _coming_floor(draft, _EARLIER_FLOOR)[0] <= floor
-        if is_reached and rules.protocol_version >= _KEEPS_EARLIER_FLOOR:
-            draft.put({_EARLIER_FLOOR: draft.value(_FLOOR)})
+        rules = members(draft).latest.rules
+        # Even a read counts against the caller's share, and so changes what a block does.
+        if rules.protocol_version >= _KEEPS_EARLIER_FLOOR:
+            floor = records.number(draft.value(records.FLOOR))
+            if _coming_floor(draft, _EARLIER_FLOOR)[0] <= floor:
+                draft.put({_EARLIER_FLOOR: draft.value(_FLOOR)})
         due_s = draft.now_s + int(rules.deadline_s)
         draft.put({_FLOOR: encode((publication.token_key_floor, due_s))})
 

@@ -105,9 +105,13 @@ def test_a_prevote_is_signed_and_sent_only_after_its_save(bench):
         (lambda seats: (), False),
     ],
 )
+@pytest.mark.parametrize("judges_again", [True, False])
 def test_a_block_changes_one_seat_at_most_whatever_the_application_allows(
-    bench, change, is_allowed
+    bench, change, is_allowed, judges_again, monkeypatch
 ):
+    """A seat judges a block again after a sync. A prevote that needs none is judged only once."""
+    if not judges_again:
+        monkeypatch.setattr(bench.agreement, "_drop_stale_prevote", lambda: False)
     wanted = bench.world.changes[bench.head.seats] = change(bench.head.seats)
     assert bool(prevotes_in(bench.propose(wanted) + bench.agreement.saved())) == is_allowed
 

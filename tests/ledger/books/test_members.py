@@ -11,7 +11,7 @@ from blindpair.base.signing import Signer
 from blindpair.ledger import folding, informing, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
-from blindpair.ledger.books import Books, first_checkpoint
+from blindpair.ledger.books import Books, first_checkpoint, members
 from blindpair.ledger.calls import Amend, Block, Denied, Proof, Refusal, Seats, Versions
 from blindpair.ledger.charging import Void
 from blindpair.protocol import amendments
@@ -297,6 +297,25 @@ async def test_a_floor_rises_although_later_ones_keep_coming(
         await ledger.publish(epoch)
         ledger.wait(ledger.config.rules.deadline_s / 3)
     assert (await take_audit(ledger.office.store)).floor in ({0} if is_earlier_protocol else {6, 7})
+
+
+async def test_a_block_of_an_earlier_protocol_reads_no_row_more_than_it_did(ledger, monkeypatch):
+    """W-seats-2. What a call reads is written down, in its caller's share."""
+    later, read = ledger.config.rules.protocol_version + 1, []
+    take = members._take_publication
+
+    def watched(draft, publication):
+        before = draft.loaded_bytes
+        take(draft, publication)
+        read.append(draft.loaded_bytes - before)
+
+    monkeypatch.setattr(members, "_KEEPS_EARLIER_FLOOR", later)
+    monkeypatch.setattr(members, "_take_publication", watched)
+    for epoch in (1, 2, 3):
+        await ledger.publish(epoch)
+        ledger.wait(2 * ledger.config.rules.deadline_s)
+    assert (await take_audit(ledger.office.store)).floor == 3
+    assert read == [0, 0, 0]
 
 
 async def test_a_light_block_folds_few_records(ledger):
