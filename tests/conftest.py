@@ -17,6 +17,7 @@ pytest_plugins = [
     "tests.support.network",
     "tests.support.front",
     "tests.support.scale",
+    "tests.support.slow_syncs",
     "tests.support.stories",
     "tests.support.suite.runner",
     "tests.support.suite.skips",

@@ -64,3 +64,14 @@ It failed once in an independent whole run of f22a852b, on a busy machine: a `pu
 **Fix.** [One sync stands for a height's first three prevotes](../decisions/one-sync-for-the-first-rounds.md). It begins with the height, and the wait for a proposal begins only after it.
 
 **Tests.** `test_a_proposal_that_is_late_for_some_costs_slow_disks_no_third_sync`, in `tests/ledger/agreement/test_slow_seats.py`. It took 4.7 and 4.8 s before, and now takes under 3.5 s.
+
+## The test's own fault
+
+With the third sync gone, the test still failed 3 times in 10 on crowded cores. It slowed the syncs with `strace`, which stops each traced thread at **every** call to the kernel, and one tracer served all seven seats. At a load of over 110 on 32 cores, three runs of each way, side by side:
+
+| How the syncs are slowed | A write took |
+|---|---|
+| By `strace` | 3.1 to 5.0 s, and one of 33 failed |
+| By a preloaded `fsync` and `fdatasync` | 3.0 to 3.4 s, for two syncs at each seat |
+
+The test now uses the second. Its delay, its writes and their 5 s are unchanged, and it checks that the delay took effect. The test of hung disks in `test_disks.py` had the same flaw.

@@ -19,7 +19,7 @@ from tests.support.ledger import EVERYONE, MAY_BE_FULL, PATIENCE_S, patched
 from tests.support.ledger_faults import seated
 from tests.support.one_write import VALUE, logged
 from tests.support.seat_trials import assert_stopped
-from tests.support.slow_disks import can_slow_disks, slow_disks, unreadable
+from tests.support.slow_disks import can_slow_disks, unreadable
 
 
 async def put(rig, key="key", store=None):
@@ -191,13 +191,14 @@ async def test_seats_that_are_wiped_while_they_run_come_back(tmp_path):
         assert await get(rig) == VALUE
 
 
-@pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
-async def test_two_stalled_disks_hold_no_write_up_and_seven_slow_ones_still_save(tmp_path):
+async def test_two_stalled_disks_hold_no_write_up_and_seven_slow_ones_still_save(
+    tmp_path, slow_syncs
+):
     async with seated(tmp_path) as rig:
-        with slow_disks(rig.ledger, 600, 0, 1):
+        with slow_syncs(rig.ledger, 600, 0, 1):
             for turn in EVERYONE:
                 await put(rig, f"stalled-{turn}")
-        with slow_disks(rig.ledger, 1.5, *EVERYONE):
+        with slow_syncs(rig.ledger, 1.5, *EVERYONE):
             await put(rig)
         assert await get(rig) == VALUE
 

@@ -2,8 +2,7 @@
 
 import asyncio
 import contextlib
-
-import pytest
+import time
 
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.seat.disk import Part
@@ -16,7 +15,6 @@ from tests.support.ledger_faults import Rig, seated
 from tests.support.ledger_storm import UNSEATED, die_joining
 from tests.support.one_write import VALUE
 from tests.support.seat_trials import assert_stopped
-from tests.support.slow_disks import can_slow_disks, slow_disks
 
 
 async def leave_two_far_behind(rig):
@@ -108,12 +106,13 @@ async def test_seats_that_are_emptied_before_their_first_start_join(tmp_path):
         await rig.whole()
 
 
-@pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
-async def test_a_ledger_whose_disks_are_all_slow_still_saves(tmp_path):
+async def test_a_ledger_whose_disks_are_all_slow_still_saves(tmp_path, slow_syncs):
     """N-ledger-8. Each write must be in time, also once the next to propose is gone."""
     async with seated(tmp_path) as rig, Store(rig.ledger.settings) as store:
-        with slow_disks(rig.ledger, 1.5, *EVERYONE):
+        with slow_syncs(rig.ledger, 1.5, *EVERYONE):
+            began_s = time.monotonic()
             for _ in range(10):
                 await store.put("key", b"")
+            assert time.monotonic() - began_s > 10 * 1.5, "the disks were not slow"
             rig.ledger.kill(await rig.ledger.leader())
             await store.put("key", b"")
