@@ -15,8 +15,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 87 | 2 | 0 | 7 |
 | New | 132 | 112 | 3 | 4 | 13 |
-| Of 0.5.0 | 248 | 188 | 4 | 3 | 53 |
-| Of 0.7.0 | 68 | 58 | 0 | 0 | 10 |
+| Of 0.5.0 | 248 | 189 | 4 | 3 | 52 |
+| Of 0.7.0 | 79 | 61 | 1 | 0 | 17 |
 
 ## Bugs up to 0.5.0
 
@@ -500,7 +500,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 - [U-seals-4](bug-u-seals-4-a-salvage-refuses-sound-disks.md): a salvage refused every sound disk once more tokens were spent than drawn. Fixed.
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
 - [U-overload-1](bug-u-overload-1-draws-collapse.md): far past the ledger's capacity, nearly all draws fail. **Open.** *Tried and failed.*
-- [U-record-7](bug-u-record-7-pay-is-taken-for-settled.md): the outside check can say that a restore lost pay, where it lost none. **Open.** *Not reached.*
+- [U-record-7](bug-u-record-7-pay-is-taken-for-settled.md): the outside check could say that a restore lost pay, where it lost none. Fixed.
 - [U-homes-1](bug-u-homes-1-a-stall-after-a-lie.md): on home lines, a cheater's pair can stall for 15 s after its lie. **Open.** *Not reached.*
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed, but for a gap. *Not reached.*
 - [U-desks-1](bug-u-desks-1-on-show-after-a-sleep.md): a question was on show after a sleep. Fixed.
@@ -552,7 +552,7 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [W-clients-2](bug-w-clients-2-another-request-for-a-paid-question.md): after a crash and a new model, a request that named its model paid again. Fixed.
 - [W-clients-3](bug-w-clients-3-a-fork-while-the-agent-starts.md): a fork while the agent started had a question blame a healthy agent. Fixed.
 - [V-clients-3](bug-v-clients-3-draws-that-some-issuers-refuse.md): the page could not draw a group's last credits while an issuer was down. Fixed.
-- [S-5](bug-s-5-a-killed-write-left-a-copy.md): a killed write left a copy of the wallet for good. Fixed.
+- [S-5](bug-s-5-a-killed-write-left-a-copy.md): a killed write left a copy of the wallet for good. Fixed, but for a gap. *Unfixable.*
 - [S-8](bug-s-8-tls-sessions-were-resumed.md): TLS sessions were resumed, which ties a person's connections together. Fixed.
 - [V-clients-2, W-clients-4](bug-v-clients-2-400-for-what-passes.md): `serve` said 400 to a request that a short outage had delayed. Fixed.
 - [V-clients-5](bug-v-clients-5-health-ignored-the-wallet.md): `/health` was 200 while every question failed. Fixed.
@@ -583,8 +583,19 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [W-operators-1](bug-w-operators-1-two-releases-called-themselves-protocol-8.md): two releases that could not work together both called themselves protocol 8. Fixed.
 - [J-51, B-1, B-2, B-4, B-5, E-13, E-14](bug-j-51-a-lie-that-nobody-saw.md): the checker demanded an eviction for a lie that nobody had seen. Fixed.
 - [E-17](bug-e-17-tests-skipped-in-silence.md): fault tests could be skipped in silence. Fixed.
+- [W-gate-2](bug-w-gate-2-a-restore-gave-a-group-short-codes.md): a restore let any issuer spend the balance of a new group. Fixed.
+- [V-answers-1, V-answers-2](bug-v-answers-1-two-honest-hosts-rested.md): two honest hosts rested, with no liar. Fixed, but for a gap. *Not reached.*
+- [V-answers-4](bug-v-answers-4-a-deaf-gateway-kept-its-askers.md): a gateway that heard no volunteer kept its askers. Fixed.
+- [V-record-5](bug-v-record-5-a-workers-death-restarted-answers.md): one worker's death restarted nearly every answer. Fixed.
+- [W-record-3](bug-w-record-3-parts-that-outlast-their-client.md): an answer was accepted in parts that could not fit its ten minutes. Fixed, but for a gap. *Not reached.*
+- [V-user-12](bug-v-user-12-a-router-forgot-the-port.md): a router forgot the port, and accepted asks failed. **Partly fixed.** *Not reached.*
+- [R-4](bug-r-4-a-reset-link-restarts-sound-work.md): one reset link to a gateway restarts sound work. **Open.** *Not reached.*
+- [W-record-4](bug-w-record-4-a-move-loses-a-timely-answer.md): a move loses an answer that would have been in time. **Open.** *Not reached.*
+- [V-load-1](bug-v-load-1-twice-the-capacity-fails-accepted-asks.md): at twice the capacity, accepted asks can fail. **Open.** *Not reached.*
+- [V-ledger-3](bug-v-ledger-3-a-cap-grows-when-an-issuer-joins.md): a cap grows when an issuer joins. **Open.** *Not reached.*
 - [V-page-2](bug-v-page-2-stopping-erased-every-answer.md): the only way to stop a follow-up erased every earlier answer. Fixed.
 - [V-page-1](bug-v-page-1-buttons-covered-the-answer.md): on a small phone, the buttons covered the answer and the offer's cost. Fixed.
 - [V-page-3, V-page-6, V-page-8](bug-v-page-3-words-that-were-not-true.md): the page said what was not so, or said it late. Fixed.
 - [V-page-7, S-12](bug-v-page-7-a-hung-mirror.md): a hung mirror held the launcher up, and an old browser got the wrong advice. Fixed, but for a gap. *Not reached.*
 - [V-clients-6, V-page-4](bug-v-clients-6-the-third-typed-question-waits.md): the page's third typed question waits for up to 150 s. **Open.** *Not reached.*
+- [V-record-3, E-9, E-10](bug-v-record-3-the-outside-check-could-not-pass.md): the outside check could not pass, and trusted the product's reading of the ledger. Fixed.

@@ -75,6 +75,7 @@ These are measurements, records of clients under faults, and independent tests. 
 
 ## Independent checks of the tests
 
+- [Checks that can fail](checks-that-can-fail.md): eased checks put back, three short rehearsals, and a review of the lab's checker.
 - [Tests that adoption made easier](tests-that-adoption-made-easier.md): thirty had stopped trying the retry, which is now 1 to 2 s later.
 - [A check of changed tests](a-check-of-changed-tests.md): where strictness was lost when etcd went, and what has been restored.
 - [The last changed tests of 0.6.0](the-last-changed-tests-of-0-6-0.md).
