@@ -181,8 +181,7 @@ class Agent:
         earlier = [
             task for task, whose in self._fetching.items() if whose and whose == order.caller
         ]
-        like = [] if order.wish.now else self._readers.may_be_retried_by(order)
-        answer = Answer(self._client, order, earlier, like, self._readers.gather)
+        answer = self._readers.new_answer(self._client, order, earlier)
         self._fetching[answer.task] = order.caller
         answer.task.add_done_callback(self._fetching.pop)
         return answer

@@ -21,7 +21,7 @@ from blindpair.client.messages import (
     Whole,
     as_line,
 )
-from blindpair.client.refusals import is_paid_by, told_truly
+from blindpair.client.refusals import are_words_paid_by, is_paid_by, told_truly
 from blindpair.net.logs import log_bug
 from blindpair.protocol import lengths
 from blindpair.protocol.config import Rules
@@ -44,6 +44,7 @@ class Answer:
         self.rules = client.mirror.config.rules  # whose model answers, once the question has left
         self._mirror, self._keepsakes = client.mirror, client.keepsakes
         self.has_left = False  # The question may have reached a gateway.
+        self.is_paid = False  # by an earlier try with its seed
         self._on_leaving = on_leaving
         self.last_words = set[bytes]()  # of its readers, some of whom may have left in silence
         self._said: list[Said] = []
@@ -214,17 +215,20 @@ class Readers(list[Reader]):
         return [
             it.answer
             for it in self
-            if (it.answer.has_left or it.order.wish == order.wish)
-            and (order.wish.seed is not None or self._is_retried_by(order, it.answer))
+            if order.wish.seed is not None and (it.answer.has_left or it.order.wish == order.wish)
         ]
 
-    def _is_retried_by(self, order: Order, answer: Answer) -> bool:
-        tries = [it.order for it in self._of(answer)]
-        return all(it.request == order.request and it.retries < order.retries for it in tries)
+    def new_answer(self, client: Client, order: Order, after: list[asyncio.Task[None]]) -> Answer:
+        """With a seed, it waits for a like one that is paid, or it might overtake that and pay.
 
-    def may_be_retried_by(self, order: Order) -> list[Answer]:
-        """Without a seed, the same again may also be meant for another sample."""
-        return [it.answer for it in self if order.wish.seed is None and it.answer.serves(order)]
+        Without a seed, the same again may be a retry, or be meant for another sample.
+        """
+        wish, like = order.wish, [it.answer for it in self if it.answer.serves(order)]
+        paid = [it.task for it in like if it.is_paid and wish.seed is not None]
+        retried = like if wish.seed is None and not wish.now else []
+        answer = Answer(client, order, after + paid, retried, self.gather)
+        answer.is_paid = bool(paid) or are_words_paid_by(client, wish.prompt, wish.seed)
+        return answer
 
     def gather(self, answer: Answer) -> None:
         """It has just left, so no other question with its seed need leave."""

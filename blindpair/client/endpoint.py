@@ -46,7 +46,6 @@ from blindpair.client.parameters import BadParameter, Json, TooMuchText, Unknown
 from blindpair.client.purse import BadFolder
 from blindpair.client.refusals import is_paid_in, told_truly
 from blindpair.client.responses import Response
-from blindpair.client.retries import Retries
 from blindpair.client.wallet import OutOfCredit, UnknownCode
 from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.net.links import BACKLOG, listen_on
@@ -104,7 +103,6 @@ class Endpoint:
         self._folder, self._now, self._trims = folder, now, trims
         self._in_parts, self._widens = in_parts, widens
         self._room = asyncio.Semaphore(ASKS_AT_ONCE)
-        self._retries = Retries()
         self._standing: Line | None = None  # While it is open, the agent stays online.
 
     @contextlib.asynccontextmanager
@@ -202,10 +200,9 @@ class Endpoint:
             return await self._describe(path.removeprefix(_MODELS).removeprefix("/"))
         if path == _HEALTH:
             return await self._health()
-        with self._retries.of(request) as retries:
-            self._require_room()
-            async with self._room:
-                return await self._complete(request, retries)
+        self._require_room()
+        async with self._room:
+            return await self._complete(request)
 
     def _require_room(self) -> None:
         if self._room.locked():
@@ -228,7 +225,7 @@ class Endpoint:
             return _reply(HTTPStatus.SERVICE_UNAVAILABLE, "unavailable", str(error))
         return web.json_response({"status": "ok", "model": ready.rules.model_name})
 
-    async def _complete(self, request: web.BaseRequest, retries: int) -> web.StreamResponse:
+    async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
         kind, body = _INQUIRIES[request.path], await _read_body(request)
         name = digest("a request to serve", request.path.encode(), body or b"")
         with told_truly(lambda: is_paid_in(self._folder, name, None)):
@@ -251,9 +248,7 @@ class Endpoint:
                 inquiry = read(widest, time.time())
             else:
                 raise
-        order = Order(
-            inquiry.wish(self._now), model=rules.model_digest, request=name, retries=retries
-        )
+        order = Order(inquiry.wish(self._now), model=rules.model_digest, request=name)
         async with self._telling_agent(as_line(order)) as (line, reader):
             reply = _stream if inquiry.is_streamed else _whole
             async with contextlib.aclosing(_texts(reader, order, inquiry)) as texts:

@@ -45,6 +45,8 @@ class Paid(Message, tag="book"):
     max_tokens: int
     part_exchanges: int = 0  # as in `Question`
     words: bytes = b""  # by `_mark_of`, since another request may come to the same question
+    temperature: float = 1
+    parts: int = 1  # as in `Request`
 
     @property
     def name(self) -> str:
@@ -54,9 +56,11 @@ class Paid(Message, tag="book"):
         return seed in (None, int(self.seed, 16))
 
     def is_for(self, query: Query) -> bool:
-        """Another model may have another usual length."""
-        is_as_long = self.max_tokens == query.max_tokens or self.model != query.model.digest
-        return is_as_long and self.words == _mark_of(query.prompt)
+        """Another model may have another usual length, and other temperatures."""
+        is_alike = (self.max_tokens, self.temperature) == (query.max_tokens, query.temperature)
+        return (is_alike or self.model != query.model.digest) and self.words == _mark_of(
+            query.prompt
+        )
 
 
 class _PaidUnder060(Message, tag="paid"):
@@ -146,7 +150,8 @@ class Keepsakes:
             until_s = now_s + book.wait_s(now_s) + PAID_KEPT_S + _RENEW_EVERY_S
             asked = query.model.digest, query.max_tokens, question.part_exchanges
             paid = _digest(sent), hex(query.seed), _brief(book)
-            entry = Paid(until_s, *paid, *asked, _mark_of(query.prompt))
+            rest = _mark_of(query.prompt), query.temperature, question.request.parts
+            entry = Paid(until_s, *paid, *asked, *rest)
             self._put(entry.name, entry)
 
     def named(self, prompt: str) -> tuple[Named, ...]:
@@ -158,6 +163,9 @@ class Keepsakes:
         """An earlier agent's try at just what was `sent`."""
         found = self._unclaimed(seed).values()
         return next((it for it in found if it.sent == _digest(sent)), None)
+
+    def has_paid_for(self, prompt: str, seed: int) -> bool:
+        return any(it.words == _mark_of(prompt) for it in self._unclaimed(seed).values())
 
     def inherited(self) -> frozenset[bytes]:
         """What was sent for each of an earlier agent's paid questions, by `name_of_sent`."""
@@ -213,7 +221,7 @@ class Keepsakes:
         """Raises if no committee may be named yet."""
         if paid:
             self._inherited.discard(paid.name)
-            question.inherit(Book.of(paid.book), paid.part_exchanges)
+            question.inherit(Book.of(paid.book), paid.part_exchanges, paid.parts)
         if wait_s := question.shortlist.wait_for_a_place_s(clock.now_s()):
             kind = Paused if question.can_continue else Refused
             raise kind("these words have been offered to enough volunteers for now", wait_s)

@@ -85,7 +85,6 @@ class Order(Message):
     model: bytes | None = None  # the digest of the only one that may answer
     request: bytes = b""  # the digest of what `serve` made the wish of, by that model's rules
     in_place_of: int = 0  # the length that was asked for, if the asker chose a shorter answer
-    retries: int = 0  # so many earlier tries at this very request, of which one may still be open
 
     @property
     def sent(self) -> object:

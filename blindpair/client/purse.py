@@ -73,10 +73,6 @@ def _contents_in(data: bytes) -> Contents:
         return left
 
 
-def _holds_tokens(data: bytes) -> bool:
-    return bool(credits_in(data)) or any(draws_in(data))
-
-
 class Purse:
     def __init__(self, path: Path | None) -> None:
         self._path = path
@@ -127,7 +123,7 @@ class Purse:
             if not self._path:
                 self._contents = after
                 return before
-            self._remove_copies(self._path)
+            remove_drafts(self._path.parent)  # No token is spent before its copies are gone.
             if after != saved:
                 write_atomically(self._path, encode(after))
             Pocket(self._path).empty()
@@ -138,12 +134,6 @@ class Purse:
             before = await self._off_the_loop(rewrite)
             self.unsaved = tuple(it for it in self.unsaved if it not in returned)
         return before
-
-    @staticmethod
-    def _remove_copies(path: Path) -> None:
-        """Those that killed writes have left. The wallet itself may have any name."""
-        is_named_alike = path.name.startswith(".")
-        remove_drafts(path.parent, None if is_named_alike else _holds_tokens)
 
     async def require_usable(self) -> None:
         """Raises what the next edit would."""

@@ -65,15 +65,16 @@ class Question:
         part_exchanges = self.part_exchanges if self.book else 0
         self.query, self.shortlist, self._replay = query, shortlist, replay
         if self.book:
-            self.inherit(self.book, part_exchanges)
+            self.inherit(self.book, part_exchanges, self.request.parts)
 
-    def inherit(self, book: Book, part_exchanges: int = 0) -> None:
+    def inherit(self, book: Book, part_exchanges: int = 0, parts: int = 1) -> None:
         """Before a try from the start.
 
         Admission takes a later ticket with no test of pace, so a part may take no more than the
         earlier try's did, while there are tickets enough.
         """
         self._request = Request(self.query, book, self.shortlist, self._entropy, self._replay)
+        self._request.parts = parts
         rules = self._rules = self.shortlist.roster.config.rules
         length, each = self.query.length, rules.exchanges_per_token
         if part_exchanges and length > max(part_exchanges // each, lengths.always_whole(each)):
@@ -100,7 +101,10 @@ class Question:
                 self._request.book = book
             else:
                 self.inherit(book)
-        self.request.begin(now_s, in_parts, most_parts)
+        (request := self.request).begin(now_s, in_parts, most_parts)
+        parts = lengths.count_parts(self.query.length - len(request.output), request.longest)
+        if parts > request.parts:  # as `inherit` may have left it
+            request.split(parts, request.longest)
 
     def take_events(self) -> list[events.Event]:
         return [events.in_tokens(it, self.query.token_bytes) for it in self.request.take_events()]

@@ -45,6 +45,12 @@ def is_paid_by(client: "Client", sent: Hashable, seed: int | None) -> bool:
     return bool(client.unanswered.paid(sent, seed) or client.keepsakes.paid(sent, seed))
 
 
+def are_words_paid_by(client: "Client", prompt: str, seed: int | None) -> bool:
+    """With that seed, whichever request came to them."""
+    stores = client.unanswered, client.keepsakes
+    return seed is not None and any(it.has_paid_for(prompt, seed) for it in stores)
+
+
 def is_paid_in(folder: Path, sent: Hashable, seed: int | None) -> bool:
     """For a caller that can reach no agent, by what the last one has left."""
     with contextlib.suppress(OSError, BadInput), settings.open_home(folder) as (_, home):

@@ -122,7 +122,7 @@ class Request:
         self._submission: _Submission | None = None
         self._attempt: Attempt | None = None  # the last that was saved, until its part ends
         self._last_failed: Attempt | None = None
-        self.longest = query.length  # of a part
+        self.longest, self.parts = query.length, 1  # of a part; so many its asker has allowed
         self._attempts, self._in_parts = 0, False
         self._is_carried = False  # The last poll brought that attempt's stream, and no decision.
 
@@ -158,7 +158,7 @@ class Request:
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
         if self.book.is_free:
-            self.longest = self._query.length
+            self.longest, self.parts = self._query.length, 1
         self._parts_done = 0
         self._accepted_stop: int | None = None  # of the part whose deadline is running
         self._unavailable = set[int]()  # places on the shortlist
@@ -451,16 +451,21 @@ class Request:
         parts = self._parts_done + lengths.count_parts(length - have, longest) if may_split else 0
         if parts > tickets.open_by(self._rules.deadline_s):
             parts = 0
-        if parts and self._in_parts and not 0 < self._most_parts < parts:
-            self.longest = longest
-            self._events.append(events.InParts(parts, self._stop - have))
-        elif parts and not self.book.is_free:
-            slowed = f"the network has slowed, so the answer would come in {parts} parts"
-            self.stop(*(slowed, 1) if self._in_parts else (f"{slowed} if you allow parts", 60))
-        elif parts:
-            self._find_no_room(error_for(refusal, parts))
+        if parts:
+            self.split(parts, longest, error_for(refusal, parts))
         else:  # It is too long for this committee, but the next may be faster.
             self._step_down(choice, refusal, now_s)
+
+    def split(self, parts: int, longest: int, refusal: Refused | None = None) -> None:
+        """Only if its asker allows so many. If not, a question that is free gets the `refusal`."""
+        if self._in_parts and not 0 < self._most_parts < parts:
+            self.parts, self.longest = parts, longest
+            self._events.append(events.InParts(parts, self._stop - len(self.output)))
+        elif refusal and self.book.is_free:
+            self._find_no_room(refusal)
+        else:
+            slowed = f"the network has slowed, so the answer would come in {parts} parts"
+            self.stop(*(slowed, 1) if self._in_parts else (f"{slowed} if you allow parts", 60))
 
     def _find_no_room(self, refusal: Refused) -> None:
         """A question that has been accepted goes on asking, until its time is up."""

@@ -61,6 +61,9 @@ class Unanswered:
                 return it
         return None
 
+    def has_paid_for(self, prompt: str, seed: int) -> bool:
+        return any(it.query.seed == seed and _is_paid(it) for it in self._resting(prompt))
+
     def take(self, query: Query, *, any_seed: bool, sent: Hashable = None) -> Question | None:
         """An earlier try at the same question."""
 

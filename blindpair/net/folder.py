@@ -82,7 +82,8 @@ def _new_draft(folder: Path) -> Iterator[tuple[BinaryIO, Path]]:
 def remove_drafts(folder: Path, earlier: Callable[[bytes], object] | None = None) -> None:
     """Those whose writers have died. It fails in no way, and others' files are left alone.
 
-    An earlier release's are removed too, if `earlier` knows them by their content.
+    An earlier release's are removed too, if `earlier` proves by their content that we wrote them,
+    and that they are of no use to anybody. A wallet or a key may be a person's only copy.
     """
     with contextlib.suppress(OSError):
         for name in os.listdir(folder):  # noqa: PTH208 (it makes no object for each of many files)

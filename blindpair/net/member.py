@@ -17,7 +17,7 @@ from blindpair.base.signing import Signer
 from blindpair.model.catalogue import NotInstalled
 from blindpair.net import sealing_keys
 from blindpair.net.files import Files
-from blindpair.net.folder import Folder, read_file, remove_drafts, write_atomically, write_if_room
+from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.follower import Follower
 from blindpair.net.keeper import Keeper
 from blindpair.net.lasting import SavedNotices
@@ -153,8 +153,6 @@ def read_config(path: str | Path) -> Config:
 def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
     """Load or make the keys. `entry` holds further fields of the `Machine`, such as `url`."""
     config, folder = read_config(settings.config), Folder(settings.dir)
-    if role is Role.ISSUER:  # A copy of a token key would outlive that key.
-        remove_drafts(folder.path, earlier=lambda data: data.startswith(b"-----BEGIN "))
     credential = decode_credential(read_file(settings.credential))
     signer, keys = folder.signer(), SealingKeys(folder) if role in sealing_keys.ROLES else None
     if keys:

@@ -21,7 +21,7 @@ The other was retrying, and then closes the first. Until the second answer is wh
 - If it shares the first answer, the other program gets one sample twice, which is a wrong answer. To break the first connection instead fails a request that was accepted and sound.
 - If it waits for the first to be read or closed, neither program is ever answered. Any limit on that wait leads to one of the other two.
 
-We chose the first, since it loses nothing: the unread answer is kept for an hour, and the next like request gets it for free. A program that sends a seed pays once, and so does one that [numbers its tries](bug-v-clients-4-a-retry-paid-again.md).
+We chose the first, since it loses nothing: the unread answer is kept for an hour, and the next like request gets it for free. A program that sends a seed pays once. To [number its tries](bug-w-clients-5-a-retry-was-given-another-sample.md) is not enough.
 `test_a_retry_with_no_seed_pays_nothing_though_the_first_caller_lingers`, in `tests/bugs/test_open_second_tries.py`, is expected to fail.
 
 Since 0.7.0, a like request that hides waits until the earlier answer is read or given up, for up to 100 s after its end. `test_a_like_request_with_no_seed_waits_to_see_whether_it_is_a_retry` shows that.

@@ -1,6 +1,6 @@
 # S-5: a killed write left a copy of the wallet for good
 
-**Status: fixed.**
+**Status: fixed, but for a gap.**
 
 **Found by** an independent test of f22a852b.
 
@@ -11,7 +11,7 @@
 **Fix.** A writer locks its draft, and every write first removes the unlocked drafts of its folder. A wallet does so at every edit, so no token is spent before its copies are gone. A role writes its status every few seconds.
 One fixed name would have made two writers wait for each other's sync, and would have left the draft of a file that is never written again.
 
-Earlier releases' drafts have names such as `.zprofile` has, and a client's folder may be a home. So those are removed only if their content shows what they are: tokens beside a wallet, a private key in an issuer's folder, or sealing keys that this machine can open.
+**What remains.** Earlier releases' drafts have names such as `.zprofile` has, and [nothing tells one from a person's own copy](bug-w-clients-7-a-persons-file-was-taken-for-a-draft.md) of a wallet or a key. So those stay, but for sealing keys that this machine can open. *Unfixable.*
 
 **Cost.** Each write lists its folder.
 

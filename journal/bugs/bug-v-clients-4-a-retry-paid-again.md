@@ -10,10 +10,7 @@
 
 **Fix.** Equal orders with a seed share one answer from the start, and it is taken back only when its last reader goes. Orders that would wait differently, as one with `--now` does, each wait for themselves. The first to leave takes the others over (`Readers`, in `blindpair/client/answer.py`).
 
-**A retry with no seed.** OpenAI's libraries number their tries in `x-stainless-retry-count`. A later try now shares an open, earlier try of the same body, and each answer takes one try of each number.
-The header alone is not enough. A program may want several samples, and retry one that was refused while another is under way. So `serve` remembers for 90 s the size and number of each request that failed, and treats its next try as new (`blindpair/client/retries.py`).
-
-**Cost.** None on the wire. A program that sends no such header still pays again ([N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md)).
+**Cost.** None on the wire. A retry with no seed still pays again ([N-credit-8](bug-n-credit-8-a-retry-before-the-hang-up.md)), even [if it is numbered](bug-w-clients-5-a-retry-was-given-another-sample.md).
 
 **Test.** `tests/client/test_retries.py` holds the first question back until the second has come.
 

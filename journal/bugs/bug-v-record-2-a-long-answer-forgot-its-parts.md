@@ -12,7 +12,7 @@
 
 **What remains.** A model that is slower for another reason than its exchanges still gets parts that are too long. The try then pauses, and the next goes on from where it stopped, on the same credit. Only the gateway knows that pace. *Not reached.*
 
-**Cost.** Under a deeper model, a paid answer may come in parts that its asker did not choose.
+**Cost.** Under a deeper model, a paid answer may need more parts, and [waits until its asker allows them](bug-w-clients-6-parts-that-nobody-chose.md).
 
 **Test.** The last two in `tests/client/test_paid_questions.py`, and "an answer that starts afresh keeps its parts" in `web/test/client.test.ts`.
 

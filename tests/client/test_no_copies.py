@@ -54,10 +54,8 @@ async def test_a_kill_at_each_write_leaves_no_spent_token(tmp_path: Path) -> Non
     assert (code, writes >= 6) == (0, True)
 
 
-async def test_an_earlier_releases_copy_is_removed_and_a_persons_file_is_not(
-    tmp_path: Path,
-) -> None:
-    (tmp_path / ".k3_x9a0b").write_bytes(encode(held()))
-    (own := tmp_path / ".zprofile").write_bytes(b"a person's own")
-    assert await traces_once_all_is_spent(tmp_path / "wallet") == []
-    assert own.exists()
+async def test_a_persons_hidden_wallet_is_left_alone(tmp_path: Path) -> None:
+    """Nothing tells it from a draft of an earlier release."""
+    await Purse(tmp_path / ".wallet_1").edit(lambda _: held())
+    (tmp_path / ".backup_1").write_bytes(b"a diary" + encode(held()))
+    assert sorted(await traces_once_all_is_spent(tmp_path / "wallet")) == [".backup_1", ".wallet_1"]

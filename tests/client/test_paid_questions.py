@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -13,7 +15,9 @@ from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client import agent
 from blindpair.client.client import Client
 from blindpair.client.endpoint import Endpoint
-from blindpair.client.events import Accepted, Event, Paused
+from blindpair.client.events import Accepted, Event, InParts, Paused
+from blindpair.client.keepsakes import Keepsakes
+from blindpair.client.messages import Order, Wish, as_line
 from blindpair.client.question import Question
 from blindpair.model import reference
 from blindpair.protocol.polls import Ask, Poll, Reason, Refusal, Reply
@@ -21,7 +25,7 @@ from tests.client import test_killed_agent, test_paying_once
 from tests.client.test_keepsakes import OUTAGE_S, Keyring, cut_short, start_anew
 from tests.client.test_leaving import Line, ask_at
 from tests.client.test_paying_once import LETTER
-from tests.client.test_second_try import OTHER, amend
+from tests.client.test_second_try import OTHER, WARM, amend
 from tests.support.agents import process_of
 from tests.support.front import Front, run, stock, withhold
 from tests.support.person import ANSWER
@@ -106,8 +110,8 @@ async def test_words_whose_model_the_gateways_have_forgotten_are_told_the_way_on
     assert home.front.honest.charges == 1
 
 
-async def long_answer(client: Client, told: list[Event]) -> str:
-    pieces = client.ask("why", seed=1, max_tokens=1000, on_progress=told.append)
+async def long_answer(client: Client, told: list[Event], **options: Any) -> str:
+    pieces = client.ask("why", seed=1, max_tokens=1000, on_progress=told.append, **options)
     return "".join([piece.text async for piece in pieces])
 
 
@@ -120,7 +124,7 @@ def test_an_answer_in_parts_comes_in_the_same_parts_after_a_crash() -> None:
         start_anew(client, keyring)
         # A later ticket is admitted if it could only just finish.
         line.gateway.fits, line.gateway.lost = 1023, set(line.gateway.accepted)
-        assert await long_answer(client, told) == ANSWER[:1000]
+        assert await long_answer(client, told, in_parts=False) == ANSWER[:1000]
 
     line, told = Line((10, 200)), list[Event]()
     line.gateway.answer, line.gateway.fits = ANSWER[:1000], 330
@@ -128,22 +132,94 @@ def test_an_answer_in_parts_comes_in_the_same_parts_after_a_crash() -> None:
     assert [it.stop for it in told if isinstance(it, Accepted)] == [250, 500, 750, 1000]
 
 
+async def paid_before_a_slower_model(client: Client, slowing: int) -> Question:
+    with contextlib.suppress(Paused):
+        await long_answer(client, [])
+    question = client.unanswered.paid(("why", 1000, 1), 1)
+    assert isinstance(question, Question)
+    roster = question.shortlist.roster
+    rules = roster.config.rules
+    slower = replace(rules, exchanges_per_token=slowing * rules.exchanges_per_token)
+    roster.config = replace(roster.config, rules=slower)
+    question.change_model(question.query, question.shortlist, question._replay)
+    return question
+
+
 @pytest.mark.parametrize(
     ("fits", "slowing", "longest"), [(330, 1, 300), (1000, 1, 1000), (1000, 2, 500), (330, 9, 150)]
 )
 def test_under_a_slower_model_its_parts_are_shorter(fits: int, slowing: int, longest: int) -> None:
     async def scene(client: Client) -> None:
-        with contextlib.suppress(Paused):
-            await long_answer(client, [])
-        question = client.unanswered.paid(("why", 1000, 1), 1)
-        assert isinstance(question, Question)
-        roster = question.shortlist.roster
-        rules = roster.config.rules
-        slower = replace(rules, exchanges_per_token=slowing * rules.exchanges_per_token)
-        roster.config = replace(roster.config, rules=slower)
-        question.change_model(question.query, question.shortlist, question._replay)
+        question = await paid_before_a_slower_model(client, slowing)
         assert question.request.longest == longest
 
     line = Line((10, 200))
     line.gateway.answer, line.gateway.fits = ANSWER[:1000], fits
     line.play(scene)
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+@pytest.mark.parametrize("choice", [{"in_parts": False}, {"most_parts": 1}], ids=str)
+def test_but_only_once_its_asker_allows_them_and_has_been_told(
+    choice: dict[str, int], is_inherited: bool
+) -> None:
+    async def scene(client: Client) -> None:
+        question = await paid_before_a_slower_model(client, 2)
+        if is_inherited:
+            Keepsakes(keyring := Keyring()).keep(question, ("why", 1000, 1))
+            start_anew(client, keyring)
+            client.mirror.roster.config = question.shortlist.roster.config
+        await asyncio.sleep(200)
+        line.gateway.pace, line.gateway.lost = 20, set(line.gateway.accepted)
+        with pytest.raises(Paused, match="would come in 2 parts"):
+            await long_answer(client, told, **choice)
+        assert await long_answer(client, told, most_parts=2) == ANSWER[:1000]
+
+    line, told = Line((10, 200)), list[Event]()
+    line.gateway.answer, line.gateway.fits = ANSWER[:1000], 1000
+    assert line.play(scene).gateway.charges == 1
+    steps = [it for it in told if isinstance(it, InParts | Accepted)]
+    assert steps == [InParts(2, 500), Accepted(0, 500), Accepted(500, 1000)]
+
+
+def test_after_a_crash_another_temperature_is_another_question() -> None:
+    async def scene(client: Client) -> None:
+        await cut_short(client, Keyring())
+        question = client.unanswered.paid(("why", 300, 1), 1)
+        assert isinstance(question, Question)
+        question.query = dataclasses.replace(question.query, model=WARM, temperature=0.8)
+        Keepsakes(keyring := Keyring()).keep(question, b"a request")
+        for temperature in (0.5, 1, 0.8):
+            query = dataclasses.replace(question.query, temperature=temperature)
+            with Keepsakes(keyring).claim(query, b"another request", None) as paid:
+                assert bool(paid) == (temperature == 0.8)
+
+    Line(OUTAGE_S).play(scene)
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_callers_that_ask_again_together_share_the_paid_answer(is_inherited: bool) -> None:
+    """The paid one is slow to get ready, so that any other could overtake it."""
+
+    async def call(one: agent.Agent, patience_s: int) -> bytes:
+        reader, writer = asyncio.StreamReader(), mock.Mock(is_closing=bool)
+        reader.feed_data(as_line(Order(Wish("why", 1, 300, now=True, patience_s=patience_s))))
+        asyncio.get_running_loop().call_later(200, reader.feed_eof)
+        await one._obey(reader, writer)
+        return b"".join(it.args[0] for it in writer.write.call_args_list)
+
+    async def scene(client: Any) -> None:
+        async def slowly(*arguments: object) -> object:
+            await asyncio.sleep(next(delays_s, 0))
+            return await question_for(*arguments)
+
+        await cut_short(client, keyring := Keyring())
+        if is_inherited:
+            start_anew(client, keyring)
+        await asyncio.sleep(200)
+        delays_s, question_for, client._question_for = iter([20]), client._question_for, slowly
+        one = agent.Agent(client)
+        for said in await asyncio.gather(*(call(one, it) for it in (1, 2, 3))):
+            assert b'"whole"' in said
+
+    assert Line(OUTAGE_S).play(scene).gateway.charges == 1

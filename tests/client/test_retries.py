@@ -35,14 +35,13 @@ async def readers(oracle: Any, count: int) -> None:
 
 
 @pytest.mark.parametrize("hangs_up", [False, True])
-@pytest.mark.parametrize(("seed", "counts"), [({"seed": 1}, (None, None)), ({}, (0, 1))], ids=str)
-async def test_a_retry_shares_a_question_that_is_still_waiting(
-    oracle: Oracle, tmp_path: Path, seed: dict[str, int], counts: tuple[int, int], hangs_up: bool
+async def test_a_retry_with_a_seed_shares_a_question_that_is_still_waiting(
+    oracle: Oracle, tmp_path: Path, hangs_up: bool
 ) -> None:
     async with sending(tmp_path) as send:
-        first = send(counts[0], **seed)
+        first = send(seed=1)
         await eventually(lambda: oracle.waiting)
-        again = send(counts[1], **seed)
+        again = send(seed=1)
         await readers(oracle, 2)
         if hangs_up:
             first.cancel()
@@ -76,14 +75,12 @@ async def test_a_seeded_question_that_would_wait_otherwise_stays_once_its_like_h
     assert len(oracle.charged) == 1
 
 
-@pytest.mark.parametrize(
-    ("counts", "seeds"),
-    [((0, 1, 2), (1, 1, 1)), ((0, 0), (1, 2)), ((0, 0, 1, 1), (1, 2, 1, 2)), ((None,) * 2, (1, 2))],
-    ids=str,
-)
-async def test_each_numbered_retry_shares_one_earlier_sample(
-    oracle: Oracle, tmp_path: Path, counts: tuple[int, ...], seeds: tuple[int, ...]
+@pytest.mark.parametrize("counts", [(0, 1), (0, 0), (0, 0, 1, 1), (None, None)], ids=str)
+async def test_no_request_without_a_seed_is_given_an_open_ones_answer(
+    oracle: Oracle, tmp_path: Path, counts: tuple[int, ...]
 ) -> None:
+    """A numbered retry may be of a try that never reached `serve`."""
+    seeds = range(1, len(counts) + 1)
     oracle.goes_on.clear()
     async with sending(tmp_path, now=True) as send:
         calls = []

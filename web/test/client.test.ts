@@ -6,7 +6,7 @@ import { fromHex, item, randomBytes } from "../src/base/bytes.ts";
 import { decode } from "../src/base/codec.ts";
 import { BadInput, Refused } from "../src/base/errors.ts";
 import { Client, type Wish } from "../src/client/client.ts";
-import { Paused } from "../src/client/events.ts";
+import { Paused, TooLong } from "../src/client/events.ts";
 import { Poller } from "../src/client/poller.ts";
 import { Purse } from "../src/client/purse.ts";
 import { Question } from "../src/client/question.ts";
@@ -223,7 +223,7 @@ test("an answer that starts afresh keeps its parts, or shorter ones if it must",
   const { ask, carry } = unlucky(t, mirror);
   const last = () => carry.mock.calls.at(-1)?.arguments[0] as Request;
   const askLong = (seed: bigint) =>
-    assert.rejects(ask({ seed, maxTokens: 1000, isSeedDrawn: true }), Paused);
+    assert.rejects(ask({ seed, maxTokens: 1000, isSeedDrawn: true, mostParts: 4 }), Paused);
   await askLong(1n);
   last().longest = 500;
   await askLong(2n);
@@ -231,6 +231,23 @@ test("an answer that starts afresh keeps its parts, or shorter ones if it must",
   Object.assign(mirror, mirrorWith(t, { exchangesPerToken: 18, modelDigest: "slow" }));
   await askLong(2n);
   assert.equal(last().longest, 250);
+});
+
+test("a slower model gives a paid answer no more parts than its asker agreed to", async (t) => {
+  const mirror = mirrorWith(t, { exchangesPerToken: 9, modelDigest: "fast" });
+  const { ask, carry, drawn } = unlucky(t, mirror);
+  await assert.rejects(ask({ maxTokens: 300 }), Paused);
+  Object.assign(mirror, mirrorWith(t, { exchangesPerToken: 18, modelDigest: "slow" }));
+  carry.mock.mockImplementation((request: Request, onChange: () => void) => {
+    setImmediate(() => {
+      request.stop("it failed");
+      onChange();
+    });
+  });
+  const offers = (error: unknown) => error instanceof TooLong && error.parts === 2;
+  for (const _ of [1, 2]) await assert.rejects(ask({ maxTokens: 300 }), offers);
+  await assert.rejects(ask({ maxTokens: 300, mostParts: 2 }), Paused);
+  assert.equal(drawn.length, 1);
 });
 
 /** Each issuer answers as `statusFor` says. `sizes` are those of the draws that were signed. */

@@ -152,6 +152,9 @@ export class Request {
     this.#acceptedStop = null;
     this.#unavailable.clear();
     this.#change("asked");
+    // An answer that starts afresh may have shorter parts, to which its asker has yet to agree.
+    const count = this.output ? 1 : countParts(this.#length, this.longest);
+    if (count > 1) this.#events.push({ tag: "inParts", count, length: this.#partStop });
   }
 
   /** Call `checkTime` then. The next poll could be too late. */
