@@ -13,4 +13,4 @@ An answer is called finished at its end token, and can be followed up from then.
 
 **Cost.** The next question leaves only once that padding has come, since a gateway could otherwise tell where it began. A question that is stopped after it was accepted is still paid for.
 
-**Tests.** The first three in `tests/web/test_keeping.py`. The bug had no script.
+**Tests.** Those of stopping and of an ended answer, in `tests/web/test_keeping.py`. The bug had no script.

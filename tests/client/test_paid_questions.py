@@ -16,7 +16,6 @@ from blindpair.client import agent
 from blindpair.client.client import Client
 from blindpair.client.endpoint import Endpoint
 from blindpair.client.events import Accepted, Event, InParts, Paused
-from blindpair.client.keepsakes import Keepsakes
 from blindpair.client.messages import Order, Wish, as_line
 from blindpair.client.question import Question
 from blindpair.model import reference
@@ -166,7 +165,8 @@ def test_but_only_once_its_asker_allows_them_and_has_been_told(
     async def scene(client: Client) -> None:
         question = await paid_before_a_slower_model(client, 2)
         if is_inherited:
-            Keepsakes(keyring := Keyring()).keep(question, ("why", 1000, 1))
+            start_anew(client, keyring := Keyring())
+            client.keepsakes.keep(question, ("why", 1000, 1))
             start_anew(client, keyring)
             client.mirror.roster.config = question.shortlist.roster.config
         await asyncio.sleep(200)
@@ -188,10 +188,12 @@ def test_after_a_crash_another_temperature_is_another_question() -> None:
         question = client.unanswered.paid(("why", 300, 1), 1)
         assert isinstance(question, Question)
         question.query = dataclasses.replace(question.query, model=WARM, temperature=0.8)
-        Keepsakes(keyring := Keyring()).keep(question, b"a request")
+        start_anew(client, keyring := Keyring())
+        client.keepsakes.keep(question, b"a request")
         for temperature in (0.5, 1, 0.8):
             query = dataclasses.replace(question.query, temperature=temperature)
-            with Keepsakes(keyring).claim(query, b"another request", None) as paid:
+            start_anew(client, keyring)
+            with client.keepsakes.claim(query, b"another request", None) as paid:
                 assert bool(paid) == (temperature == 0.8)
 
     Line(OUTAGE_S).play(scene)

@@ -10,6 +10,7 @@ from blindpair.model import catalogue
 from blindpair.protocol.polls import Reply
 from tests.support.browser import PROMPT, SEED, expected, look_at, tap
 from tests.support.models import DEFINITION, seed_that_ends
+from tests.support.waiting import eventually
 from tests.web.stage import ask_and_get_only, enter, outcome, poll_on, prepare_to_ask, press
 from tests.web.test_conversation import SENTENCE
 from tests.web.test_first_word import arrive, pass_time
@@ -39,6 +40,21 @@ async def test_stopping_a_follow_up_keeps_the_earlier_answers_and_the_question(s
     assert await tab.locator("#transcript .answer").all_text_contents() == [expected()]
 
 
+async def test_a_question_that_stop_gave_back_costs_nothing_more(stage, tab):
+    await be_ready(stage, tab)
+    pace, stage.honest.pace = stage.honest.pace, 0
+    await tab.click("#ask")
+    await tab.wait_for_selector("#status-text[data-text=accepted]")
+    await eventually(lambda: stage.honest.accepted)
+    await poll_on(stage, 3)
+    await tap(tab, "#back")
+    stage.honest.pace = pace
+    await tap(tab, "#ask")
+    assert await outcome(tab) == "done"
+    await expect(tab.locator("#answer")).to_have_text(expected())
+    assert (len(stage.honest.accepted), stage.honest.charges) == (1, 1)
+
+
 async def test_stopping_keeps_as_much_of_the_answer_as_has_come(stage, tab):
     await be_ready(stage, tab)
     await ask_and_get_only(stage, tab, 20)
@@ -66,6 +82,29 @@ async def test_an_ended_answer_is_finished_and_its_follow_up_waits_for_the_paddi
     stage.say = stage.honest.say
     await outcome(tab)
     assert len(stage.honest.accepted) == 2
+
+
+async def test_it_then_waits_as_long_again_as_it_took_to_write(stage, tab):
+    seed = seed_that_ends(DICTIONARY, range(3, 20), 1)
+    stage.set_model(DICTIONARY)
+    stage.set_rules(deadline_s=600.0)
+    stage.honest.rehearse(DICTIONARY, DEFINITION, seed, 100)
+    await arrive(stage, tab)
+    await prepare_to_ask(tab, DEFINITION, seed=str(seed))
+    await ask_and_get_only(stage, tab, 20)
+    await tap(tab, "#follow-up")
+    await pass_time(stage, tab, 40)
+    await tab.fill("#question", "And then?")
+    await tab.check("#take-time")
+    await tab.click("#ask")
+    await pass_time(stage, tab, 8)
+    stage.say = stage.honest.say
+    await expect(tab.locator("#status")).to_contain_text("leaves in 40")
+    await pass_time(stage, tab, 39)
+    await poll_on(stage, 4)
+    assert len(stage.honest.accepted) == 1
+    await pass_time(stage, tab, 2)
+    await eventually(lambda: len(stage.honest.accepted) == 2)
 
 
 async def test_half_an_answer_keeps_its_note_while_the_rest_waits(stage, tab):

@@ -7,7 +7,7 @@
 
 import { utf8 } from "../base/bytes.ts";
 import { isCutOff } from "../client/calls.ts";
-import { sleep, steadyNowS } from "../client/clock.ts";
+import { sleep, steadyNowS, wallNowS } from "../client/clock.ts";
 import { Paused, TooLong } from "../client/events.ts";
 import { UnknownCode } from "../client/wallet.ts";
 import { promptRoom } from "../model/tokenizer.ts";
@@ -231,7 +231,7 @@ function watcher(
   haste: Watcher["haste"],
   progress: Progress,
   showModel: () => void,
-): Watcher & { given: string } {
+): Watcher & { given: string; endShownAtS: number } {
   // Once the answer has ended, no trouble with its padding is news to the asker.
   const report: typeof tell = (...news) => {
     if (cancelled.aborted) return;
@@ -246,7 +246,7 @@ function watcher(
     cancelled,
     haste,
     given: "",
-    hasShownEnd: () => progress.hasEnded,
+    endShownAtS: 0,
     onPreparing: () => report("working", "preparing"),
     onSending() {
       if (cancelled.aborted) return;
@@ -294,6 +294,7 @@ function watcher(
       if (cancelled.aborted) return;
       isAnswering = true;
       progress.hasEnded = hasEnded;
+      if (hasEnded) this.endShownAtS ||= wallNowS();
       if (!hasAllCome) report("working", "answering");
       conversation.partial.hidden ||= hasEnded;
       this.given = this.given.slice(0, index) + text;

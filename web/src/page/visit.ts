@@ -48,13 +48,22 @@ export interface Watcher extends Reader {
   readonly cancelled: AbortSignal;
   /** The waits that the asker has chosen to skip, so far. */
   readonly haste: { readonly sendsNow: boolean; readonly showsAll: boolean };
-  hasShownEnd(): boolean;
+  /** By `wallNowS`, when the asker was shown the end token. Until then, 0. */
+  readonly endShownAtS: number;
   onPreparing(): void;
   onSending(): void;
   onWaitingAfterDraw(leftS: number): void;
   onWaitingForCrowd(): void;
   onBusy(leftS: number): void;
 }
+
+interface Sent {
+  readonly watcher: Watcher;
+  readonly prompt: string;
+  overAtS: number; // by `wallNowS`, when the last of its padding came
+}
+
+type News = (listener: Listener) => void;
 
 export class Visit {
   readonly #mirror: Mirror;
@@ -63,7 +72,8 @@ export class Visit {
   readonly #replayer: Replayer;
   readonly #underWay = new Map<string, Promise<unknown>>(); // by prompt
   readonly #onDrawn: (trouble: unknown) => void;
-  #last: { watcher: Watcher; prompt: string } | null = null; // to have been sent
+  readonly #unread = new Map<string, News[]>(); // by `#nameOf`: stopped before their first words
+  #last: Sent | null = null;
   #crowd = 0;
   #preparing = 0; // questions, which may be waiting for the model
   #seenAtS = 0; // by an issuer or a relay, to do what few others did just then
@@ -140,9 +150,10 @@ export class Visit {
       watcher.onPreparing();
       // The same words may have been stopped on the screen, and still be with their committee.
       await this.#underWay.get(order.prompt);
-      // Beside the last answer's padding, a question would show a gateway where that began.
-      if (this.#last?.watcher.hasShownEnd()) await this.#underWay.get(this.#last.prompt);
+      await this.#outwaitPadding(order, askedAtS, watcher);
       watcher.cancelled.throwIfAborted();
+      const unread = this.#unread.get(this.#nameOf(order));
+      if (unread) return this.#retell(order, unread, watcher);
       const prepared = await this.#prepareFor(order);
       await this.#drawFor(order);
       while (waitS() > 0) {
@@ -160,7 +171,6 @@ export class Visit {
       };
       try {
         watcher.onSending();
-        this.#last = { watcher, prompt: order.prompt };
         await this.#track(order.prompt, this.#send(order, prepared, watcher, mayGo));
         return;
       } catch (error) {
@@ -182,8 +192,61 @@ export class Visit {
     return answering;
   }
 
+  /**
+   * A question or a draw beside the last answer's padding, or right behind it, would show that it
+   * ended early, and who asked it. So she follows it as late as if the end had been shown only then.
+   */
+  async #outwaitPadding(order: Order, askedAtS: number, watcher: Watcher): Promise<void> {
+    const last = this.#last;
+    if (!last?.watcher.endShownAtS) return;
+    await this.#underWay.get(last.prompt);
+    const tookS = Math.min(askedAtS - last.watcher.endShownAtS, within(MINGLES_S));
+    const leftS = () => last.overAtS + tookS - wallNowS();
+    while (order.takesTime && !watcher.haste.sendsNow && leftS() > 0) {
+      watcher.onWaitingAfterDraw(Math.ceil(leftS()));
+      await this.#idle();
+    }
+  }
+
+  /** All that decides an answer. */
+  #nameOf(order: Order): string {
+    const { prompt, seed, maxTokens, temperature } = this.#asAllowed(order);
+    return [this.rules.modelDigest, seed, maxTokens, temperature, prompt].join();
+  }
+
   #send(order: Order, prepared: Prepared, watcher: Watcher, mayGo: Permit): Promise<void> {
-    const ask = (listener: Listener) => this.#client.ask(prepared, listener, mayGo);
+    const sent = { watcher, prompt: order.prompt, overAtS: 0 };
+    const [name, told] = [this.#nameOf(order), [] as News[]];
+    let isRead = false;
+    this.#last = sent;
+    return this.#show(order, watcher, async (listener) => {
+      const tell = (news: News) => {
+        told.push(news);
+        news(listener);
+      };
+      const noting: Listener = {
+        onEvent: (event) => tell((each) => each.onEvent(event)),
+        onText(index, text, ...rest) {
+          isRead ||= Boolean(text) && !watcher.cancelled.aborted;
+          tell((each) => each.onText(index, text, ...rest));
+        },
+      };
+      await this.#client.ask(prepared, noting, mayGo).finally(() => {
+        sent.overAtS = wallNowS();
+      });
+      if (watcher.cancelled.aborted && !isRead) this.#unread.set(name, told);
+    });
+  }
+
+  /** It was paid for, and went back to the form. */
+  #retell(order: Order, told: readonly News[], watcher: Watcher): Promise<void> {
+    this.#unread.delete(this.#nameOf(order));
+    return this.#show(order, watcher, async (listener) => {
+      for (const news of told) news(listener);
+    });
+  }
+
+  #show(order: Order, watcher: Watcher, ask: (listener: Listener) => Promise<void>): Promise<void> {
     if (!this.#takesTime(order)) return ask(watcher);
     return revealSlowly(ask, watcher, {
       length: order.maxTokens,
