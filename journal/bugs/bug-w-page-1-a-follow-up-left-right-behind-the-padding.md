@@ -1,6 +1,6 @@
 # W-page-1, W-page-2: a follow-up, and its draw, left right behind the padding
 
-**Status: fixed.**
+**Status: fixed, but for a gap.**
 
 **Found by** an independent test of the page's fixes.
 
@@ -11,5 +11,7 @@
 **Fix.** The question and its draw follow the padding by as long as she took from the end token to Ask. So they come when they would have if the end had been shown only then. That time counts for at most a random 30 to 150 s.
 
 **Cost.** Such a follow-up waits for as long as the padding took after the end was shown. Like every wait, it is skipped by Send now, or if she has turned the waits off.
+
+**What remains.** Until the padding has come the page says only "Getting ready", and the countdown follows. The same words, asked after Stop with another length or number, still leave right behind the stopped answer. *Not reached.*
 
 **Test.** `test_it_then_waits_as_long_again_as_it_took_to_write`, in `tests/web/test_keeping.py`.
