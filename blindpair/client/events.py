@@ -169,6 +169,12 @@ def error_for(refusal: Refusal, parts: int = 0) -> Refused:
     return Refused(_COMPLAINTS[refusal.reason], retry_after_s)
 
 
+def pause_for(parts: int, allows_some: bool) -> Paused:
+    """A paid question would need more parts than its asker has allowed."""
+    slowed = f"the network has slowed, so the answer would come in {parts} parts"
+    return Paused(slowed, 1) if allows_some else Paused(f"{slowed} if you allow parts", 60)
+
+
 def in_tokens(event: Event, token_bytes: int) -> Event:
     """A request counts bytes, and an imported model's token has two."""
     places = {"start", "stop", "index", "length"}.intersection(event.__struct_fields__)

@@ -461,11 +461,9 @@ class Request:
         if self._in_parts and not 0 < self._most_parts < parts:
             self.parts, self.longest = parts, longest
             self._events.append(events.InParts(parts, self._stop - len(self.output)))
-        elif refusal and self.book.is_free:
-            self._find_no_room(refusal)
         else:
-            slowed = f"the network has slowed, so the answer would come in {parts} parts"
-            self.stop(*(slowed, 1) if self._in_parts else (f"{slowed} if you allow parts", 60))
+            pause = events.pause_for(parts, self._in_parts)
+            self._change(_Change.STOPPED, refusal if refusal and self.book.is_free else pause)
 
     def _find_no_room(self, refusal: Refused) -> None:
         """A question that has been accepted goes on asking, until its time is up."""
