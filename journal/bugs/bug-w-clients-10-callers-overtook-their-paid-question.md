@@ -13,3 +13,5 @@
 **Cost.** A caller in a hurry may wait behind a patient one.
 
 **Test.** `test_callers_that_ask_again_together_share_the_paid_answer`, in `tests/client/test_paid_questions.py`, holds the paid one back.
+
+**The first script** passes, but it needs luck to show the bug.

@@ -15,3 +15,5 @@
 **What remains.** Until the padding has come the page says only "Getting ready", and the countdown follows. The same words, asked after Stop with another length or number, still leave right behind the stopped answer. *Not reached.*
 
 **Test.** `test_it_then_waits_as_long_again_as_it_took_to_write`, in `tests/web/test_keeping.py`.
+
+**The first scripts** pass. The follow-up came 9.9 s after the last token, and the draw 9.8 s after it, which is the time of the typing.

@@ -13,3 +13,5 @@
 **Cost.** That answer stays in the page's memory until it is asked for, or the page is closed.
 
 **Test.** `test_a_question_that_stop_gave_back_costs_nothing_more`, in `tests/web/test_keeping.py`.
+
+**The first script** passes, with one charge. So does its control.
