@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import layout, outvoting, records
+from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.backup import excess_after
 from blindpair.ledger.pile import Row
@@ -140,6 +141,18 @@ class Contents:
 
     def shares_grants_with(self, other: "Contents") -> bool:
         return any(self._has_each_grant_of(other))
+
+    @cached_property
+    def _code_keys(self) -> set[bytes]:
+        mandates = only(self.values, records.MANDATES)
+        mandates.pop(records.MANDATES + COVER_ACCOUNT, None)  # That one is replaced.
+        return set() if self.is_unchecked else {*records.joined_mandate(*mandates.values()).keys}
+
+    def is_stranger_to(self, other: "Contents") -> bool:
+        """Two offices may give their grants the same names, but each makes keys of its own for the
+        groups' codes. No ledger forgets one of those either."""
+        ours, theirs = self._code_keys, other._code_keys
+        return bool(ours - theirs and theirs - ours)
 
     def holds(self, other: "Contents") -> bool:
         """Whether all the other's accounts are in this one, beyond doubt."""

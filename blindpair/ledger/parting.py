@@ -9,7 +9,7 @@ which those are.
 
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache
 
 from msgspec.structs import replace
@@ -49,7 +49,10 @@ def refusal(kept: Contents, other: Contents) -> BadInput:
 
 
 def joined(lines: Sequence[Line], starts: Sequence[Copy], copies: Sequence[Contents]) -> Line:
-    """The one that has folded most takes in the others, and its returns are those that stand."""
+    """The one that has folded most takes in the others, and its returns are those that stand.
+
+    The starts come oldest first.
+    """
 
     def rank(line: Line) -> tuple[object, ...]:
         ours, totals = line.furthest, line.totals
@@ -64,16 +67,22 @@ def joined(lines: Sequence[Line], starts: Sequence[Copy], copies: Sequence[Conte
         common = in_both(ours.reach, other.reach)
         fitting = (it for it in read_starts() if it.descent == common != {})
         exact = (it for it in (*read_starts(), *copies) if it.reach == common)
-        return next(fitting, None) or next(exact, None)
+        both = ours.furthest, other.furthest
+        known = (it for it in exact if not any(map(it.is_stranger_to, both)))
+        return next(fitting, None) or next(known, None)
 
     ours, *others = sorted(lines, key=rank, reverse=True)
     taken = [ours.furthest]
     while others:
-        theirs = max(others, key=lambda it: common_start(it) is not None)
+        turns = {b"": -1} | {it.ledger: at for at, it in enumerate(read_starts())}
+        theirs = max(
+            others, key=lambda it: (bool(common_start(it)), turns.get(it.furthest.ledger, -0.5))
+        )
         others.remove(theirs)
         # A restore by 0.7.0 or earlier noted no descent, but kept its rows too.
-        names = ours.reach.keys() | theirs.reach.keys()
-        undated = (it for it in read_starts() if not it.descent and it.ledger in names)
+        undated = (
+            it for it in read_starts() if not it.descent and _parted_at(it, ours, theirs, turns)
+        )
         # With no grant in common, they are of two federations, or parted before any was drawn.
         is_kin = any(it.shares_grants_with(theirs.furthest) for it in taken)
         tries = (*filter(None, [common_start(theirs)]), None, *undated)
@@ -89,6 +98,21 @@ def joined(lines: Sequence[Line], starts: Sequence[Copy], copies: Sequence[Conte
             raise refusal(ours.furthest, theirs.furthest) from None
         taken.append(theirs.furthest)
     return ours
+
+
+def _parted_at(start: Contents, one: Line, other: Line, turns: Mapping[bytes, int]) -> bool:
+    """Whether it began one of the two, and the other came before it.
+
+    A later ledger may have any of the first one's work too, which no name then shows. One whose
+    turn is unknown may be later, unless it has nothing beyond the start.
+    """
+    if (start.ledger in one.reach) == (start.ledger in other.reach):
+        return False
+    rest = other.reach if start.ledger in one.reach else one.reach
+    return all(
+        turns[name] < turns[start.ledger] if name in turns else mark <= start.mark
+        for name, mark in rest.items()
+    )
 
 
 class _Counted:

@@ -33,7 +33,7 @@ _SIGNED_SETS = (layout.NOTICES, layout.UPHELD, BALLOTS)  # Their readers merge a
 
 class Restore:
     """`members` are the codes that are known apart from the copies. The starts have the rows that
-    earlier restores made. Raises `BadInput` if it cannot keep all of every copy.
+    earlier restores made, oldest first. Raises `BadInput` if it cannot keep all of every copy.
 
     `values` are all the rows but the `records.MANY`. Its caller may add to them.
     """
@@ -43,7 +43,7 @@ class Restore:
         copies: Sequence[Copy],
         members: Mapping[str, str] | None = None,
         last_start: Copy | None = None,
-        *earlier_starts: Copy,
+        *more_starts: Copy,
     ) -> None:
         found = list(map(Contents, copies))
         for one, other in permutations(found, 2):
@@ -59,7 +59,7 @@ class Restore:
         lines = _lines(accounts)
         # Another may have draws under a key that the first has folded, which is then folded again.
         self._first_key = min(each.totals.folded_below for each in lines)
-        starts = [each for each in (last_start, *earlier_starts) if each is not None]
+        starts = [each for each in (last_start, *more_starts) if each is not None]
         self._line = line = parting.joined(lines, starts, accounts)
         self._floor = _agreed_floor(line, accounts)
         values = _with_lasting(line, [each for each in found if each is not line.furthest])
@@ -79,10 +79,15 @@ class Restore:
 
     def _require_all_of(self, copies: Sequence[Contents]) -> None:
         """Copies that pass for one ledger's may be of a fork."""
-        drawn = read_audit(0, only(self.values, records.GROUPS)).drawn
+        merged = read_audit(0, only(self.values, records.GROUPS))
         tokens = sum(1 for _ in self._line.rows.under(records.TOKENS))
         for each in copies:
-            if each.accounts.drawn > drawn or each.charged > self._line.totals.charged + tokens:
+            # Without a checksum, one group's count may be damage that the others have outvoted.
+            groups = {} if each.is_unchecked else each.accounts.groups
+            drew_more = each.accounts.drawn > merged.drawn or any(
+                it.drawn > merged.groups.get(name, it).drawn for name, it in groups.items()
+            )
+            if drew_more or each.charged > self._line.totals.charged + tokens:
                 raise parting.refusal(self._line.furthest, each)
 
     def _excess(self, floor: int) -> int:
@@ -133,10 +138,17 @@ def _tell_federations_apart(unnamed: Sequence[Contents]) -> None:
     for each in unnamed:
         kin = (it for it in names if it.has_grants_of(each) or each.has_grants_of(it))
         # One with no grant fits any, and so must not link two.
-        names[each] = next((names[it] for it in kin if it.grants), each.name)
+        own = (names[it] for it in kin if it.grants and not it.is_stranger_to(each))
+        names[each] = next(own, each.name)
     if len({name for each, name in names.items() if each.grants}) > 1:
         for each, name in names.items():
             each.ledger = name
+
+
+def _was_told_apart(copy: Contents, later: Contents) -> bool:
+    """Whether an earlier restore took it in, under a name that the copy itself does not have."""
+    marks = (mark for name, mark in later.descent.items() if 0 < len(name) < NAME_BYTES)
+    return len(copy.ledger) < NAME_BYTES and copy.mark in marks and later.has_grants_of(copy)
 
 
 def _lines(ranked: Sequence[Contents]) -> list[Line]:
@@ -144,8 +156,10 @@ def _lines(ranked: Sequence[Contents]) -> list[Line]:
     furthest = {each.ledger: each for each in reversed(ranked)}.values()
 
     def holds(one: Contents, other: Contents) -> bool:
-        is_kin = one.ledger == other.ledger or bool(other.ledger) or one.has_grants_of(other)
-        return is_kin and covers(one.reach, {other.ledger: other.mark})
+        is_same_federation = one.has_grants_of(other) and not one.is_stranger_to(other)
+        is_kin = one.ledger == other.ledger or bool(other.ledger) or is_same_federation
+        is_covered = is_kin and covers(one.reach, {other.ledger: other.mark})
+        return is_covered or _was_told_apart(other, one)
 
     leads = [it for it in furthest if not any(by is not it and holds(by, it) for by in furthest)]
     lines = list(map(Line, leads))

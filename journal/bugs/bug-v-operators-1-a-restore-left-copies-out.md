@@ -10,7 +10,7 @@
 
 **Fix.** 2798c002 mended the rank, and kept a take-back that no longer fits. It still passed over a copy of another ledger that had only totals, and a draw that the balance did not cover. Now [a copy is left out only if another is proved to hold it](../decisions/merging-by-descent.md). Otherwise it is joined, or the restore refuses and names it. A group that drew the same credit in two ledgers owes it, and `accounts/overdrawn` tells the audit so.
 
-**Also** (W-operators-3). After the groups had founded again, the two federations' ledgers passed for one, since neither had a name. One's draws and pay were dropped. They are now told apart by their grants, and added up. If they share some grants' names and have folded records, the merge is refused.
+**Also** (W-operators-3). After the groups had founded again, the two federations' ledgers passed for one, since neither had a name. One's draws and pay were dropped. They are now told apart by their grants, and added up. If they [share some grants' names](bug-w-restore-2-two-federations-passed-for-one.md) and have folded records, the merge is refused.
 
 **Cost.** A restore decodes every token's record once more.
 

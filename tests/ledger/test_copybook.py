@@ -181,6 +181,28 @@ async def test_and_both_of_its_committees_are_paid(world):
     assert paid == dict.fromkeys(MEMBERS + OTHERS, 300), "its first committee is unpaid"
 
 
+@known_bug("W-gate-3", "the first draw is not entered")
+async def test_a_draw_is_entered_though_the_group_has_drawn_that_credit_again(world):
+    saved = world.copy()
+    await world.issuer()[0].draw(GROUP, 100, b"first", 0)
+    await world.restore(saved)
+    await Accounts(world.store("issuer", "two")).draw(GROUP, 100, b"second", 0)
+    await world.issuer()[1]._send_all()
+    found = await take_audit(world.ledger.office.store)
+    assert found.drawn == 200, "the first draw is not entered"
+
+
+@known_bug("W-restore-3", "the day's work is lost")
+async def test_work_is_entered_though_its_key_retired_after_the_backup(world):
+    saved = world.copy()
+    await a_days_work(world)
+    before = await world.accounts()
+    await world.restore(saved | {records.FLOOR: encode(1)}, publishes=False)
+    await world.ledger.publish(1, 2)
+    await resend(*all_copybooks(world))
+    assert await world.accounts() == before, "the day's work is lost"
+
+
 async def test_what_the_new_ledger_cannot_take_yet_is_sent_until_it_can(world):
     """It lacks the token key and the group's credit, and the fifth ticket has yet to open."""
     saved, book, gateway = world.copy(), issued(), world.gateway()

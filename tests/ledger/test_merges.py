@@ -10,10 +10,11 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger import records, traces
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import contradictions_in, read_audit
+from blindpair.ledger.copies import DESCENT
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.restoring import Restore
 from blindpair_lab.bench.books import LENGTH, Book
-from tests.ledger.test_returns import GRANT, used
+from tests.ledger.test_returns import GRANT, GROUPS, used
 from tests.support.backups import copy_of, rows_of
 from tests.support.folds import fold_settled_records
 from tests.support.known_bugs import known_bug
@@ -104,6 +105,68 @@ async def test_a_federation_that_was_founded_again_keeps_both_ledgers(drawn, was
     audit = await retire(PaperStore(rows_of(Restore([await copy_of(old), await copy_of(new)]))), 1)
     assert (audit.granted, audit.drawn, audit.paid) == (3 * GRANT, 40 + drawn, 3 * LENGTH)
     assert (audit.returned, audit.violations()) == (37 + drawn, [])
+
+
+async def founded_twice(reference, group):
+    await retire(old := await used(PaperStore(), 0, (30, 10), 2), 1)
+    await Accounts(new := PaperStore()).grant(group, GRANT, reference)
+    return old, new
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+@pytest.mark.parametrize(("drawn", "has_mandates"), [(3, True), (11, False)])
+async def test_two_federations_whose_grants_have_the_same_names_are_refused(
+    drawn, has_mandates, was_restored
+):
+    """W-restore-2."""
+    old, new = await founded_twice(b"", GROUPS[1])
+    await Accounts(new).draw(GROUPS[1], drawn, b"", 0)
+    copies = [await copy_of(old), await copy_of(new)]
+    for office, copy in enumerate(copies if has_mandates else ()):
+        copy[records.MANDATES + GROUPS[1]] = encode(records.Mandate((bytes([office]) * 32,)))
+    if was_restored:
+        copies[0] = rows_of(Restore(copies[:1]))
+    with pytest.raises(BadInput, match="cannot be merged"):
+        Restore(copies)
+
+
+@pytest.mark.parametrize("count", [1, 2])
+async def test_the_ledgers_of_both_federations_may_be_sent_again_after_their_merge(count):
+    """W-restore-4."""
+    old, new = await founded_twice(b"the new office's", GROUPS[0])
+    await Accounts(new).draw(GROUPS[0], 3, b"", 0)
+    copies = [await copy_of(new), await copy_of(old)]
+    merged = await used(PaperStore(start := rows_of(Restore(copies))), 1, (5,), 1)
+    audit = read_audit(0, rows_of(Restore([await copy_of(merged), *copies[:count]], None, start)))
+    assert (audit.drawn, audit.charged, audit.violations()) == (48, 3, [])
+
+
+async def restored_twice_without_descent(folds):
+    """As by 0.7.0. Returns the last copy of each of the three ledgers, and the two starts."""
+    copies, starts = [await copy_of(await used(PaperStore(), 0, (30, 10), 2))], []
+    for epoch, is_folded in enumerate(folds):
+        starts.append(start := rows_of(Restore(copies[-1:])))
+        del start[DESCENT], start[records.TRACED_BELOW]
+        store = await used(PaperStore(start), epoch, (6, 2), 3)
+        await retire(store, epoch + is_folded)
+        copies.append(await copy_of(store))
+    return copies, starts
+
+
+@pytest.mark.parametrize("folds", list(itertools.product([True, False], repeat=2)))
+@pytest.mark.parametrize("first", [0, 1])
+async def test_all_the_disks_of_two_restores_by_an_earlier_release_count_once(folds, first):
+    """W-restore-1."""
+    copies, starts = await restored_twice_without_descent(folds)
+    found = read_audit(0, rows_of(Restore(copies[first:], None, *starts)))
+    true = read_audit(0, copies[-1])
+    assert (found.groups, found.payouts, found.charged) == (true.groups, true.payouts, 8)
+
+
+async def test_they_are_refused_if_the_start_at_which_they_parted_is_lost():
+    copies, starts = await restored_twice_without_descent((True, True))
+    with pytest.raises(BadInput, match="cannot be merged"):
+        Restore(copies[1:], None, starts[0])
 
 
 @pytest.mark.parametrize("prefix", [records.GROUPS, records.PAYOUTS])
