@@ -18,6 +18,7 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.copies import only
 from blindpair.ledger.dialling import Dialler
 from blindpair.ledger.records import Totals
 from blindpair.ledger.restoring import Restore
@@ -141,6 +142,10 @@ def test_every_kind_of_key_is_backed_up_or_listed_as_needless() -> None:
 
 async def test_every_kind_that_is_backed_up_comes_back(store: Store) -> None:
     values = {f"{prefix}0/a": b"junk" for prefix in backup.RESTORED if prefix.endswith("/")}
+    # A restore remakes an account or a payout that cannot be read.
+    del values[f"{records.PAYOUTS}0/a"]
+    values[records.payout_key(bytes(32))] = encode(7)
+    values[f"{records.GROUPS}0/a"] = encode(records.Group(5, 3))
     await store.commit(Change({}, values))
     await restored(store, await fetched_copy_of(store))
     assert (await read(store, *backup.RESTORED)).items() >= values.items()
@@ -303,6 +308,11 @@ async def test_two_ledgers_from_one_backup_are_not_taken_for_one(store: Store) -
     first = await copy_of(store)
     await restored(store, EMPTY)
     await fill(store, 2)
+    # With no grant in common they parted before any draw, and so are added up.
+    both = read_audit(0, rows_of(Restore([first, await copy_of(store)])))
+    assert (both.drawn, both.charged, both.violations()) == (11, 11, [])
+    shared = only(first, records.GRANTS)
+    await store.commit(Change({}, shared))
     with pytest.raises(BadInput, match="cannot be merged"):
         Restore([first, await copy_of(store)])
 
