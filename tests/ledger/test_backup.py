@@ -18,7 +18,6 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import read_audit, take_audit
 from blindpair.ledger.charging import Void
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.copies import only
 from blindpair.ledger.dialling import Dialler
 from blindpair.ledger.records import Totals
 from blindpair.ledger.restoring import Restore
@@ -141,11 +140,9 @@ def test_every_kind_of_key_is_backed_up_or_listed_as_needless() -> None:
 
 
 async def test_every_kind_that_is_backed_up_comes_back(store: Store) -> None:
-    values = {f"{prefix}0/a": b"junk" for prefix in backup.RESTORED if prefix.endswith("/")}
-    # A restore remakes an account or a payout that cannot be read.
-    del values[f"{records.PAYOUTS}0/a"]
-    values[records.payout_key(bytes(32))] = encode(7)
-    values[f"{records.GROUPS}0/a"] = encode(records.Group(5, 3))
+    """Two of each, since a lone account that cannot be read is made anew from the sums."""
+    prefixes = [each for each in backup.RESTORED if each.endswith("/")]
+    values = {f"{prefix}0/{name}": b"junk" for prefix in prefixes for name in "ab"}
     await store.commit(Change({}, values))
     await restored(store, await fetched_copy_of(store))
     assert (await read(store, *backup.RESTORED)).items() >= values.items()
@@ -299,22 +296,37 @@ def test_two_ledgers_that_cannot_be_merged_are_refused() -> None:
         Restore([EMPTY | draw, later | draw])
 
 
-async def test_two_ledgers_from_one_backup_are_not_taken_for_one(store: Store) -> None:
-    """The first has folded its charges, so nothing tells whether they are the second's too."""
-    await restored(store, EMPTY)
+async def two_ledgers_from(store: Store, saved: dict[str, bytes]) -> list[dict[str, bytes]]:
+    """The first has folded 9 more charges, and the second has 2 more."""
+    await restored(store, saved)
     await fill(store, 9)
     await raise_floor(store, 1)
     await fold_retired_epoch(store)
     first = await copy_of(store)
-    await restored(store, EMPTY)
+    await restored(store, saved)
     await fill(store, 2)
-    # With no grant in common they parted before any draw, and so are added up.
-    both = read_audit(0, rows_of(Restore([first, await copy_of(store)])))
-    assert (both.drawn, both.charged, both.violations()) == (11, 11, [])
-    shared = only(first, records.GRANTS)
-    await store.commit(Change({}, shared))
+    return [first, await copy_of(store)]
+
+
+async def test_two_ledgers_from_one_backup_are_not_taken_for_one(store: Store) -> None:
+    """Without that backup, nothing tells which of the folded charges are the second's too."""
+    await fill(store, 3)
+    copies = await two_ledgers_from(store, await copy_of(store))
     with pytest.raises(BadInput, match="cannot be merged"):
-        Restore([first, await copy_of(store)])
+        Restore(copies)
+
+
+@pytest.mark.parametrize("shared", [0, 3])
+async def test_two_ledgers_are_added_up_with_the_backup_that_both_came_from(
+    store: Store, shared: int
+) -> None:
+    if shared:
+        await fill(store, shared)
+    saved = await copy_of(store) if shared else EMPTY
+    await restored(store, saved, *await two_ledgers_from(store, saved))
+    audit, total = await take_audit(store), shared + 9 + 2
+    assert (audit.granted, audit.drawn, audit.charged, audit.violations()) == (*[total] * 3, [])
+    assert audit.payouts == dict.fromkeys(MEMBERS, total * LENGTH)
 
 
 async def test_a_registrys_large_values_do_not_make_a_backup_useless(tmp_path: Path) -> None:
