@@ -26,9 +26,9 @@ async def test_an_issuer_that_missed_a_revocation_sells_nothing_to_that_code(
     await Codes(issuers.store).put({code_hash(stolen): REVOKED})
     listing, may_list = Codes.list, asyncio.Event()
 
-    async def list_late(codes: Codes) -> dict[str, str]:
+    async def list_late(codes: Codes, try_s: float) -> dict[str, str]:
         await may_list.wait()
-        return await listing(codes)
+        return await listing(codes, try_s)
 
     member = mock.Mock()
     member.folder.path, member.follower.roster = issuers.folder, issuers.roster
