@@ -169,7 +169,7 @@ async def speaks_as_a_seat(ledger: LocalLedger, signer: Signer, to: int) -> bool
     ):
         link.post((1).to_bytes(NUMBER_BYTES) + encode(wire.AskBlocks(1)))
         # A former seat may ask who has replaced it, so its link stays, and the reply is empty.
-        return (await link.receive(PATIENCE_S))[NUMBER_BYTES:] != encode(None)
+        return len(await link.receive(PATIENCE_S)) > NUMBER_BYTES
     return False
 
 
