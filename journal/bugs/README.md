@@ -16,7 +16,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Old | 96 | 87 | 2 | 0 | 7 |
 | New | 132 | 112 | 3 | 4 | 13 |
 | Of 0.5.0 | 248 | 189 | 4 | 3 | 52 |
-| Of 0.7.0 | 79 | 61 | 1 | 0 | 17 |
+| Of 0.7.0 | 90 | 67 | 1 | 0 | 22 |
 
 ## Bugs up to 0.5.0
 
@@ -552,7 +552,7 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [W-clients-2](bug-w-clients-2-another-request-for-a-paid-question.md): after a crash and a new model, a request that named its model paid again. Fixed.
 - [W-clients-3](bug-w-clients-3-a-fork-while-the-agent-starts.md): a fork while the agent started had a question blame a healthy agent. Fixed.
 - [V-clients-3](bug-v-clients-3-draws-that-some-issuers-refuse.md): the page could not draw a group's last credits while an issuer was down. Fixed.
-- [S-5](bug-s-5-a-killed-write-left-a-copy.md): a killed write left a copy of the wallet for good. Fixed, but for a gap. *Unfixable.*
+- [S-5](bug-s-5-a-killed-write-left-a-copy.md): a killed write left a copy of the wallet for good. Fixed, but for a gap. *Not reached.*
 - [S-8](bug-s-8-tls-sessions-were-resumed.md): TLS sessions were resumed, which ties a person's connections together. Fixed.
 - [V-clients-2, W-clients-4](bug-v-clients-2-400-for-what-passes.md): `serve` said 400 to a request that a short outage had delayed. Fixed.
 - [V-clients-5](bug-v-clients-5-health-ignored-the-wallet.md): `/health` was 200 while every question failed. Fixed.
@@ -599,3 +599,14 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [V-page-7, S-12](bug-v-page-7-a-hung-mirror.md): a hung mirror held the launcher up, and an old browser got the wrong advice. Fixed, but for a gap. *Not reached.*
 - [V-clients-6, V-page-4](bug-v-clients-6-the-third-typed-question-waits.md): the page's third typed question waits for up to 150 s. **Open.** *Not reached.*
 - [V-record-3, E-9, E-10](bug-v-record-3-the-outside-check-could-not-pass.md): the outside check could not pass, and trusted the product's reading of the ledger. Fixed.
+- [W-clients-5, W-clients-9](bug-w-clients-5-a-retry-was-given-another-sample.md): a numbered retry was given another sample, or paid again. Fixed, but for a gap. *Unfixable.*
+- [W-clients-6](bug-w-clients-6-parts-that-nobody-chose.md): after a change of model, a paid answer came in parts that nobody chose. Fixed.
+- [W-clients-7](bug-w-clients-7-a-persons-file-was-taken-for-a-draft.md): a person's hidden file was deleted as a draft. Fixed.
+- [W-clients-8](bug-w-clients-8-another-temperature-took-a-paid-credit.md): after a crash, another temperature took a paid question's credit and seed. Fixed.
+- [W-clients-10](bug-w-clients-10-callers-overtook-their-paid-question.md): callers that shared a paid answer paid again when they asked together. Fixed.
+- [W-page-1, W-page-2](bug-w-page-1-a-follow-up-left-right-behind-the-padding.md): a follow-up, and its draw, left right behind the padding. Fixed, but for a gap. *Not reached.*
+- [W-page-3](bug-w-page-3-a-stopped-question-paid-twice.md): a question that Stop gave back paid again. Fixed.
+- [W-restore-1](bug-w-restore-1-a-middle-ledger-counted-twice.md): a restore counted draws and pay twice, if 0.7.0 had restored twice. Fixed, but for a gap. *Not reached.*
+- [W-restore-2, W-restore-4](bug-w-restore-2-two-federations-passed-for-one.md): after founding again, a restore mistook which ledger a copy was of. Fixed.
+- [W-restore-3](bug-w-restore-3-a-retired-key-takes-no-copies.md): what gateways send again is lost if its key has retired since the backup. **Open.** *Not reached.*
+- [W-gate-3](bug-w-gate-3-a-draw-sent-again-waits-for-credit.md): after a restore, a group can draw the same credit twice. **Open.** *Not reached.*

@@ -22,6 +22,7 @@ These are measurements, records of clients under faults, and independent tests. 
 
 ## Records of clients under faults
 
+- [The record of 2798c002](the-record-of-2798c002.md): 8,149 asks beside 181 faults, and four new bugs.
 - [The records of 0.7.0](the-records-of-0-7-0.md): every run of the final code, under both checkers.
 - [The promises, listed again](the-promises-listed-again.md).
 - [The default run, and the new acts](the-default-run-and-the-new-acts.md).
@@ -40,6 +41,7 @@ These are measurements, records of clients under faults, and independent tests. 
 
 ## Independent tests of the system
 
+- [The scripts and the tests of 0.8.0](the-scripts-and-tests-of-0-8-0.md): what the first scripts gave, what new tests found, and repeats of tests that had failed by chance.
 - [A review of the last changes to 0.7.0](a-review-of-the-last-changes.md): a restore that still lost retries, and five checks and acts that had become laxer.
 - [An independent test upgrades 0.4.0, 0.5.0 and 0.6.0 by the guide](upgrading-three-releases.md): federation, wallet and backup of each came through whole, and one pair of slips lost writes.
 - [A newcomer reads the manual](a-newcomer-reads-the-manual.md): a model explained the design from the manual alone, and got three things wrong.

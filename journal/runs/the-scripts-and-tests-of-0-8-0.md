@@ -1,0 +1,48 @@
+# The scripts and the tests of 0.8.0
+
+**Status: holds.**
+
+All runs shared 32 cores with other work, at a load of up to 150. None of this is a measure of speed.
+
+## The first scripts, before the fixes
+
+Independent tests of f22a852b left 63 scripts. On 2798c002, 48 showed their bug, V-limits-2's could not run, and these 14 passed:
+
+V-leads-1, V-leads-3, V-operators-1, V-ledger-6, V-books-5, V-clients-2, V-clients-4, V-clients-8, V-record-3, V-user-12, V-limits-1, V-limits-3, V-limits-5 and T-suite-3.
+
+A pass there is not a fix. Several scripts go by timing, which the load blurs. V-limits-5 is one: a replica could tell a capped code's draws by the gap between two readings. Each bug's entry says what its script gave after its fix.
+
+## What new tests found
+
+| Subject | Finds |
+|---|---|
+| [The record of requests](the-record-of-2798c002.md) | W-record-1 to 4 |
+| Operators' commands | W-operators-1 to 6 |
+| The clients, and then their fixes | W-clients-1 to 10 |
+| The fixes to imported models | W-models-1 to 4 |
+| The fixes to the replicas | W-seats-1 and 2 |
+| The fixes to gateways and issuers | W-gate-1 to 3 |
+| The fixes to restores | W-restore-1 to 4 |
+| The fixes to the page | W-page-1 to 3 |
+
+**Every test of a fix found a bug in it or beside it.** The fixes of those later finds have their own tests, but no independent one.
+
+Leads that nobody has run:
+
+- After Stop, another question shares alternate polls with the stopped one.
+- A gateway that stalls could probe where an answer's end token is.
+- The page judges whether an answer was cut by the current model, which an amendment can change meanwhile.
+- One control of W-clients-6 gave another text than the new model's, 8 s after an amendment. The old model had probably answered, but that was not checked.
+
+## Tests that had failed by chance
+
+| Test | Repeats, each with new draws |
+|---|---|
+| [Slow disks](../bugs/bug-n-ledger-8-a-slow-disk.md) | 100 of 100 passed. With the old way of slowing syncs, 7 of 10 |
+| J-63, random faults in `test_failover.py` | 600 of 600 passed, so its cause is still unknown |
+| [Every cheater, with a judge dead](../bugs/bug-j-51-a-lie-that-nobody-saw.md), in the simulator | None of 286 seeds broke a promise but by D9. With the old checker, 6 of 146 failed |
+| The same, on real processes | **CHEATS passed** |
+
+The one failure was B-3, a long wait, at a load of about 120. Just as the volunteers began to compute, two blocks of the ledger took 10 and 6 s, and a dealer fell silent too. No replica changed its state. That fits starved cores, but nothing measured them.
+
+J-64 to J-71 were not repeated, and their causes are unknown.
