@@ -452,10 +452,12 @@ class Follower:
                 self.directory.add_chain(update.chain)
                 self._announce()
             for notice in update.notices:
+                self._acknowledge(session, notice)
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
                     self._take_told(notice, session.link.peer)
-                    self._acknowledge(session, notice)
+                    if isinstance(notice, Lasting) and not session.has_shown_all.is_set():
+                        session.shown.add(notice.name)
             is_last = len(update.notices) < heartbeat.MAX_NOTICES_PER_REPLY
             if is_last or len(session.shown) >= _MOST_SHOWN:
                 session.has_shown_all.set()
@@ -489,9 +491,8 @@ class Follower:
             self.letters.put_nowait((letter.sender, letter.body))
 
     def _acknowledge(self, session: Session, notice: Notice) -> None:
-        if isinstance(notice, Lasting) and not session.has_shown_all.is_set():
-            session.shown.add(notice.name)
-        elif isinstance(notice, Letter) and notice.name in self._letters_had.get(notice.sender, ()):
+        """It proves only the line, so a letter that we cannot use must not make us seem deaf."""
+        if isinstance(notice, Letter):
             session.link.post(encode(heartbeat.Read(notice.name)))
 
     def _was_partner(self, key: bytes) -> bool:

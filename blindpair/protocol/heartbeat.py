@@ -118,7 +118,7 @@ class Report(Message, tag="report"):
 
 
 class Read(Message, tag="read"):
-    """A host has taken that letter, and is past all that came before it. Nothing answers this."""
+    """That letter has reached a host, and so has all before it. Nothing answers this."""
 
     letter: Bytes64  # its name
 

@@ -16,7 +16,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Old | 96 | 87 | 2 | 0 | 7 |
 | New | 132 | 112 | 3 | 4 | 13 |
 | Of 0.5.0 | 248 | 189 | 4 | 3 | 52 |
-| Of 0.7.0 | 90 | 67 | 1 | 0 | 22 |
+| Of 0.7.0 | 92 | 68 | 1 | 0 | 23 |
 
 ## Bugs up to 0.5.0
 
@@ -610,3 +610,5 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [W-restore-2, W-restore-4](bug-w-restore-2-two-federations-passed-for-one.md): after founding again, a restore mistook which ledger a copy was of. Fixed.
 - [W-restore-3](bug-w-restore-3-a-retired-key-takes-no-copies.md): what gateways send again is lost if its key has retired since the backup. **Open.** *Not reached.*
 - [W-gate-3](bug-w-gate-3-a-draw-sent-again-waits-for-credit.md): after a restore, a group can draw the same credit twice. **Open.** *Not reached.*
+- [W-answers-1](bug-w-answers-1-a-liar-that-hangs-up-for-a-moment.md): a host that withholds its opening never rests, if it hangs up once. **Open.** *Not reached.*
+- [W-answers-2](bug-w-answers-2-a-letter-before-its-roster.md): a letter under the coming epoch had an honest partner removed. Fixed.

@@ -10,7 +10,7 @@
 
 **Fix.** A host is blamed only for a letter that it has read, about a check that it must still know.
 
-- A host tells each registry when it has taken a letter. One that leaves a letter unread for 8 s counts as silent. So no fourth letter counts against it, and it is removed, which is also what a cheater gets for pretending. This covers a choked download, and a host that lacks the letter's epoch.
+- A host tells each registry when a letter has reached it. One that leaves a letter unread for 8 s counts as silent. So no fourth letter counts against it, and it is removed, which is also what a cheater gets for pretending. This covers a choked download too.
 - The wait counts from 3 s of the asker's own running time ago, since a link that is silent for longer is cut. So it includes any pause in which the frame may have waited.
 - The asker does not complain if the roster has since lost either host as gone. That covers a machine whose clocks all stood still, and a copy of the partner that took over. A cheater gains nothing, since it could already leave instead of answering.
 

@@ -23,6 +23,7 @@ A pass there is not a fix. Several scripts go by timing, which the load blurs. V
 | The fixes to the replicas | W-seats-1 and 2 |
 | The fixes to gateways and issuers | W-gate-1 to 3 |
 | The fixes to restores | W-restore-1 to 4 |
+| The fixes to answers under way | W-answers-1 and 2 |
 | The fixes to the page | W-page-1 to 3 |
 
 **Every test of a fix found a bug in it or beside it.** The fixes of those later finds have their own tests, but no independent one.
@@ -32,7 +33,18 @@ Leads that nobody has run:
 - After Stop, another question shares alternate polls with the stopped one.
 - A gateway that stalls could probe where an answer's end token is.
 - The page judges whether an answer was cut by the current model, which an amendment can change meanwhile.
+- A letter can wait over 8 s behind a large roster on a slow line, which removes its host.
+- Under a passing load, an answer in seven parts may be refused with no hint to retry.
 - One control of W-clients-6 gave another text than the new model's, 8 s after an amendment. The old model had probably answered, but that was not checked.
+
+## A reading of changed tests
+
+An independent reading found two that had been eased. Both are mended:
+
+- `test_crowds_of_claims.py` had stopped checking that everyone is answered.
+- The tests of upgrades took any payouts once a late count had come. They now compare all that pay is made of: tickets, counts and folded pay.
+
+It agreed that V-record-5's script cannot read the new rows of owners, and that V-user-12's can pass without a fix. Nobody else has read the changes to `test_backup.py`, `test_membership.py`, `test_retries.py`, `test_no_copies.py` or the tests of slow disks.
 
 ## Tests that had failed by chance
 

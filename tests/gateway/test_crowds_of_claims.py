@@ -29,6 +29,8 @@ def test_the_claims_of_one_deaths_askers_leave_on_one_boundary(later_s: float) -
     world.down.add(doomed)
     world.run_until(lambda: sum(it.totals.adoptions for it in world.cores.values()) == 8)
     assert list(Counter(sent(world, Adopt)).values()) == [4 * len(world.people)]
+    world.finish()
+    assert all(each.is_answered for each in world.people)
 
 
 def test_latecomers_leave_only_on_every_second_boundary() -> None:
@@ -42,6 +44,8 @@ def test_latecomers_leave_only_on_every_second_boundary() -> None:
     world.run(10)
     times_s = sorted(set(sent(world, Adopt)))
     assert {b - a for a, b in pairwise(times_s)} == {2 * world.rules.batch_s}
+    world.finish()
+    assert all(each.is_answered for each in world.people)
 
 
 def test_no_claim_holds_up_the_retry_of_an_attempt_whose_host_has_restarted() -> None:

@@ -77,18 +77,21 @@ class Accounts:
     payouts: str
     tickets: dict[TokenId, list[Ticket]]
     counts: set[bytes]  # of attempts that stopped short, which come two minutes late
+    folded: dict[bytes, int]  # With the tickets and counts, it is all that pay is made of.
 
     @classmethod
     def of(cls, apart: Apart) -> "Accounts":
         balances, payouts = map(apart.office, ("balances", "payouts"))
-        found = asyncio.run(audit(apart)).tokens
+        whole = asyncio.run(audit(apart))
+        found, folded = whole.tokens, {k: it for k, it in whole.folded_payouts.items() if it}
         tickets = {token: [it.ticket for it in each.entries] for token, each in found.items()}
         counts = {encode(it) for each in found.values() for it in counts_in(each)}
-        return cls(balances, payouts, tickets, counts)
+        return cls(balances, payouts, tickets, counts, folded)
 
     def keeps(self, earlier: "Accounts") -> bool:
         is_paid = self.payouts == earlier.payouts or self.counts > earlier.counts
-        return is_paid and (self.balances, self.tickets) == (earlier.balances, earlier.tickets)
+        now, then = ((it.balances, it.tickets, it.folded) for it in (self, earlier))
+        return is_paid and now == then
 
 
 def commands_in(guide: str, first: str, last: str) -> list[list[str]]:

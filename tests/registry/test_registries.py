@@ -424,7 +424,7 @@ async def test_a_host_that_is_heard_but_reads_no_letter_is_removed_before_five_c
     deaf, reader = world.roster.pairs[0]
     hosts = [world.volunteer(it).follower for it in (deaf, reader)]
     await world.until(lambda: all(world.roster.epoch in it.directory.rosters for it in hosts))
-    monkeypatch.setattr(hosts[0], "_take_letter", lambda _: None)
+    monkeypatch.setattr(hosts[0], "_acknowledge", lambda *_: None)
     await hosts[0].pass_on(reader, b"open it")
     await hosts[1].pass_on(deaf, b"open it")
     await world.until_removed(world.volunteer(deaf), Removal.GONE)
@@ -432,6 +432,22 @@ async def test_a_host_that_is_heard_but_reads_no_letter_is_removed_before_five_c
     with pytest.raises(Unavailable):
         await hosts[1].pass_on(deaf, b"open it now")
     assert heartbeat.READ_WITHIN_S < (UNANSWERED_LETTERS - 2) * ASK_EVERY_S
+
+
+async def test_a_letter_that_comes_before_its_roster_does_not_make_a_host_deaf(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """W-answers-2. A cheater could write under the coming epoch, to have its partner removed."""
+    late, writer = world.roster.pairs[0]
+    hosts = [world.volunteer(it).follower for it in (late, writer)]
+    await world.until(lambda: all(world.roster.epoch in it.directory.rosters for it in hosts))
+    dropped: list[object] = []
+    monkeypatch.setattr(hosts[0].directory, "add_mail", lambda letter, _: dropped.append(letter))
+    await hosts[1].pass_on(late, b"hello")
+    await world.until(lambda: bool(dropped))
+    await asyncio.sleep(heartbeat.READ_WITHIN_S + 2)
+    await hosts[1].pass_on(late, b"open it")
+    assert world.roster.is_serving(late)
 
 
 async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> None:

@@ -1,5 +1,6 @@
 """An opening that does not come is asked for again, so silence cannot hide a failed check."""
 
+import itertools
 import os
 from collections.abc import Callable
 
@@ -18,6 +19,7 @@ from blindpair.volunteer.openings import _SEALED_AS, GIVE_UP_S
 from blindpair_lab.cheating.cheaters import flipped, miscount
 from blindpair_lab.trial.exclusion import EXCLUSION_S
 from tests.judge.test_rulings import culprits
+from tests.support.known_bugs import known_bug
 from tests.support.rig import Machine, Rig
 
 
@@ -104,6 +106,19 @@ def test_a_host_whose_own_letters_cannot_leave_complains_of_nobody() -> None:
     silence.honest.pass_on = lose  # type: ignore[method-assign]
     silence.rig.wait(GIVE_UP_S + 1)
     assert silence.quarrels() == []
+
+
+@known_bug("W-answers-1", "it was never complained of")
+def test_a_liar_cannot_escape_by_leaving_the_registries_for_one_letter() -> None:
+    def pass_on(partner: bytes, letter: bytes, then: Callable[[bool], None]) -> None:
+        then(next(numbers) != 4)
+
+    (silence := Silence(has_lied=True)).ignore_letters()
+    numbers = itertools.count(1)
+    silence.honest.pass_on = pass_on  # type: ignore[method-assign]
+    silence.rig.wait(2 * GIVE_UP_S)
+    assert next(numbers) > 5
+    assert silence.quarrels() == [Ground.BREACH], "it was never complained of"
 
 
 def test_a_host_that_has_lost_its_opening_in_a_restart_leaves_the_roster() -> None:
