@@ -15,3 +15,5 @@ A nameless copy is known to be in a later ledger if that has all its grants, and
 **Cost.** Two federations whose grants share a name cannot be merged once they have folded different records. Copies from before the office had such keys are told apart only by their grants and draws.
 
 **Tests.** `test_two_federations_whose_grants_have_the_same_names_are_refused`, and the one after it.
+
+**The first scripts.** W-restore-2 now meets a refusal that names both files, and its control keeps everything. W-restore-4 passes, in a run that began before the check of the keys was written. Its control was not run again.
