@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
@@ -78,7 +79,10 @@ async def _poll(caller: Caller, roster: Roster, relay: Machine, gateway: Machine
         reply = await caller.post(
             url, ohttp.REQUEST_TYPE, request, timeout_s=_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES
         )
-        return polls.unpack_status(exchange.open_response(reply)).can_serve(roster.epoch)
+        status = polls.unpack_status(exchange.open_response(reply))
+        if not roster.working_pairs():  # Then it is volunteers that are lacking, and no gateway.
+            status = replace(status, lacks_pairs=False)
+        return status.can_serve(roster.epoch)
     return False
 
 

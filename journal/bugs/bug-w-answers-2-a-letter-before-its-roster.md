@@ -14,4 +14,4 @@
 
 **Test.** `test_a_letter_that_comes_before_its_roster_does_not_make_a_host_deaf`, in `tests/registry/test_registries.py`. It fails without the fix.
 
-**The first script** SCRIPT
+**The first script** passes, in one run of six epochs. So does V-answers-2's.

@@ -42,7 +42,7 @@ Leads that nobody has run:
 An independent reading found two that had been eased. Both are mended:
 
 - `test_crowds_of_claims.py` had stopped checking that everyone is answered.
-- The tests of upgrades took any payouts once a late count had come. They now compare all that pay is made of: tickets, counts and folded pay.
+- The tests of upgrades took any payouts once a late count had come. They now demand each machine's exact shares, changed only as those counts say.
 
 It agreed that V-record-5's script cannot read the new rows of owners, and that V-user-12's can pass without a fix. Nobody else has read the changes to `test_backup.py`, `test_membership.py`, `test_retries.py`, `test_no_copies.py` or the tests of slow disks.
 

@@ -345,11 +345,16 @@ def _credit(audit: Audit) -> object:
     return groups, audit.returned + audit.unspent
 
 
-def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apart: Apart) -> None:
+def test_a_restored_ledger_has_the_latest_accounts_and_honours_old_wallets(apart: Apart) -> None:
+    """The backup lacks a draw and a charge, which the issuer and the gateway send again."""
+
+    def accounts() -> object:
+        return (audit := _audit(apart)).charged, audit.payouts, _credit(audit)
+
     member = _new_member(apart)
     apart.office("backup", copy := apart.root / "backup")
-    before = _audit(apart)
     spent, keys = _ask(apart, member), _publication(apart).token_keys
+    before = accounts()
     with pytest.raises(BadInput, match="only into a new ledger"):
         apart.office("restore", copy)
 
@@ -359,9 +364,8 @@ def test_a_restored_ledger_has_the_backups_accounts_and_honours_old_wallets(apar
     for group in GROUPS:
         apart.accept(group)
     wait_until(lambda: _is_reachable(apart, "office"))
-    after = _audit(apart)
-    assert (after.charged, after.payouts) == (before.charged, before.payouts)
-    assert (after.violations(), _credit(after)) == ([], _credit(before))
+    wait_until(lambda: accounts() == before)
+    assert _audit(apart).violations() == []
 
     wait_until(lambda: not apart.status().problems)
     assert _ask(apart, member).epoch == spent.epoch

@@ -8,7 +8,8 @@ import contextlib
 import itertools
 import re
 import shutil
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from importlib.metadata import version
 from pathlib import Path
@@ -36,7 +37,7 @@ from blindpair.ops.sign_in import read_card
 from blindpair.ops.status import own_standing
 from blindpair.protocol.counts import counts_in
 from blindpair.protocol.roster import Publication
-from blindpair.protocol.tickets import Ticket
+from blindpair.protocol.tickets import Record, pay
 from tests.support.apart import LENDERS, Apart, command
 from tests.support.drivers import chromium
 from tests.support.earlier_release import EarlierRelease
@@ -75,23 +76,35 @@ class Before:
 class Accounts:
     balances: str
     payouts: str
-    tickets: dict[TokenId, list[Ticket]]
-    counts: set[bytes]  # of attempts that stopped short, which come two minutes late
-    folded: dict[bytes, int]  # With the tickets and counts, it is all that pay is made of.
+    records: Mapping[TokenId, Record]
+    shares: Counter[bytes]
 
     @classmethod
     def of(cls, apart: Apart) -> "Accounts":
         balances, payouts = map(apart.office, ("balances", "payouts"))
-        whole = asyncio.run(audit(apart))
-        found, folded = whole.tokens, {k: it for k, it in whole.folded_payouts.items() if it}
-        tickets = {token: [it.ticket for it in each.entries] for token, each in found.items()}
-        counts = {encode(it) for each in found.values() for it in counts_in(each)}
-        return cls(balances, payouts, tickets, counts, folded)
+        found = asyncio.run(audit(apart))
+        return cls(balances, payouts, found.tokens, Counter(found.payouts))
 
     def keeps(self, earlier: "Accounts") -> bool:
-        is_paid = self.payouts == earlier.payouts or self.counts > earlier.counts
-        now, then = ((it.balances, it.tickets, it.folded) for it in (self, earlier))
-        return is_paid and now == then
+        """Exactly, but for the counts of attempts that stopped short, which come two minutes late.
+
+        A backup of 0.5.0 has only the totals of its records.
+        """
+        shares = earlier.shares.copy()
+        for token, record in self.records.items():
+            then = earlier.records.get(token)
+            if not (then and _has_only_gained_counts(record, then)):
+                return False
+            shares.subtract(pay(then))
+            shares.update(pay(record))
+        is_told_alike = self.payouts == earlier.payouts or shares != earlier.shares
+        return is_told_alike and (self.balances, self.shares) == (earlier.balances, shares)
+
+
+def _has_only_gained_counts(now: Record, then: Record) -> bool:
+    tickets = [[it.ticket for it in each.entries] for each in (now, then)]
+    counts = [set(map(encode, counts_in(each))) for each in (now, then)]
+    return tickets[0] == tickets[1] and counts[0] >= counts[1]
 
 
 def commands_in(guide: str, first: str, last: str) -> list[list[str]]:
