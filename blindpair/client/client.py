@@ -97,10 +97,10 @@ class Client:
         statuses = [it.status for it in self._sessions.pollers if it.is_answered and it.status]
         if not statuses:
             raise Unavailable("no gateway is answering")
-        if not any(status.can_serve(roster.epoch) for status in statuses):
-            raise Unavailable("the gateway is cut off from the ledger, volunteers or registries")
         if not has_committee(roster):
             raise Unavailable("too few volunteers are online")
+        if not any(status.can_serve(roster.epoch) for status in statuses):
+            raise Unavailable("the gateway is cut off from the ledger, volunteers or registries")
         await self.wallet.require_credit(roster)
 
     # Its questions

@@ -53,7 +53,7 @@ It agreed that V-record-5's script cannot read the new rows of owners, and that 
 | [Slow disks](../bugs/bug-n-ledger-8-a-slow-disk.md) | 100 of 100 passed. With the old way of slowing syncs, 7 of 10 |
 | J-63, random faults in `test_failover.py` | 600 of 600 passed, so its cause is still unknown |
 | [Every cheater, with a judge dead](../bugs/bug-j-51-a-lie-that-nobody-saw.md), in the simulator | None of 286 seeds broke a promise but by D9. With the old checker, 6 of 146 failed |
-| The same, on real processes | **CHEATS passed** |
+| The same, on real processes | **17 of 18 passed** |
 
 The one failure was B-3, a long wait, at a load of about 120. Just as the volunteers began to compute, two blocks of the ledger took 10 and 6 s, and a dealer fell silent too. No replica changed its state. That fits starved cores, but nothing measured them.
 
