@@ -58,3 +58,13 @@ It agreed that V-record-5's script cannot read the new rows of owners, and that 
 The one failure was B-3, a long wait, at a load of about 120. Just as the volunteers began to compute, two blocks of the ledger took 10 and 6 s, and a dealer fell silent too. No replica changed its state. That fits starved cores, but nothing measured them.
 
 J-64 to J-71 were not repeated, and their causes are unknown.
+
+## What whole runs of the suite found
+
+| Failure | Cause | Mended by |
+|---|---|---|
+| With no volunteers yet, `status` said that no gateway answered | A gateway that hears nobody now tells its askers so, and the probe took that for its fault | The probe ignores it while the roster has no pairs. `test_probes.py` fails without that |
+| A restore in `test_apart.py`, by chance | It expected the backup's accounts, and raced with the writes that are now sent again | It waits for the latest accounts |
+| The wait of a follow-up in `test_keeping.py`, in 3 of 21 runs | By reading, the test moved the page's clock at two moments that it did not control | It moves the clock only after the page has shown each step. Then 12 of 12 passed |
+| Two tests of backups | They expected a refusal, and an unreadable row, where a restore now merges and mends | They test both outcomes |
+| A former replica seemed to be served | It now gets an empty reply, since it may ask who replaced it | The test tells that from blocks |

@@ -91,16 +91,21 @@ async def test_it_then_waits_as_long_again_as_it_took_to_write(stage, tab):
     stage.honest.rehearse(DICTIONARY, DEFINITION, seed, 100)
     await arrive(stage, tab)
     await prepare_to_ask(tab, DEFINITION, seed=str(seed))
-    await ask_and_get_only(stage, tab, 20)
+    honest = stage.honest.say
+    stage.say = lambda poll: Reply() if poll.fetch and poll.fetch.index >= 20 else honest(poll)
+    await tab.click("#ask")  # The clock must not move until the end has been shown.
+    await tab.wait_for_selector('#progress[value="20"]')
     await tap(tab, "#follow-up")
     await pass_time(stage, tab, 40)
     await tab.fill("#question", "And then?")
     await tab.check("#take-time")
     await tab.click("#ask")
     await pass_time(stage, tab, 8)
-    stage.say = stage.honest.say
-    await expect(tab.locator("#status")).to_contain_text("leaves in 40")
-    await pass_time(stage, tab, 39)
+    stage.say = honest
+    await expect(tab.locator("#status")).to_contain_text("leaves in 40 s")
+    for left_s, step_s in ((32, 8), (24, 8), (16, 8), (8, 8), (1, 7)):
+        await pass_time(stage, tab, step_s)  # Two steps that it sees as one would be a sleep.
+        await expect(tab.locator("#status")).to_contain_text(f"leaves in {left_s} s")
     await poll_on(stage, 4)
     assert len(stage.honest.accepted) == 1
     await pass_time(stage, tab, 2)
