@@ -9,7 +9,8 @@ bookings.py     what an offer holds for its token, and for how long
 submissions.py  the checks of a token and its ticket, and what the ledger has refused
 batch.py        what leaves on a batch boundary: new attempts, and their tickets for the ledger
 output.py       the output on which an attempt's hosts agree
-admission.py    whether a committee may have an attempt, and when an answer should leave one
+admission.py    whether a committee may have an attempt
+moves.py        when an answer that is under way should leave its committee
 intake.py       whether the gateway's own process has time for a newcomer
 stragglers.py   the slowest pairs, which a newcomer may be made to pass over
 waiting.py      retries that found no room, and the memory that is kept for them

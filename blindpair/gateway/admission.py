@@ -10,10 +10,8 @@ from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.batch import POLLS_BETWEEN_PARTS
 from blindpair.gateway.forecast import (
-    Forecast,
     Hosted,
     alone,
     at_host,
@@ -21,10 +19,10 @@ from blindpair.gateway.forecast import (
     needs_of,
     one_more,
 )
-from blindpair.gateway.health import Volunteer, prompt_s
+from blindpair.gateway.health import Volunteer
 from blindpair.model.tokenizer import LONGEST_ANSWER, PROMPT_LENGTHS
 from blindpair.mpc.job import Job
-from blindpair.protocol.assignment import COMMITTEE_LIFE_S, MAX_COMMITTEES
+from blindpair.protocol.assignment import COMMITTEE_LIFE_S
 from blindpair.protocol.config import Rules
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.lengths import (
@@ -36,12 +34,11 @@ from blindpair.protocol.lengths import (
 )
 from blindpair.protocol.needs import Need, last_retry
 from blindpair.protocol.polls import Ask, Reason
-from blindpair.protocol.tickets import BEFORE_NEWCOMERS
 
 START_S = 4.0
 """What an attempt takes besides its input and output, with room to spare: polls and a batch."""
 
-_FETCH_S = 1.5  # for the last token to reach its client
+FETCH_S = 1.5  # for the last token to reach its client
 _RETRY_S = 0.01  # kept for one retry, for each output token: a retry reads all the output again
 # A long answer is often hit twice. Usual ones cannot be given this much, or homes could serve none.
 _FURTHER_RETRY_S = 0.05  # for each output token beyond those
@@ -49,8 +46,6 @@ _LONG_SHARE = 0.85  # of the deadline
 _CROWDED = 1.5  # times as long as alone
 _FASTEST_LINE = 2 / 3  # of the time that a job is reckoned to need of it
 _LEAST_JOB = Job(PROMPT_LENGTHS[0], 1)
-_LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
-_TICKETS_FOR_FAULTS = 2  # that must still be open after a move
 
 Members = Sequence[Volunteer]
 
@@ -122,7 +117,7 @@ def objection_to_retry(members: Members, ask: Ask, rules: Rules) -> Objection | 
 
     def has_a_chance(need: Need) -> bool:
         line_s = _FASTEST_LINE * (need.reading_s + need.length * need.token_s)
-        return max(line_s, (need.reading_turns + need.length) * fastest_s) + _FETCH_S <= ask.left_s
+        return max(line_s, (need.reading_turns + need.length) * fastest_s) + FETCH_S <= ask.left_s
 
     trial, given = _Trial.of(members, ask, rules, is_new=False), ask.input_length
     if not (needs := needs_of(members, ask.job, trial.model)):
@@ -259,50 +254,3 @@ def seats_of(pair: Members, rules: Rules) -> int:
         return int(min(host.heartbeat.hosting, max(1, in_time)))  # A slow one takes shorter ones.
 
     return min(map(seats, pair))
-
-
-# Moving an answer that is under way.
-
-
-def is_behind(attempt: Attempt, rules: Rules, now_s: float) -> bool:
-    """Whether it would gain by a committee that kept the promise which its own has made.
-
-    Once all its committees have broken theirs, it can hope only for the best that it has seen.
-    """
-    seen_s = attempt.earlier_paces_s
-    hoped_s = attempt.promised_s if len(seen_s) + 1 < MAX_COMMITTEES else min(seen_s)
-    if hoped_s >= (1 - _LEAST_SAVING) * attempt.progress.token_s:  # as at nearly every poll
-        return False
-    hoped = Forecast(attempt.reading_s, hoped_s)
-    return _gains(attempt, hoped, rules, now_s) and _can_spare_a_ticket(attempt, now_s)
-
-
-def is_better(members: Members, than: Attempt, rules: Rules, now_s: float) -> bool:
-    """For an attempt that has stalled, or is behind. Where all are overloaded, none moves."""
-    other = forecast(members, needs_of(members, than.rest, than.model), one_more)
-    if than.is_stalled:
-        # It may be reading its prompt, and a move would read that again: so wait for both.
-        return 2 * max(prompt_s(members), other.reading_s) < than.idle_s
-    has_room = all(map(Volunteer.has_room, members, Seat))  # The spare seats are for faults.
-    has_time = len(members[0].hosting) < seats_of(members[:2], rules)
-    return has_room and has_time and _gains(than, other, rules, now_s)
-
-
-def _gains(attempt: Attempt, other: Forecast, rules: Rules, now_s: float) -> bool:
-    """Leave a committee that would miss the aim, if that saves time.
-
-    An answer that would meet its deadline must still do so if the next committee is no better.
-    """
-    staying_s = attempt.tokens_left * attempt.progress.token_s
-    slack_s = attempt.deadline_s - now_s - staying_s - _FETCH_S
-    moving_s = START_S + other.reading_s + attempt.tokens_left * other.token_s
-    may_move = (
-        slack_s < 0 or 2 * START_S + other.reading_s < slack_s < rules.deadline_s - rules.aim_s
-    )
-    return may_move and moving_s < (1 - _LEAST_SAVING) * staying_s
-
-
-def _can_spare_a_ticket(attempt: Attempt, now_s: float) -> bool:
-    """A move that only saves time must not leave its client waiting for a ticket after a fault."""
-    goes_first = attempt.number + 1 + _TICKETS_FOR_FAULTS in BEFORE_NEWCOMERS
-    return goes_first and attempt.tickets_open(now_s) > _TICKETS_FOR_FAULTS

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
-from blindpair.gateway import admission, blame, disputes, health, submissions
+from blindpair.gateway import admission, blame, disputes, health, moves, submissions
 from blindpair.gateway.adoptions import Adoption, Adoptions
 from blindpair.gateway.attempt import Attempt, Claimed, Ending, State, Submitted
 from blindpair.gateway.batch import Queue, Save, Writer
@@ -247,7 +247,7 @@ class Core:
         return is_told and attempt.has_failed(index)
 
     def _is_too_slow(self, attempt: Attempt, now_s: float) -> bool:
-        return attempt.is_stalled or admission.is_behind(attempt, self._rules, now_s)
+        return attempt.is_stalled or moves.is_behind(attempt, self._rules, now_s)
 
     def _object(self, holder: bytes, objection: TagMismatch | Expose, now_s: float) -> None:
         """Each attempt is objected to once, since that costs others far more than the client."""
@@ -432,7 +432,7 @@ class Core:
 
     def _is_better(self, ask: Ask, members: list[Volunteer], than: Attempt, now_s: float) -> bool:
         is_other_pair = ask.committee.hosts != than.committee.hosts
-        return is_other_pair and admission.is_better(members, than, self._rules, now_s)
+        return is_other_pair and moves.is_better(members, than, self._rules, now_s)
 
     def _submit(self, holder: bytes, submit: Submit, now_s: float) -> NotNow | Refusal | None:
         manifest, pending = _manifest_of(submit), self._pending.get(holder)

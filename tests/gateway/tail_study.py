@@ -24,7 +24,7 @@ import typer
 from msgspec import structs
 
 from blindpair.client.shortlist import Choice, Shortlist
-from blindpair.gateway import admission, submissions
+from blindpair.gateway import moves, submissions
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Delivery
@@ -221,7 +221,7 @@ class Model:
         return asker.core.poll(asker.holder, poll, self._now_s)
 
     def _is_behind(self, job: _Job) -> bool:
-        return admission.is_behind(job.core.attempts[job.name], self._world.rules, self._now_s)
+        return moves.is_behind(job.core.attempts[job.name], self._world.rules, self._now_s)
 
     def _read(self, asker: Asker, reply: Reply) -> None:
         if reply.stream:

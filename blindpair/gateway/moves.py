@@ -1,0 +1,57 @@
+"""When an answer that is under way should leave its committee for another."""
+
+from blindpair.gateway.admission import FETCH_S, START_S, Members, seats_of
+from blindpair.gateway.attempt import Attempt
+from blindpair.gateway.forecast import Forecast, forecast, needs_of, one_more
+from blindpair.gateway.health import Volunteer, prompt_s
+from blindpair.protocol.assignment import MAX_COMMITTEES
+from blindpair.protocol.config import Rules
+from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.tickets import BEFORE_NEWCOMERS
+
+_LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
+_TICKETS_FOR_FAULTS = 2  # that must still be open after a move
+
+
+def is_behind(attempt: Attempt, rules: Rules, now_s: float) -> bool:
+    """Whether it would gain by a committee that kept the promise which its own has made.
+
+    Once all its committees have broken theirs, it can hope only for the best that it has seen.
+    """
+    seen_s = attempt.earlier_paces_s
+    hoped_s = attempt.promised_s if len(seen_s) + 1 < MAX_COMMITTEES else min(seen_s)
+    if hoped_s >= (1 - _LEAST_SAVING) * attempt.progress.token_s:  # as at nearly every poll
+        return False
+    hoped = Forecast(attempt.reading_s, hoped_s)
+    return _gains(attempt, hoped, rules, now_s) and _can_spare_a_ticket(attempt, now_s)
+
+
+def is_better(members: Members, than: Attempt, rules: Rules, now_s: float) -> bool:
+    """For an attempt that has stalled, or is behind. Where all are overloaded, none moves."""
+    other = forecast(members, needs_of(members, than.rest, than.model), one_more)
+    if than.is_stalled:
+        # It may be reading its prompt, and a move would read that again: so wait for both.
+        return 2 * max(prompt_s(members), other.reading_s) < than.idle_s
+    has_room = all(map(Volunteer.has_room, members, Seat))  # The spare seats are for faults.
+    has_time = len(members[0].hosting) < seats_of(members[:2], rules)
+    return has_room and has_time and _gains(than, other, rules, now_s)
+
+
+def _gains(attempt: Attempt, other: Forecast, rules: Rules, now_s: float) -> bool:
+    """Leave a committee that would miss the aim, if that saves time.
+
+    An answer that would meet its deadline must still do so if the next committee is no better.
+    """
+    staying_s = attempt.tokens_left * attempt.progress.token_s
+    slack_s = attempt.deadline_s - now_s - staying_s - FETCH_S
+    moving_s = START_S + other.reading_s + attempt.tokens_left * other.token_s
+    may_move = (
+        slack_s < 0 or 2 * START_S + other.reading_s < slack_s < rules.deadline_s - rules.aim_s
+    )
+    return may_move and moving_s < (1 - _LEAST_SAVING) * staying_s
+
+
+def _can_spare_a_ticket(attempt: Attempt, now_s: float) -> bool:
+    """A move that only saves time must not leave its client waiting for a ticket after a fault."""
+    goes_first = attempt.number + 1 + _TICKETS_FOR_FAULTS in BEFORE_NEWCOMERS
+    return goes_first and attempt.tickets_open(now_s) > _TICKETS_FOR_FAULTS
