@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from statistics import fmean, median
 
+from blindpair_lab.fleet import misses
 from blindpair_lab.fleet.journeys import PHASES, Journey, journeys
 from blindpair_lab.fleet.meter import Look, Metered, Use, Window, role_of
 from blindpair_lab.local.timing import Timings
@@ -36,6 +37,9 @@ def tables(
         "Seconds for a request": list(_phases(sent, found, hosted, line_s)),
         "At the hosts, on average, in the first attempt": list(_compare(hosted, figures)),
         "Why the slowest 1% were last": _causes(hosted, figures),
+        "Why asks were refused": list(misses.refused_asks(sent)),
+        "Polls that got no offer": list(misses.refused_polls(window, timings)),
+        "Each gateway's starts": list(misses.starts(window, timings)),
         "Each process, in percent of one core": list(_processes(window, metered)),
         "Each machine, in percent of its cores": list(_machines(window, metered)),
         "Through the run": list(_timeline(records, timings, metered)),

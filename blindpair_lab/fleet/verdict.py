@@ -80,6 +80,7 @@ def _measure(
     for of in nodes.values():
         timings.gateways |= of.timings.gateways
         timings.hosts |= of.timings.hosts
+        timings.refused |= of.timings.refused
     figures = steady.measure(window, history.records, metered, history.blows)
     out.mkdir(parents=True, exist_ok=True)
     (out / STEADY_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")

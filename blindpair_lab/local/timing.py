@@ -19,6 +19,7 @@ from blindpair.mpc.host import Host
 from blindpair.volunteer.host import Hosted
 from blindpair_lab import clock
 from blindpair_lab.linking.passages import NAME_DIGITS
+from blindpair_lab.local import refusals
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.taps import after
 
@@ -75,6 +76,7 @@ def time_gateway(notes: Notes) -> None:
 
     after(Attempt, "send", note)
     after(Attempt, "end", note)
+    refusals.count_refusals(notes)
 
 
 class _Pass:
@@ -155,6 +157,7 @@ class Timings(msgspec.Struct):
 
     gateways: dict[str, list[AtGateway]] = {}
     hosts: dict[str, list[AtHost]] = {}
+    refused: dict[str, list[refusals.Refused]] = {}
 
     @classmethod
     def of(cls, notes: dict[str, Notes], origin_unix_s: float) -> "Timings":
@@ -168,4 +171,5 @@ class Timings(msgspec.Struct):
                     found[node].append(it)
             return dict(found)
 
-        return cls(all_of(AtGateway), all_of(AtHost))
+        refused = {node: refusals.read(its, origin_unix_s) for node, its in notes.items()}
+        return cls(all_of(AtGateway), all_of(AtHost), {n: it for n, it in refused.items() if it})
