@@ -1,6 +1,6 @@
 """The outside check on one machine. As root, from the repository's root, on 14 cores and 23 GB:
 
-    python -m tools.fault_run found FOUNDED 10.77.0.{1..20} --cores 0.25 --rate 4 --burst 20
+    python -m tools.fault_run found FOUNDED 10.20.0.{1..20} --cores 0.25 --rate 4 --burst 20
     python -m tools.rehearsal run FOUNDED OUT
     python -m tools.outside_check OUT/*/*.jsonl
 

@@ -142,3 +142,29 @@ def test_an_attempts_last_whole_note_counts(tmp_path):
         AtGateway("a", "FINISHED", 1, 2, 3, 4, 5),
         AtGateway("b", "GATEWAY_LOST", 1, 2, 3, None, None),
     ]
+
+
+def test_a_late_start_is_put_down_to_the_wait_that_was_long():
+    timings = Timings()
+    records = [_ask(timings, str(number)) for number in range(300)]
+    timings.gateways["gateway-0"] += [
+        AtGateway("held", "FINISHED", 1, 4, 4.25, 5, 30),
+        *[AtGateway("read", "FINISHED", 1, 2, 3.5, 5, 30)] * 2,
+    ]
+    [row] = _tables(records, timings)["Each gateway's starts"]
+    assert list(row.values()) == ["gateway-0", 303, 0.25, 1.5, 1, 2]
+
+
+def test_refusals_are_counted_by_their_cause_within_the_window(tmp_path):
+    layout = Layout(tmp_path)
+    (layout.notes / "gateway-0").mkdir(parents=True)
+    notes = Notes(layout, "gateway-0")
+    for line in ('[101,"Busy",2]', '[102,"Busy",3]', '[102,"Stale",1]', '[120,"Busy",9]', "[121,"):
+        notes.append("refusals", line)
+    refused = Record(0, 1, outcome="refused", error="the gateway is busy")
+    found = _tables([refused, refused], Timings.of({"gateway-0": notes}, 100))
+    assert [list(row.values()) for row in found["Polls that got no offer"]] == [
+        ["gateway-0", "Busy", 5],
+        ["gateway-0", "Stale", 1],
+    ]
+    assert found["Why asks were refused"] == [{"The asker was told": refused.error, "Asks": 2}]
