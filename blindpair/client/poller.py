@@ -6,7 +6,6 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
-from dataclasses import replace
 from typing import NamedTuple
 
 from blindpair.base.errors import BlindpairError
@@ -225,24 +224,31 @@ class Poller:
             self._session.failed(route)
             return None
         else:
-            if reply:  # A session that began with its question goes by what became of that.
-                status = replace(status, is_full=reply.is_busy)
-            self._hear(route, status)
-            return None if status.is_full and route.gateway.key != self.gateway else reply
+            self._hear(route, status, poll, reply)
+            return None if reply and reply.is_busy and route.gateway.key != self.gateway else reply
         finally:
             pace_s = self._caller.paces_s.get(route.url, 0)
             self._session.paced(self._mirror.roster, route, at_s, pace_s)
             if self._now_s() - at_s > self._rules.poll_period_s:
                 self._session.slowed(self._mirror.roster, route)
 
-    def _hear(self, route: Route, status: GatewayStatus) -> None:
+    def _hear(
+        self,
+        route: Route,
+        status: GatewayStatus,
+        poll: polls.SignedPoll | None = None,
+        reply: polls.Reply | None = None,
+    ) -> None:
         self.statuses[route.gateway.key] = status
         self.presence.note_reply()
         if status.can_serve(self._mirror.roster.epoch):
             self._session.answered(route)
         if route.gateway.key == self.gateway:
             self._gateway_epoch, self._heard_at_s = status.epoch, clock.now_s()
-            self._session.place(self._mirror.roster, status.size, status.is_full)
+            if poll:
+                self._session.place_question(self._mirror.roster, status, reply)
+            else:
+                self._session.place(self._mirror.roster, status.size, status.is_full)
 
     async def _send(self, route: Route, request: bytes) -> bytes:
         limit_s, size = self._reply_timeout_s, self._rules.poll_response_bytes

@@ -15,6 +15,7 @@ Nothing here depends on where the padding begins, so no poll can show the answer
 
 import contextlib
 import enum
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -65,7 +66,7 @@ class _Change(enum.Enum):
     OFFERED = enum.auto()
     DECIDED = enum.auto()  # by a stream or a refusal, or by our leaving that gateway
     ANSWERED = enum.auto()
-    STOPPED = enum.auto()  # by a deadline, by the reader, or by "busy" while the question is free
+    STOPPED = enum.auto()  # by a deadline, by the reader, or by a refusal of a free question
 
 
 _TRANSITIONS: dict[State, dict[_Change, State]] = {
@@ -155,6 +156,7 @@ class Request:
         self._in_parts = in_parts or (self._in_parts and not self.book.is_free)
         self._most_parts, self._draft = most_parts, None
         self._began_at_s = self._read_at_s = now_s
+        self._asks_from_s = -math.inf
         self._ends_at_s = now_s + self._rules.acceptance_s
         # Parts keep their length, since admission takes a later ticket with no time to spare.
         if self.book.is_free:
@@ -225,8 +227,8 @@ class Request:
             return None
         if gateway != self._gateway:
             self._move_to(gateway)
-        poll = self._next_poll(now_s)
-        if poll == Poll():  # There is no committee just now, so idle.
+        poll = self._next_poll(now_s) if now_s >= self._asks_from_s else Poll()
+        if poll == Poll():  # It is waiting for its gateway, or for a committee, so idle.
             return None
         signed = SignedPoll.signed(self.book.holder, gateway, poll)
         draft = self._submission.draft if self._submission else self._draft
@@ -297,6 +299,7 @@ class Request:
             self._attempt, attempt.moves = attempt, attempt.moves + 1
             self._place = self._place if attempt is self._last_failed else attempt.choice.place
         self._gateway, self._draft, self._is_carried = gateway, None, False
+        self._asks_from_s = -math.inf
         self._change(_Change.DECIDED)
 
     # What it hears
@@ -428,8 +431,15 @@ class Request:
             self._step_down(choice, refusal, now_s)
         elif refusal.reason is Reason.TOO_LONG:
             self._shorten_part(choice, refusal, now_s)
+        elif self._may_outwait(refusal, now_s):
+            self._asks_from_s = now_s + refusal.retry_after_s - self._rules.poll_period_s
         elif refusal.reason is not Reason.STALE:
             self._find_no_room(error_for(refusal))
+
+    def _may_outwait(self, refusal: Refusal, now_s: float) -> bool:
+        """A burst is soon over. But all who asked again at every poll would prolong it."""
+        has_time = now_s + refusal.retry_after_s + self._rules.poll_period_s < self.gives_up_at_s
+        return refusal.reason is Reason.BUSY and refusal.may_pass and self.book.is_free and has_time
 
     def _step_down(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         if refusal.removals:

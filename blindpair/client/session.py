@@ -28,7 +28,7 @@ from blindpair.client.turns import least_tried
 from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.config import Role
 from blindpair.protocol.ohttp import relay_path
-from blindpair.protocol.polls import next_multiple
+from blindpair.protocol.polls import GatewayStatus, Reply, next_multiple
 from blindpair.protocol.roster import Machine, Roster
 
 # Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
@@ -123,6 +123,16 @@ class Session:
             self.is_placed, self._full = True, None
         else:
             self._settle(Route(self.route.relay, following))
+
+    def place_question(self, roster: Roster, status: GatewayStatus, reply: Reply | None) -> None:
+        """In place of `place`, if the poll had a question. Then the session began with that.
+
+        It goes by what becomes of the question, so no other reply settles it: a gateway that is
+        short of time leaves many empty.
+        """
+        is_full = reply.is_busy if reply else status.is_full
+        if is_full or (reply and reply.is_welcome):
+            self.place(roster, status.size, is_full)
 
     def depart(self, roster: Roster, now_s: float) -> tuple[Route, Route | None]:
         """The routes of the poll that is due at `next_at_s`, and of a probe to go with it.

@@ -87,6 +87,7 @@ _RETRIES_FIRST_S = 4.0
 _RETURNING_S = 10.0
 _FEW_ATTEMPTS = 4  # Up to so many, newcomers need not wait for them.
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
+_TURNED_AWAY_PER_HINT_S, _LONGEST_BUSY_HINT_S = 100, 30
 
 
 @dataclass(frozen=True, repr=False)
@@ -149,7 +150,7 @@ class Core:
         self._deferred: list[Effect] = []
         self._next_boundary_s = 0  # in Unix time
         self._hears_no_pair = True
-        self._has_turned_away = False  # since the last boundary
+        self._turned_away = self._last_turned_away = 0  # since the last boundary, and before it
         self._served_s = 0.0  # in all, since we started
         self.is_draining = False  # Set it, and it accepts no more questions.
         self._retries_first_until_s = self._ledger_full_until_s = 0.0
@@ -424,8 +425,13 @@ class Core:
     def turn_away(self) -> Reply:
         """To a newcomer for whom our own process has no time."""
         self.totals.refusals[Reason.BUSY] += 1
-        self._has_turned_away = True
-        return Reply(None, self._refusal(Reason.BUSY))
+        self._turned_away += 1
+        return Reply(None, self._busy())
+
+    def _busy(self) -> Refusal:
+        """The more are waiting, the less often each may ask, or refusals would take our time."""
+        longest_s = min(1 + self._last_turned_away // _TURNED_AWAY_PER_HINT_S, _LONGEST_BUSY_HINT_S)
+        return Refusal(Reason.BUSY, self._random.randint(1, longest_s), may_pass=True)
 
     def _goes_first(self, holder: bytes, step: Ask | Submit) -> bool:
         return isinstance(step, Submit) or submissions.goes_first(self._directory, holder, step)
@@ -678,7 +684,8 @@ class Core:
         lacks_pairs |= self.is_draining  # so that all who can move do, whether they ask or not
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):
             lacks_pairs = self.health.is_partly_cut_off(self._directory.newest)
-        is_full, self._has_turned_away = self._has_turned_away, False
+        self._last_turned_away, self._turned_away = self._turned_away, 0
+        is_full = self._last_turned_away > 0
         self.status = GatewayStatus(
             self.queue.usual_size, is_busy, self.writer.lacks_ledger, epoch, lacks_pairs, is_full
         )

@@ -264,7 +264,7 @@ def removals_for_reply(roster: Roster, version: int, known_version: int) -> Pack
 class Reason(enum.IntEnum):
     """Why admission refuses a step. The tens say what the client does next."""
 
-    # No committee would do better. A question that is still free is refused; any other asks again.
+    # No committee would do better. A free question is refused, unless it `may_pass`.
     BUSY = 10
     TOO_LONG = 11  # for this committee: ask it for a part, or if that cannot be, step down
     OLD_EPOCH = 12
@@ -288,7 +288,9 @@ class Refusal(Message, tag="refusal"):
     removals: PackedRemovals | None = None  # with `UNAVAILABLE`, if the client's roster is older
     part: Count | None = None  # with `TOO_LONG`: the longest part, if not `fits`; 0 if none can be
     prompt_fits: Count = 0  # with `TOO_LONG` and no `fits`: the longest prompt that would do
-    may_pass: bool = False  # with `TOO_LONG`: it would fit, but for the load or the time lost
+    # With `TOO_LONG`: it would fit, but for the load or the time lost.
+    # With `BUSY`: a question that has time left should ask again after `retry_after_s`.
+    may_pass: bool = False
 
 
 Decision = Offer | Refusal | NotNow
@@ -304,6 +306,10 @@ class Reply(Message):
     @property
     def is_busy(self) -> bool:
         return isinstance(self.decision, Refusal) and self.decision.reason is Reason.BUSY
+
+    @property
+    def is_welcome(self) -> bool:
+        return self.stream is not None or isinstance(self.decision, Offer)
 
 
 # What a gateway tells everyone, in every reply to a poll, of how many are asking.

@@ -30,7 +30,7 @@ from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Config
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, Terms, seal_input, seal_question
 from blindpair.protocol.needs import Means
-from blindpair.protocol.polls import Ask, Fetch, Fragment, Offer, Poll, Reply, Rest, Submit
+from blindpair.protocol.polls import Ask, Fetch, Fragment, Offer, Poll, Refusal, Reply, Rest, Submit
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.protocol.tickets import Ticket
@@ -45,8 +45,8 @@ _PATIENCE_S = 25.0  # a client's, while its question is free
 _TRANSCRIPT_BYTES = 2 * EXCHANGES_PER_TOKEN * ROUND_HASH_BYTES  # for each token
 _decode_reply: Decoder[Reply] = Decoder(Reply)
 
-# It yields each poll, is sent the reply, and returns how the question ended.
-_Asking = Generator[Poll, Reply, str]
+# It yields each poll, or `None` to idle, is sent the reply, and returns how the question ended.
+_Asking = Generator[Poll | None, Reply, str]
 
 
 @dataclass(frozen=True)
@@ -171,7 +171,10 @@ class _Worker:
             self._tally.counts["offered"] += 1
             self._poll(credit.holder.public, asking := self._ask(credit), next(asking))
 
-    def _poll(self, holder: bytes, asking: _Asking, poll: Poll) -> None:
+    def _poll(self, holder: bytes, asking: _Asking, poll: Poll | None) -> None:
+        if poll is None:
+            self._later(self._rules.poll_period_s, self._resume, holder, asking, Reply())
+            return
         self._polls += 1
         self._polled_at_s[self._polls] = time.monotonic()
         self._pipe.post(messages.Polled(self._polls, holder, poll))
@@ -181,8 +184,11 @@ class _Worker:
         due_s = self._polled_at_s.pop(number) + self._rules.poll_period_s
         self._tally.own_delays_s.append(time.monotonic() - due_s)
         self._tally.counts["answered" if number in self._replies else "unanswered"] += 1
+        self._resume(holder, asking, self._replies.pop(number, Reply()))
+
+    def _resume(self, holder: bytes, asking: _Asking, reply: Reply) -> None:
         try:
-            self._poll(holder, asking, asking.send(self._replies.pop(number, Reply())))
+            self._poll(holder, asking, asking.send(reply))
         except StopIteration as ending:
             self._tally.counts[ending.value] += 1
 
@@ -195,10 +201,7 @@ class _Worker:
             Fragment(os.urandom(8), 0, sealed[:room], credit.token),
             random.choice(self._asks),
         )
-        reply = Reply()
-        while not reply.decision and time.monotonic() < began_s + _PATIENCE_S:
-            reply = yield Poll(None, ask, None, start)
-        if not isinstance(offer := reply.decision, Offer):
+        if not (offer := (yield from _offer_for(Poll(None, ask, None, start)))):
             self._unspent.append(credit)
             self._refused_at_s = began_s
             return "refused"
@@ -246,3 +249,17 @@ class _Worker:
         named = roster.epoch, roster.version, draw_committee(roster, os.urandom(32))
         sizes = _JOB.answer_length, int(self._rules.deadline_s), 0, _JOB.input_length
         return Ask(*named, *sizes, self._rules.model_digest)
+
+
+def _offer_for(poll: Poll) -> Generator[Poll | None, Reply, Offer | None]:
+    until_s = time.monotonic() + _PATIENCE_S
+    while time.monotonic() < until_s:
+        decision = (yield poll).decision
+        if isinstance(decision, Refusal) and decision.may_pass:
+            if time.monotonic() + decision.retry_after_s >= until_s:
+                break
+            for _ in range(decision.retry_after_s - 1):
+                yield None
+        elif decision:
+            return decision if isinstance(decision, Offer) else None
+    return None

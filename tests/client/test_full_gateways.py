@@ -1,12 +1,16 @@
 """A whole client on a made-up clock, whose question meets gateways that have no time for it."""
 
 import asyncio
+from collections.abc import Iterable
+from dataclasses import replace
+from itertools import pairwise
 from unittest import mock
 
 import pytest
 
 from blindpair.base.errors import Refused
 from blindpair.client import client, poller
+from blindpair.client.drift import Drift
 from blindpair.client.replay import Replay
 from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.client.wallet import Wallet
@@ -20,8 +24,17 @@ from tests.support.tokens import mint
 from tests.web.world import NOW_S, World
 
 
-def ask_where(full: int, crowd: int, reply_s: float = 0.2) -> tuple[str, list[bytes], int]:
-    """The first `full` gateways that it meets refuse it. All say that they are full."""
+def ask_where(
+    full: int,
+    crowd: int,
+    reply_s: float = 0.2,
+    first_replies: Iterable[Reply | None] = (),
+    polled: list[tuple[float, bool]] | None = None,
+) -> tuple[str, list[bytes], int]:
+    """After the `first_replies` to its question, the first `full` gateways that it meets refuse it.
+    From then on all say that they are full. `polled` gets each poll's time, and whether it asked.
+    """
+    first_replies = list(first_replies)
     world, assembly, met, pieces = World(), Assembly(), list[bytes](), list[str]()
     gateway = paper_gateway.Gateway(world.sealing_secrets, ANSWER[:300])
     status = GatewayStatus(crowd, epoch=world.roster.epoch, is_full=True)
@@ -29,7 +42,12 @@ def ask_where(full: int, crowd: int, reply_s: float = 0.2) -> tuple[str, list[by
     async def send(_shell, route, plaintext):
         key, poll = route.gateway.key, polls.unpack_poll(plaintext)
         met.extend({key} - set(met))
+        if polled is not None:
+            polled.append((asyncio.get_running_loop().time(), poll is not None))
         await asyncio.sleep(reply_s)
+        if first_replies:
+            reply = first_replies.pop(0) if poll else None
+            return polls.pack_reply(world.config.rules, reply, replace(status, is_full=False))
         reply = Reply(None, Refusal(Reason.BUSY, 5)) if poll else None
         if poll and key not in met[:full]:
             reply = assembly.answer(poll, key, gateway.say)
@@ -47,6 +65,7 @@ def ask_where(full: int, crowd: int, reply_s: float = 0.2) -> tuple[str, list[by
         mock.patch.object(ohttp, "seal_request", lambda _, plaintext: (plaintext, unsealed)),
         mock.patch.object(ohttp.KeyConfig, "decode"),
         mock.patch.object(poller.Poller, "_send", send),
+        mock.patch.object(Drift, "after_s", return_value=0),
     ):
         on_paper(play(), poller, unix_s=NOW_S)
     return "".join(pieces), met, gateway.charges
@@ -63,3 +82,29 @@ def test_a_question_goes_on_to_another_gateway_only_if_it_was_refused(full, repl
 def test_it_is_refused_if_all_are_full_or_it_would_be_alone_at_the_next(full, crowd):
     with pytest.raises(Refused, match="busy"):
         ask_where(full, crowd)
+
+
+@pytest.mark.parametrize("first", [None, Reply(), Reply(None, Refusal(Reason.STALE))])
+def test_a_reply_that_decides_nothing_does_not_tie_a_question_to_its_gateway(first):
+    text, met, charges = ask_where(1, BUSY_DAY_BATCH, first_replies=[first] * 2)
+    assert (text, len(met), charges) == (ANSWER[:300], 2, 1)
+
+
+def _passing(hint_s: int) -> Reply:
+    return Reply(None, Refusal(Reason.BUSY, hint_s, may_pass=True))
+
+
+def test_a_question_waits_out_a_burst_as_it_is_told_and_idles_meanwhile():
+    polled = list[tuple[float, bool]]()
+    text, met, charges = ask_where(0, 0, first_replies=map(_passing, (1, 3, 8)), polled=polled)
+    assert (text, len(met), charges) == (ANSWER[:300], 1, 1)
+    assert [at for at, (_, asks) in enumerate(polled) if asks][:4] == [0, 1, 4, 12]
+    assert all(0.9 < later - earlier < 1.1 for (earlier, _), (later, _) in pairwise(polled))
+
+
+@pytest.mark.parametrize(("hint_s", "asks"), [(30, 1), (10, 3), (1, 24)])
+def test_it_is_refused_as_soon_as_the_wait_would_outlast_its_time(hint_s, asks):
+    polled = list[tuple[float, bool]]()
+    with pytest.raises(Refused, match="busy"):
+        ask_where(0, 0, first_replies=[_passing(hint_s)] * 30, polled=polled)
+    assert sum(has_asked for _, has_asked in polled) == asks

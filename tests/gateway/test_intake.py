@@ -76,3 +76,15 @@ def test_it_tells_every_session_that_it_is_full_until_a_whole_batch_has_got_in(d
 
 def test_a_gateway_with_few_answers_refuses_none_however_busy_its_machine_is() -> None:
     assert Desk().count_offers(1000) == 1000
+
+
+def test_the_more_are_turned_away_the_longer_they_are_told_to_wait(desk: Desk) -> None:
+    longest_s = []
+    for asks in (550, 2000, 0):
+        desk.count_offers(asks)
+        desk.core.tick(3, 3)
+        refusals = [desk.answer(Poll(step=desk.ask)).decision for _ in range(90)]
+        assert all(isinstance(it, Refusal) and it.may_pass for it in refusals)
+        longest_s.append(max(it.retry_after_s for it in refusals if isinstance(it, Refusal)))
+    assert longest_s[0] == longest_s[2] == 1
+    assert 10 < longest_s[1] <= 30

@@ -405,6 +405,10 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
         "the prompt is too long": Refusal(Reason.TOO_LONG, 5, prompt_fits=32),
     }.items():
         yield name, [_long(), *[functools.partial(Scene.decide, decision=refusal)] * 3]
+    passing: Play = lambda s: s.decide(Refusal(Reason.BUSY, 3, may_pass=True))  # noqa: E731
+    yield "a burst passes", [passing, Scene.turn, finish]
+    yield "a burst is left behind", [passing, _move, finish]
+    yield "a burst lasts", [passing] * 26
     yield "too many parts", [_long(), _fits(50)]
     wrong_tag = _LIES["alters the last byte of a tag"]
     with_offer: Play = lambda s: s.stream(4, 8, wrong_tag, decision=OFFER)  # noqa: E731

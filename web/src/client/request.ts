@@ -64,7 +64,7 @@ type Change =
   | "offered"
   | "decided" // by a stream or a refusal, or by our leaving that gateway
   | "answered"
-  | "stopped"; // by a deadline, by the reader, or by "busy" while the question is free
+  | "stopped"; // by a deadline, by the reader, or by a refusal of a free question
 
 const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
   open: { offered: "submitted", answered: "done", stopped: "paused" },
@@ -112,6 +112,7 @@ export class Request {
   #beganAtS = 0;
   #readAtS = 0; // when output last came
   #endsAtS = 0;
+  #asksFromS = -Infinity;
   #partsDone = 0;
   #acceptedStop: number | null = null; // of the part whose deadline is running
   readonly #unavailable = new Set<number>(); // places on the shortlist
@@ -145,6 +146,7 @@ export class Request {
     this.#inParts = inParts;
     this.#draft = null;
     this.#beganAtS = this.#readAtS = nowS;
+    this.#asksFromS = -Infinity;
     this.#endsAtS = nowS + acceptanceS(this.#rules);
     // Parts keep their length, since admission takes a later ticket with no time to spare.
     if (this.book.isFree) this.longest = this.#length;
@@ -217,6 +219,7 @@ export class Request {
     if (waitS) this.stop("too many of this question's committees gave forged output", waitS);
     if (this.isOver) return null;
     if (gateway !== this.#gateway) this.#moveTo(gateway);
+    if (nowS < this.#asksFromS) return null;
     const submission = this.#submission;
     const poll = submission ? await this.#submit(submission, nowS) : this.#ask(nowS);
     // While its envelopes were being sealed, the try may have stopped.
@@ -335,6 +338,7 @@ export class Request {
     }
     this.#isCarried = false;
     this.#gateway = gateway;
+    this.#asksFromS = -Infinity;
     this.#draft = null;
     this.#change("decided");
   }
@@ -464,7 +468,15 @@ export class Request {
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
     if (refusal.reason === Reason.UNAVAILABLE || isOutdated) this.#stepDown(choice, refusal, nowS);
     else if (refusal.reason === Reason.TOO_LONG) this.#shortenPart(choice, refusal, nowS);
+    else if (this.#mayOutwait(refusal, nowS))
+      this.#asksFromS = nowS + refusal.retryAfterS - this.#rules.pollPeriodS;
     else if (refusal.reason !== Reason.STALE) this.#findNoRoom(errorFor(refusal));
+  }
+
+  /** A burst is soon over. But all who asked again at every poll would prolong it. */
+  #mayOutwait({ reason, mayPass, retryAfterS }: Refusal, nowS: number): boolean {
+    const hasTime = nowS + retryAfterS + this.#rules.pollPeriodS < this.givesUpAtS;
+    return reason === Reason.BUSY && mayPass && this.book.isFree && hasTime;
   }
 
   #stepDown(choice: Choice, refusal: Refusal, nowS: number): void {

@@ -154,7 +154,7 @@ export const Refusal = message({
   removals: optional(PackedRemovals),
   part: optional(count), // the longest part, if not `fits`; 0 if none can be
   promptFits: count, // if nothing fits: the longest prompt that would do
-  mayPass: wire.flag, // it would fit, but for the load or the time lost
+  mayPass: wire.flag, // It is due to the load, or to time lost.
 });
 export type Refusal = Of<typeof Refusal>;
 
