@@ -9,7 +9,7 @@ can be made *patient*: it calls for no instant, and is read with all the others 
 """
 
 import asyncio
-import math
+import random
 import selectors
 import time
 from collections.abc import Callable
@@ -30,6 +30,8 @@ class SlotScheduler:
         self._patient: set[int] = set()
         self._deferred: list[Action] = []
         self._is_listening = self._is_due = False
+        # Or all volunteers on one machine would want its cores, and its line, at the same instants.
+        self._phase_s = MARGIN_S * random.randrange(round(PERIOD_S / MARGIN_S))
 
     def add_reader(self, descriptor: int, action: Action) -> None:
         self._watch(self._for_reading(descriptor), descriptor, selectors.EVENT_READ, action)
@@ -91,8 +93,8 @@ class SlotScheduler:
     def _schedule(self) -> None:
         if not self._is_due:
             self._is_due, now_s = True, time.monotonic()
-            instant_s = math.ceil((now_s + MARGIN_S) / PERIOD_S) * PERIOD_S
-            wait_s = instant_s - MARGIN_S - now_s
+            wait_s = (self._phase_s - MARGIN_S - now_s) % PERIOD_S
+            instant_s = now_s + wait_s + MARGIN_S
             asyncio.get_running_loop().call_later(wait_s, self._open_slot, instant_s)
 
     def _open_slot(self, instant_s: float) -> None:

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import os
+import random
 import ssl
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 
@@ -179,6 +181,29 @@ async def test_only_a_volunteers_partner_and_gateway_are_served_between_instants
     assert set(peers.values()) == set(Peer)
     prompt = {peer for connection, peer in peers.items() if connection in spy.served_outside}
     assert set(Peer) - prompt == ({Peer.DEALER, Peer.FED_HOST} if defended else set())
+
+
+async def test_schedulers_differ_in_their_instants_and_each_keeps_to_its_own(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def phase(slots: SlotScheduler, now_s: float) -> int:
+        slots._is_due = False
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "monotonic", lambda: now_s)
+            patch.setattr(asyncio, "get_running_loop", lambda: loop)
+            slots.defer(list)
+        wait_s, instant_s = map(float, loop.call_later.call_args.args[::2])
+        assert 0 <= wait_s < PERIOD_S
+        assert instant_s == pytest.approx(now_s + wait_s + MARGIN_S)
+        assert instant_s / MARGIN_S == pytest.approx(round(instant_s / MARGIN_S), abs=1e-6)
+        return round(instant_s / MARGIN_S) % round(PERIOD_S / MARGIN_S)
+
+    loop = mock.Mock()
+    monkeypatch.setattr("blindpair.net.slots.random", random.Random(0))
+    schedulers = [SlotScheduler() for _ in range(26)]
+    phases = [{phase(it, 100 + 0.0107 * n) for n in range(9)} for it in schedulers]
+    assert set(map(len, phases)) == {1}
+    assert len(set.union(*phases)) > 8
 
 
 @pytest.mark.parametrize("busy_margins", [0, 0.3, 0.9, 1.2, 1.7, 40.5])
