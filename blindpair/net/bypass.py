@@ -87,6 +87,12 @@ class _Probe(NamedTuple):
 class Bypass:
     """For one link. `post` sends by the link, and `send_datagram` to a port of its far end."""
 
+    is_needed = True
+    """While it is not, the link carries all our frames, and only probes go as datagrams."""
+
+    repaired = 0
+    """The peer's frames that lacked a piece. Its reader may reset it."""
+
     def __init__(
         self,
         own_port: int,
@@ -122,7 +128,7 @@ class Bypass:
         number, self._sent, self._owes_word = self._sent, self._sent + 1, False
         has_room = 0 < len(frame) <= LARGEST_FRAME_BYTES and len(self._flying) < WINDOW
         self._flying.append(_Flying(number, frame, now_s))
-        if has_room and now_s < self._proven_until_s:
+        if self.is_needed and has_room and now_s < self._proven_until_s:
             for place, piece in enumerate(parity.cut(frame)):
                 self._seal((number, len(frame), place), piece, self._proven_port)
         else:
@@ -227,6 +233,7 @@ class Bypass:
         if len(pieces) < needed and place <= needed and len(piece) == parity.piece_bytes(size):
             pieces[place] = piece
             if len(pieces) == needed:
+                self.repaired += needed in pieces
                 self._whole.setdefault(number, parity.join(pieces, size))
 
     def _seal(self, label: tuple[int, int, int], piece: bytes, port: int) -> None:

@@ -11,13 +11,12 @@ from collections.abc import Callable
 from blindpair.base.errors import Unavailable
 from blindpair.net.bypass import Bypass
 from blindpair.net.links import Link, RateLimit, Taker, traffic
+from blindpair.net.losses import Losses
 
 _DATAGRAM_BYTES = 1200
 _READS_A_TURN = 64
 _FRAMES_WORTH = 0.25  # of a datagram, so a flood can take about a tenth of a core
 _TIMERS_GRAIN_S = 0.001
-_LOSS_MEMORY_S = 10.0
-_LOSSY_FROM = 1.5  # retransmissions remembered: two within seven seconds
 
 
 class Port:
@@ -97,7 +96,8 @@ def _bind(ip: str, wanted: int) -> socket.socket:
 
 
 class Detour:
-    """It stays out of its link's way until either end has seen that link lose packets.
+    """It stays out of its link's way until either end has seen that link lose packets. Once the
+    losses have ended, frames go by the link again.
 
     `take` gets the peer's frames, by whichever way they came. `note_sent` gets the bytes that we
     send beyond the frames' own.
@@ -114,18 +114,20 @@ class Detour:
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at_s, self._resting_until_s = math.inf, 0.0
         self._extra_bytes = 0
-        self._retransmitted, self._recent_losses, self._looked_at_s = 0, 0.0, time.monotonic()
+        self._losses = Losses(time.monotonic())
 
     def look_for_loss(self) -> None:
-        if self._port and not self._bypass:
-            now_s, retransmitted = time.monotonic(), self._link.look().retransmitted
-            self._recent_losses *= math.exp((self._looked_at_s - now_s) / _LOSS_MEMORY_S)
-            self._recent_losses += retransmitted - self._retransmitted
-            self._retransmitted, self._looked_at_s = retransmitted, now_s
-            if self._recent_losses > _LOSSY_FROM:
-                self.open()
+        if not self._port:
+            return
+        self._losses.read(self._link.look(), now_s := time.monotonic())
+        if self._bypass:
+            self._losses.count(self._bypass.repaired, now_s)
+            self._bypass.repaired, self._bypass.is_needed = 0, now_s < self._losses.lossy_until_s
+        elif now_s < self._losses.lossy_until_s:
+            self.open()
 
     def open(self) -> Bypass:
+        self._losses.presume(time.monotonic())
         number = 0
         try:
             number = self._port.join(self, self._link.far_end[0]) if self._port else 0

@@ -7,7 +7,7 @@ import sys
 from typing import NamedTuple
 
 _SO_MAX_PACING_RATE = 47  # Python has no name for it
-_INFO = struct.Struct("68xI28xI40xII8xQ")  # the fields that we want of `tcp_info`
+_INFO = struct.Struct("68xI28xI16xQ16xII8xQ32xQQI")  # the fields that we want of `tcp_info`
 
 
 class Sending(NamedTuple):
@@ -16,6 +16,9 @@ class Sending(NamedTuple):
     bytes_per_s: int = 0  # that arrived in the last round trip
     round_trip_s: float = 0.0  # lately
     least_round_trip_s: float = 0.0
+    duplicated: int = 0  # of those retransmitted: the peer has said that it got them twice
+    sent_bytes: int = 0  # so far, each counted once
+    acknowledged_bytes: int = 0
 
 
 class Tcp:
@@ -34,6 +37,8 @@ class Tcp:
     def look(self) -> Sending:
         if sys.platform == "linux" and self._connection.fileno() >= 0:
             info = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
-            trip_us, again, unsent, least_us, rate = _INFO.unpack(info.ljust(_INFO.size, b"\0"))
-            return Sending(again, unsent, rate, trip_us / 1e6, least_us / 1e6)
+            fields = _INFO.unpack(info.ljust(_INFO.size, b"\0"))
+            trip_us, again, acknowledged, unsent, least_us, rate, sent, resent, twice = fields
+            trips_s = trip_us / 1e6, least_us / 1e6
+            return Sending(again, unsent, rate, *trips_s, twice, sent - resent, acknowledged)
         return Sending()

@@ -16,7 +16,7 @@ Datagrams go under a partner's link, so the engine sees the same messages in the
 | No backing off (RFC 8085) | Each timeout doubles that pause, up to 30 s, and 32 frames in time halve it. In simulation, datagrams carry over 98% of the bytes at 0.5% loss, and under 2% at 20% |
 | Small probes passed where large datagrams did not | A probe is as large as any datagram |
 | A peer could say "I hear you" of any port at its address, such as a neighbour's behind a shared router | It must repeat a probe's random challenge, inside the link, every 15 s. An unproven port gets under ten probes in the first minute, and four in each later one |
-| Every far pair paid for datagrams | They start when TCP has retransmitted twice in about seven seconds. Until then a frame costs two tests of a variable, and there is no socket |
+| Every far pair paid for datagrams | They start when TCP has lost two packets in about seven seconds, and [end with the losses](../bugs/bug-r-10-starved-pairs-turned-to-datagrams.md). Until then a frame costs two tests of a variable, and there is no socket |
 | A random port, which an owner cannot forward | The number of the machine's TCP port |
 | Frames on the link could arrive out of order, and had to be held | Whenever the link carries a frame, it first carries all that are unacknowledged |
 

@@ -254,3 +254,13 @@ def test_whatever_a_peer_says_or_seals_is_ignored_or_is_its_fault(seed: int) -> 
         end.tick(now_s)
         assert max(len(end._whole), len(end._pieces), len(end._flying)) <= WINDOW
     assert min(outcomes["faults"], outcomes["frames"]) > 20
+
+
+def test_repairs_are_counted_and_an_end_that_needs_no_datagrams_sends_only_probes() -> None:
+    pair, count = warm(sizes=(5000,)), itertools.count()
+    assert [end.repaired for end in pair.ends] == [0, 0]
+    pair.fate = lambda side, _: [pair.one_way_s] if side or next(count) % 61 else []
+    pair.ends[1].is_needed, before = False, len(pair.datagrams)
+    assert pair.run(20) >= 799
+    assert pair.ends[0].repaired == 0 < 50 < pair.ends[1].repaired < 80
+    assert sum(side for side, *_ in pair.datagrams[before:]) < 6

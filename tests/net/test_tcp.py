@@ -1,6 +1,9 @@
 """What the kernel says of a real connection, on a line whose figures are known."""
 
 import socket
+import time
+
+import psutil
 
 from blindpair.net.tcp import Sending, Tcp
 from blindpair_lab.internet.conditions import Line, Router
@@ -28,3 +31,29 @@ def test_its_figures_are_those_of_the_line_and_the_pace() -> None:
     assert 0 < seen.bytes_per_s < 1_000_000
     tcp.pace(1)
     assert tcp.look() == Sending()
+
+
+@needs_root
+def test_what_a_pause_on_the_way_has_it_send_again_is_reported_as_duplicates() -> None:
+    with internet() as world:
+        before = set(psutil.Process().children())
+        near, far = (world.add_home(Router.OPEN, Line(20)) for _ in range(2))
+        lines = set(psutil.Process().children()) - before
+        with far.machine.socket() as listener, near.machine.socket() as caller:
+            listener.bind(("", PORT))
+            listener.listen()
+            caller.connect((far.address, PORT))
+            with listener.accept()[0] as callee:
+                for line in lines:
+                    line.suspend()
+                caller.sendall(bytes(100))
+                while Tcp(caller).look().retransmitted < 2:
+                    time.sleep(0.01)
+                for line in lines:
+                    line.resume()
+                callee.sendall(callee.recv(100, socket.MSG_WAITALL))
+                caller.recv(100, socket.MSG_WAITALL)
+                while (seen := Tcp(caller).look()).duplicated < 2:
+                    time.sleep(0.01)
+    assert seen.duplicated <= seen.retransmitted
+    assert (seen.sent_bytes, seen.acknowledged_bytes) == (100, 101)

@@ -1,6 +1,8 @@
 """Real volunteers whose lines lose packets, behind real routers."""
 
 import socket
+import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -8,6 +10,8 @@ import pytest
 
 from blindpair.net.bypass import Bypass
 from blindpair.net.datagrams import Detour
+from blindpair.net.links import Link
+from blindpair.net.losses import LOSSY_FOR_S
 from blindpair.net.tcp import Sending
 from blindpair_lab.internet.conditions import Line, Router
 from blindpair_lab.internet.world import Internet
@@ -71,6 +75,35 @@ async def test_a_clean_line_has_no_socket_for_datagrams(
         await answer(live)
         assert len(detours(live)) == 4
         assert not any(home.machine.run("ss", "-Hua") for home in world.homes)
+
+
+async def test_a_pair_that_only_pauses_keeps_to_its_link(
+    world: Internet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    looks, look = Counter[Link](), Link.look
+
+    def after_another_pause(link: Link) -> Sending:
+        looks[link] += 1
+        return look(link)._replace(retransmitted=looks[link], duplicated=looks[link] - 1)
+
+    monkeypatch.setattr(Link, "look", after_another_pause)
+    async with (live := HomeCommittee(tmp_path, world, (OPEN,) * 4)).running():
+        await answer(live)
+        await eventually(lambda: all(looks[it._link] > 5 for it in detours(live)))
+        await answer(live)
+        assert [it._bypass for it in detours(live)] == [None] * 4
+
+
+async def test_frames_return_to_the_link_once_nothing_has_been_lost_for_a_while(
+    world: Internet, tmp_path: Path
+) -> None:
+    async with (live := HomeCommittee(tmp_path, world, (OPEN,) * 4)).running():
+        await open_all(live)
+        await answer(live)
+        for detour in detours(live):
+            detour._losses.presume(time.monotonic() - LOSSY_FOR_S)
+        await eventually(lambda: not any(it.is_needed for it in proven(live)))
+        await answer(live)
 
 
 async def test_junk_and_then_a_block_in_mid_answer_get_nobody_blamed(
