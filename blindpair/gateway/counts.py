@@ -8,9 +8,10 @@ from itertools import islice
 
 from blindpair.ledger.charging import Found
 from blindpair.ledger.records import TokenId
+from blindpair.ledger.reentry import rival_id
 from blindpair.protocol.counts import filed
 from blindpair.protocol.dispatch import Counted, Filed
-from blindpair.protocol.tickets import FinalCount, Record, Stub
+from blindpair.protocol.tickets import FinalCount, Record, Rival, Stub
 
 # Only the record can tell a sound count, so each may cost a reading.
 _TOKENS_PER_BATCH = 128
@@ -62,7 +63,8 @@ class Postbag:
     def _take_back(
         self, token: TokenId, taken: Counts, found: Mapping[TokenId, Found] | None
     ) -> Iterator[tuple[bytes, Filed]]:
-        """If there is no such entry, a restore may have lost it, and it may yet be sent again."""
+        """If there is no such entry, a restore may have lost it. It may have come back as a rival,
+        or may yet be sent again."""
         record = None if found is None else found[token]
         entries = [each.nonce for each in record.entries] if isinstance(record, Record) else []
         for count, (volunteer, tries) in taken[token].items():
@@ -71,6 +73,8 @@ class Postbag:
                     self._add(volunteer, token, count, tries)
             elif count.nonce in entries or isinstance(record, Stub):
                 yield volunteer, Filed(count.nonce)
+            elif isinstance(record, Record) and not isinstance(record, Rival):
+                self._add(volunteer, rival_id(token, count.nonce), count, tries)
 
     def _add(self, volunteer: bytes, token: TokenId, count: FinalCount, tries: int) -> None:
         (line := self._waiting.setdefault(volunteer, {}))[token, count] = tries

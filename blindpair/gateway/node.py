@@ -27,9 +27,10 @@ from blindpair.gateway.stragglers import Stragglers
 from blindpair.gateway.submissions import objection_to_token
 from blindpair.gateway.workers import Post
 from blindpair.ledger import reports
-from blindpair.ledger.charging import Found, resend, write_batch
+from blindpair.ledger.charging import Found, write_batch
 from blindpair.ledger.copybook import Copybook
 from blindpair.ledger.records import TokenId, token_key
+from blindpair.ledger.reentry import resend, to_keep
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.bursts import busy_s, collect_seldom, work_in_bursts
@@ -44,7 +45,6 @@ from blindpair.protocol.dispatch import Tell
 from blindpair.protocol.evidence import Canary, Finding, decode_findings
 from blindpair.protocol.notices import Attestation, Conviction, Logged, Verdict, check_notice
 from blindpair.protocol.polls import encode_reply
-from blindpair.protocol.tickets import Record
 
 MAX_WORKERS = 32
 _CANARIES_PER_JUDGE = 2  # at once: a judge hears one of ours at a time, and keeps a short line
@@ -268,8 +268,7 @@ class Gateway:
             await self.copybook.settle([*map(token_key, save.uses)])
             found = await write_batch(store, save.uses, save.at_s, read, save.counts, note_full)
             # The committees have started. No receipt lets their output go until this is synced.
-            records = (each for each in found.items() if isinstance(each[1], Record))
-            await self.copybook.keep({token_key(token): encode(it) for token, it in records})
+            await self.copybook.keep(to_keep(store, found))
         receipts = {token: self._store.receipt(use.entry) for token, use in save.uses.items()}
         self.core.saved(save, found, receipts, time.monotonic())
         self._carry_out()

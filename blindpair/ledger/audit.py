@@ -87,6 +87,11 @@ class Audit:
         return charges + len(self.old_tokens) + spoilt
 
     @property
+    def in_vain(self) -> int:
+        """Of the charges that are not folded yet. They too are cancelled as they are folded."""
+        return sum(record.is_in_vain for record in self.tokens.values())
+
+    @property
     def paid(self) -> int:
         """Output tokens, for each of which a committee has been paid."""
         old = sum(shares.total() for shares in self.old_tokens.values()) // COMMITTEE_SIZE
@@ -152,7 +157,8 @@ class Audit:
         stub = stubs.find(self.sheets.get(stubs.sheet_key(token)), token)
         signed = [entry.ticket for entry in record.entries]
         # A retired key's stubs are folded before its records, and a merge may bring one back.
-        first = max(stub.number if stub else 0, signed[0].number * (token.epoch < self.floor))
+        may_skip = token.epoch < self.floor or isinstance(record, tickets.Rival)
+        first = max(stub.number if stub else 0, signed[0].number * may_skip)
         used = enumerate(signed, first)
         return all(it.number == at and it.is_signed_by(record.holder) for at, it in used)
 

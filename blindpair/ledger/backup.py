@@ -46,7 +46,8 @@ _BALANCES = (records.GROUPS, records.GRANTS, records.FLOOR, records.TOTALS, reco
 _FIGURES = (layout.USAGE, layout.PAY, records.OWNERS)
 _OTHERS = (layout.CODES, BALLOTS, layout.NOTICES, layout.UPHELD, layout.RESTORED_FROM, *_FIGURES)
 _FOR_MERGES = (records.TRACES, records.TRACED_BELOW, records.OVERDRAWN)
-RESTORED = (*_FOLDED, *_FOR_MERGES, records.DRAWS, *_BALANCES, *_OTHERS)
+_FOR_REENTRY = (records.OPEN_FROM, records.FORMER_SEATS)
+RESTORED = (*_FOLDED, *_FOR_MERGES, *_FOR_REENTRY, records.DRAWS, *_BALANCES, *_OTHERS)
 PROOFS = (layout.CHAINS, layout.HANDOVERS)  # They reach the registries by the office's bundle.
 NEEDLESS = {
     records.BARS: "they mean nothing",

@@ -125,7 +125,21 @@ class WantCheckpoint(Message, tag="checkpoint"):
     """For a backup, or because seats have replied differently. Its reply is `Noted`."""
 
 
-Request = Batch | Glance | Listing | Watch | Amend | WantCheckpoint
+class Proved(Message):
+    """A token's record, with an earlier ledger's receipt for it."""
+
+    epoch: Count
+    record: Annotated[bytes, Meta(max_length=8192)]
+    receipt: LedgerReceipt
+
+
+class Reenter(Message, tag="reenter"):
+    """See `reentry.py`. Its reply is `Reentered`."""
+
+    records: Annotated[list[Proved], Meta(max_length=MAX_BATCH_PARTS)]
+
+
+Request = Batch | Glance | Listing | Watch | Amend | WantCheckpoint | Reenter
 
 
 def needs_block(request: Request) -> bool:
@@ -134,7 +148,7 @@ def needs_block(request: Request) -> bool:
             return request.is_writing
         case Amend():
             return request.proof is not None
-    return isinstance(request, WantCheckpoint)
+    return isinstance(request, WantCheckpoint | Reenter)
 
 
 class Row(Message):
@@ -175,6 +189,10 @@ class Versions(Message, tag="versions"):
     latest: Count
 
 
+class Reentered(Message, tag="reentered"):
+    are_in: Annotated[list[bool], Meta(max_length=MAX_BATCH_PARTS)]
+
+
 class Noted(Message, tag="noted"):
     pass
 
@@ -198,7 +216,7 @@ class Refusal(Message, tag="refusal"):
         return Full() if self.reason is Reason.FULL else Denied(self.reason, self.detail)
 
 
-Reply = Outcomes | Page | Watched | Versions | Noted | Refusal
+Reply = Outcomes | Page | Watched | Versions | Noted | Reentered | Refusal
 
 
 class Denied(Unavailable):

@@ -1,8 +1,8 @@
 """A gateway's or an issuer's own copy of the writes that it saw confirmed.
 
 A backup lacks whatever came after it. So each row here is *owed* to every ledger but the one that
-was last seen to hold it, and is sent again. That ledger's ordinary rules check it, so a stale or
-lying copy can do no more than its writer could. A row that fails its checksum is left out.
+was last seen to hold it, and is sent again. That ledger checks it, so a stale or lying copy
+can only leave something out. A row that fails its checksum is left out.
 
 It is a spare: the seats hold all of it too. So a bad disk costs the copy, and never the work.
 journal/decisions/a-copybook-at-each-writer.md has the designs that were turned down.
@@ -20,12 +20,13 @@ from blindpair.base.errors import Unavailable
 from blindpair.base.hashing import digest
 from blindpair.ledger.calls import Denied, Reason
 from blindpair.ledger.database import Damaged, open_database, verdicts
+from blindpair.ledger.pile import in_parts
 from blindpair.ledger.records import TokenId
 from blindpair.net.logs import Event, log
 from blindpair.protocol.roster import Roster
 
 FILE = "confirmed.db"
-MOST_ROWS = 4_000_000  # Then the oldest go. A charge takes about 1 KB.
+MOST_ROWS = 4_000_000  # Then the oldest go. A charge takes about 2 KB.
 _MOST_UNSAVED = 50_000
 _DISK_PATIENCE_S = 1.0
 _ROWS_AT_ONCE, _PAUSE_S = 256, 0.25  # so that new writes keep most of our share of the ledger
@@ -47,7 +48,7 @@ _OWED = """select key, value, ledger, rowid from kept where (ledger, rowid) < (?
 order by ledger desc, rowid desc limit ?"""
 
 Rows = Mapping[str, bytes]
-"""Tokens' records, or draws, by their keys in the ledger."""
+"""Tokens' records, or draws, under names that begin with their keys in the ledger."""
 
 Resend = Callable[[Rows], Awaitable[Collection[str]]]
 """Returns the keys that the ledger now holds, or never can. It may raise `Unavailable`."""
@@ -88,14 +89,15 @@ class Copybook:
                     await self._next_sync.wait()
 
     async def settle(self, keys: Collection[str]) -> None:
-        """Before anything else is written under these keys. It may raise `Unavailable`."""
+        """All whose keys begin with these, before anything else is written under them. It may
+        raise `Unavailable`."""
         owed: Rows = {}
         with contextlib.suppress(OSError):  # or a timeout, which is one
             async with asyncio.timeout(_DISK_PATIENCE_S):
                 if self.may_owe and keys:
                     owed = await asyncio.to_thread(self._file.owed_among, keys)
-        if owed:
-            await self._send(owed)
+        for some in in_parts(owed.items(), _ROWS_AT_ONCE):
+            await self._send(some)
 
     async def run(self, roster: Callable[[], Roster]) -> None:
         pause_s, longest_s = _AGAIN_S
@@ -104,9 +106,7 @@ class Copybook:
                 with contextlib.suppress(Unavailable, OSError):
                     if self.may_owe:
                         await self._send_all()
-                    # A record can take tickets and counts for a key's life after its retirement.
-                    floor = roster().listing.publication.token_key_floor
-                    await asyncio.to_thread(self._file.erase_below, floor - 1)
+                    await asyncio.to_thread(self._file.erase_below, _first_needed(roster()))
                 await self.keep({})
                 await asyncio.sleep(pause_s if self.may_owe else longest_s)
                 pause_s = min(2 * pause_s, longest_s)
@@ -152,6 +152,15 @@ class Copybook:
                 synced.set()
 
 
+def _first_needed(roster: Roster) -> int:
+    """A record can take tickets and counts for a key's life after its retirement. And an amendment
+    retires several keys at once, whose last rows no backup has yet. So a new key must age first."""
+    publication = roster.listing.publication
+    age_s = roster.listing.starts_at_s - publication.token_key_since_s
+    has_aged = publication.token_keys and 2 * age_s >= roster.config.rules.token_key_s
+    return publication.token_key_floor - 1 if has_aged else 0
+
+
 def _sealed(key: str, value: bytes) -> bytes:
     return digest("copybook", key.encode(), value)[:_SUM_BYTES] + value
 
@@ -194,7 +203,9 @@ class _File:
 
     def owed_among(self, keys: Iterable[str]) -> Rows:
         with self._transaction() as database:
-            query = "select key, value from kept where key = ? and ledger < ?"
+            query = (
+                "select key, value from kept where key >= ?1 and key < ?1 || '~' and +ledger < ?2"
+            )
             return _sound(row for it in keys for row in database.execute(query, (it, self._number)))
 
     def owed_before(self, place: _Place | None) -> tuple[Rows, _Place] | None:

@@ -4,6 +4,10 @@ Those of a retired epoch leave nothing, and so they wait until their tickets hav
 Before that they go only if the ledger is crowded, and each leaves a stub, so that no token is
 voided and none can be spent again. A retired epoch's fold also returns its unspent credit.
 
+A charge that bought no output counts as unspent, as when an outage saved it after its asker had
+left. Until its key is folded it may yet buy some, so it leaves no stub. `cancels` is False only to
+replay blocks from before that rule.
+
 `fold_slice` and `leave_stubs` depend on nothing but their arguments and what they read.
 `books/chores.py` finds the keys to give them.
 """
@@ -43,15 +47,22 @@ def is_settled(record: bytes, written_at_s: int, now_s: int) -> bool:
     return is_counted and now_s - stub.charged_at_s >= SETTLED_AFTER_S
 
 
-def fold_slice(epoch: int, keys: list[str], rows: Values, *, following: int = 0) -> bool:
+def fold_slice(
+    epoch: int, keys: list[str], rows: Values, *, following: int = 0, cancels: bool = True
+) -> bool:
     """Give it the epoch's keys in the order of `records.BY_EPOCH`. When none is left, give it the
     number of the `following` epoch. False if that epoch is not the next to be folded."""
     totals, floor = records.totals(rows.value(TOTALS)), records.number(rows.value(records.FLOOR))
-    if max(epoch + 1, following) > floor or totals.folded_below != epoch or totals.lacks_pools:
+    closed = max(epoch + 1, following)
+    if closed > floor or totals.folded_below != epoch or totals.lacks_pools:
         return False
+    if (open_from := rows.value(records.OPEN_FROM)) and records.number(open_from) < closed:
+        rows.put({records.OPEN_FROM: encode(closed)})
     taken = _taken([key for key in keys if not key.startswith(records.SHARES)], rows)
     traces.leave(epoch, taken, rows)
-    totals = _added(totals, epoch, read_audit(0, taken), rows)
+    part = read_audit(0, taken)
+    part = dataclasses.replace(part, cut_short=part.cut_short + cancels * part.in_vain)
+    totals = _added(totals, epoch, part, rows)
     shares = read_audit(0, _taken([key for key in keys if key.startswith(records.SHARES)], rows))
     returns = returning.shared(totals.returns or Returns(), epoch, shares.shares, rows)
     returns = returning.closed_below(returns, following)
@@ -59,14 +70,16 @@ def fold_slice(epoch: int, keys: list[str], rows: Values, *, following: int = 0)
     return True
 
 
-def leave_stubs(epoch: int, keys: list[str], rows: Values) -> None:
+def leave_stubs(epoch: int, keys: list[str], rows: Values, *, cancels: bool = True) -> None:
     """Not if the epoch has been folded, since a new sheet would stay for good."""
     totals, stubbed = records.totals(rows.value(TOTALS)), []
     if epoch < totals.folded_below or totals.lacks_pools:
         return
     for key in keys:
         place = stubs.sheet_key(token := records.TokenId.from_key(key))
-        if (value := rows.value(key)) is not None:
+        if (value := rows.value(key)) is not None and not (
+            cancels and read_audit(0, {key: value}).in_vain
+        ):
             sheet = stubs.added(rows.value(place), token, _stub_of(value))
             if len(sheet) <= stubs.SHEET_BYTES:
                 rows.put({place: sheet})

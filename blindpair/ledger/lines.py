@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import outvoting, records, stubs
+from blindpair.ledger import outvoting, records, reentry, stubs
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.copies import Contents, only
 from blindpair.ledger.pile import Pile, Row
-from blindpair.ledger.returning import epoch_of
+from blindpair.ledger.returning import MOST_KEYS_ALIVE, epoch_of
 from blindpair.protocol import counts
-from blindpair.protocol.tickets import decode_record
+from blindpair.protocol.tickets import Record, Rival, decode_record
 
 
 class Line:
@@ -27,6 +27,16 @@ class Line:
     @property
     def totals(self) -> records.Totals:
         return read_audit(0, only(self.values, records.TOTALS)).folded
+
+    @property
+    def first_open_key(self) -> int:
+        is_noted = records.OPEN_FROM in self.values
+        return self.number(records.OPEN_FROM if is_noted else records.FLOOR)
+
+    @property
+    def first_floor(self) -> int:
+        """The one that its restore gave it, or else 0."""
+        return max(0, self.number(records.TRACED_BELOW) - MOST_KEYS_ALIVE)
 
     def number(self, key: str) -> int:
         with contextlib.suppress(PeerFault):
@@ -61,7 +71,9 @@ class Line:
         is_live = self._is_live(max(it.accounts.floor for it in (ours, *copies)))
 
         def rows_of(copy: Contents) -> Iterator[Row]:
-            return copy.many() if copy in peers else (it for it in copy.many() if is_live(it[0]))
+            if copy in peers:
+                return copy.many()
+            return (it for it in copy.many() if is_live(it[0]) and not self._has_placed(*it))
 
         unlike = {it.name: it for it in copies if it.name != ours.name}.values()
         rows = (row for each in unlike for row in rows_of(each))
@@ -80,6 +92,12 @@ class Line:
                 del held[key if is_outvoted else other]
         for key, values in held.items():
             self.put(key, best(key, values))
+
+    def _has_placed(self, key: str, value: bytes) -> bool:
+        """Of two rival entries, an earlier ledger may have had the other one in the record."""
+        theirs, ours = record_at(key, value), record_at(key, self.rows.get(key))
+        has_rival = theirs and ours and reentry.are_rivals(ours, theirs)
+        return isinstance(theirs, Rival) or bool(has_rival and not self.furthest.is_unchecked)
 
     def _is_live(self, floor: int) -> Callable[[str], bool]:
         """Whether a draw or a record cannot be in our totals."""
@@ -117,7 +135,12 @@ def best(key: str, held: Sequence[bytes]) -> bytes:
     return most
 
 
-def _next_ticket(key: str, value: bytes) -> int:
+def record_at(key: str, value: bytes | None) -> Record | None:
+    """None for any other row, and for one that cannot be read."""
     with contextlib.suppress(PeerFault):
-        return decode_record(value).stub.number if key.startswith(records.TOKENS) else 0
-    return 0
+        return decode_record(value) if value and key.startswith(records.TOKENS) else None
+    return None
+
+
+def _next_ticket(key: str, value: bytes) -> int:
+    return record.stub.number if (record := record_at(key, value)) else 0

@@ -11,12 +11,13 @@ import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache
+from itertools import permutations
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.ledger import records, returning, stubs, traces
+from blindpair.ledger import records, returning, rivals, stubs, traces
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.copies import NAME_BYTES, Contents, Copy, in_both, in_either
 from blindpair.ledger.lines import Line, best
@@ -25,11 +26,11 @@ from blindpair.ledger.records import Pool, Transfer
 from blindpair.ledger.returning import epoch_of
 from blindpair.protocol.tickets import TICKETS, decode_record
 
-_CHARGED, _PAID, _UNLISTED = range(3)
+_CHARGED, _PAID, _UNLISTED, _CANCELLED = range(4)
 _NAMED = (records.DRAWS, records.TOKENS)
 _SHEETS = (records.STUBS, records.TRACES)
 
-Sums = Counter[str | bytes | int]  # draws by group, pay by machine, and those three
+Sums = Counter[str | bytes | int]  # draws by group, pay by machine, and those four
 
 
 class _Inexact(Exception):
@@ -118,8 +119,13 @@ def _parted_at(start: Contents, one: Line, other: Line, turns: Mapping[bytes, in
 class _Counted:
     """What a ledger has in its totals, as far as that is known by name."""
 
-    def __init__(self, line: Line, start: Line | None, *also: str) -> None:
+    def __init__(self, line: Line, start: Line | None, *also: str, closed_below: int = 0) -> None:
+        """The other ledger began with the keys that are `closed_below` retired. Under those it has
+        only what earlier ledgers confirmed. So this one has all of a key that it has folded, unless
+        that key was live at its own restore, and then it has traces."""
         self._line, self._start, self.names = line, start, Pile()
+        folding = min(line.totals.folded_below + 1, line.number(records.FLOOR), closed_below)
+        self.whole_keys = range(line.number(records.TRACED_BELOW), folding)
         for key, value in line.rows.under(*_SHEETS, *also):
             for name, number in _names_in(key, value):
                 self.names.put(name, max(bytes([number]), self.names.get(name) or b""))
@@ -131,11 +137,21 @@ class _Counted:
         """How many, of that token. Not 0 for a draw that is in the totals."""
         if (own := self._line.rows.get(key)) is not None:
             return traces.tickets_in(key, own).start
-        began = self._start.rows.get(key) if self._start else None
-        noted = max((self.of(name) for name, _ in _names_in(key, b"")), default=0)
-        if not noted and began is None:
+        if not (noted := self.named(key)) and _epoch(key) in self.whole_keys:
+            return TICKETS
+        if not (most := max(noted, self.began(key))):
             _require(not traces.is_full(self._line.rows.get(traces.sheet_key(key))))
-        return max(noted, 0 if began is None else traces.tickets_in(key, began).stop)
+        return most
+
+    def named(self, key: str) -> int:
+        """By its row, its stub or its trace."""
+        if (own := self._line.rows.get(key)) is not None:
+            return traces.tickets_in(key, own).stop
+        return max((self.of(name) for name, _ in _names_in(key, b"")), default=0)
+
+    def began(self, key: str) -> int:
+        value = self._start.rows.get(key) if self._start else None
+        return 0 if value is None else traces.tickets_in(key, value).stop
 
 
 class _Join:
@@ -143,13 +159,17 @@ class _Join:
 
     def __init__(self, ours: Line, theirs: Line, start: Line | None) -> None:
         self._ours, self._theirs, self._start = ours, theirs, start
-        self._by_us, self._by_them = _Counted(ours, start), _Counted(theirs, start)
+        self._by_us = _Counted(ours, start, closed_below=theirs.first_floor)
+        self._by_them = _Counted(theirs, start, closed_below=ours.first_floor)
         self._first_key = 0 if start else self._meeting()  # We have all that is below it.
         # The totals in a backup of 0.5.0 stand for records that the old ledger's disk still has.
         self._is_from_totals = bool(
             start and start.furthest.ledger[NAME_BYTES:] and start.totals.drawn
         )
         self._more = self._beyond(start) if start else Sums()
+        for line, other in ((ours, self._by_them), (theirs, self._by_us)):
+            for row in _from(line.rows.under(records.TOKENS), self._first_key):
+                _require(not rivals.is_in_doubt(*row, other.tickets, other.named, other.began))
 
     def _meeting(self) -> int:
         """A key such that, with all below it folded, the two would have the same totals.
@@ -192,23 +212,49 @@ class _Join:
         at_start = _Counted(start, None, *_NAMED)
         for name, number in self._by_them.names.under(""):
             _require(min(number[0], self._by_us.of(name)) <= at_start.of(name))
+        for one, other in permutations((self._by_us, self._by_them)):
+            for name, number in one.names.under("") if other.whole_keys else ():
+                is_in_both = int(name.partition("/")[0]) in other.whole_keys
+                _require(not is_in_both or number[0] <= at_start.of(name))
         more = _folded(self._theirs)
         more.subtract(began + gone(self._by_us, self._by_them))
         return more
 
     def carry_out(self) -> None:
         ours, theirs = self._ours, self._theirs
+        charges = Counter[int](map(_epoch, self._new_stubs()))
+        returned = self._join_by_name(displaced := Pile())
+        for key, sheet in _from(theirs.rows.under(*_SHEETS), self._first_key):
+            with contextlib.suppress(PeerFault):
+                join = stubs.joined if key.startswith(records.STUBS) else traces.joined
+                ours.rows.put(key, join(ours.rows.get(key), sheet))
+        rivals.place(ours.rows, displaced.under(records.TOKENS))
+        excess = max(each.number(records.EXCESS) for each in (ours, theirs))
+        ours.values[records.EXCESS] = encode(excess)
+        ours.allow_for(returned + self._more[_CHARGED] - charges.total())
+        if any(self._more.values()):
+            _add_to_totals(ours, self._more, charges)
+        ours.reach = in_either(ours.reach, theirs.reach)
+
+    def _join_by_name(self, displaced: Pile) -> int:
+        """Returns how many tokens only they know as spent, whose credit we may have given back.
+
+        A record that has a rival in the one that is kept goes to `displaced`.
+        """
+        ours, theirs, returned = self._ours, self._theirs, 0
         folded_below, floor = ours.totals.folded_below, ours.number(records.FLOOR)
         is_twin = self._twins()
-        charges = Counter[int](map(_epoch, self._new_stubs()))
+        has_no_checksums = ours.furthest.is_unchecked or theirs.furthest.is_unchecked
         for key, value in _from(ours.rows.under(*_NAMED), self._first_key):
             if theirs.rows.get(key) is None and (first := self._by_them.tickets(key)):
                 ours.put(key, _tickets(slice(first, None), key, value))
-        returned = 0  # We may have given back the credit of tokens that only they know as spent.
         for key, value in _from(theirs.rows.under(*_NAMED), self._first_key):
             first = max(self._by_us.tickets(key), self._by_them.tickets(key))
             held = [each for each in (ours.rows.get(key), value) if each is not None]
             if (kept := _tickets(slice(first, None), key, best(key, held))) and not is_twin(key):
+                for each in () if has_no_checksums else held:
+                    if rivals.differ(key, kept, each):
+                        displaced.put(key, _tickets(slice(first, None), key, each))
                 is_new_charge = len(held) == 1 and not first and key.startswith(records.TOKENS)
                 returned += is_new_charge and _epoch(key) < floor
                 if self._is_from_totals and len(held) == 1 and _epoch(key) < folded_below:
@@ -219,16 +265,7 @@ class _Join:
                     ours.put(key, kept)
             elif len(held) > 1:
                 ours.put(key, kept)
-        for key, sheet in _from(theirs.rows.under(*_SHEETS), self._first_key):
-            with contextlib.suppress(PeerFault):
-                join = stubs.joined if key.startswith(records.STUBS) else traces.joined
-                ours.rows.put(key, join(ours.rows.get(key), sheet))
-        excess = max(each.number(records.EXCESS) for each in (ours, theirs))
-        ours.values[records.EXCESS] = encode(excess)
-        ours.allow_for(returned + self._more[_CHARGED] - charges.total())
-        if any(self._more.values()):
-            _add_to_totals(ours, self._more, charges)
-        ours.reach = in_either(ours.reach, theirs.reach)
+        return returned
 
     def _twins(self) -> Callable[[str], bool]:
         """A start shows a damaged name up as a row that is lacking, and so is never used then."""
@@ -267,7 +304,10 @@ def _add_to_totals(line: Line, more: Sums, later_charges: Counter[int]) -> None:
             earlier = records.decode_transfer(stored).count if stored else 0
             values[key] = encode(Transfer(name, _sum(earlier, count)))
         later = {epoch: count for epoch, count in later_charges.items() if epoch > first}
-        for epoch, count in {**later, first: more[_CHARGED] - sum(later.values())}.items():
+        folded = more[_CHARGED] - sum(later.values())
+        cancelled = max(0, min(folded, more[_CANCELLED]))
+        returns = replace(returns, cancelled=returns.cancelled + cancelled)
+        for epoch, count in {**later, first: folded - cancelled}.items():
             pool = returns.pools.get(epoch, Pool())
             pool = replace(pool, drawn=_sum(pool.drawn, drawn.total() * (epoch == first)))
             pool = replace(pool, charged=_sum(pool.charged, count))
@@ -282,7 +322,7 @@ def _sums(rows: Iterable[Row]) -> Sums:
     found = Sums()
     for audit in (read_audit(0, part) for part in in_parts(rows)):
         found.update(audit.payouts)
-        found.update({_CHARGED: audit.charged, _PAID: audit.paid})
+        found.update({_CHARGED: audit.charged, _PAID: audit.paid, _CANCELLED: audit.in_vain})
         for draw in audit.draws:
             found[draw.group] += draw.count
     return found
@@ -291,7 +331,7 @@ def _sums(rows: Iterable[Row]) -> Sums:
 def _folded(line: Line) -> Sums:
     audit = read_audit(0, line.values)
     found = Sums({_CHARGED: audit.folded.charged, _PAID: audit.folded.paid})
-    found.update({_UNLISTED: audit.unlisted})
+    found.update({_UNLISTED: audit.unlisted, _CANCELLED: audit.returns.cancelled})
     found.update(Counter(audit.folded_payouts))
     found.update({name: group.drawn for name, group in audit.groups.items()})
     found.subtract(_sums(line.rows.under(records.DRAWS)))

@@ -12,9 +12,9 @@ Row = tuple[str, bytes]
 _ROWS_AT_ONCE = 4000
 
 
-def in_parts(rows: Iterable[Row]) -> Iterator[dict[str, bytes]]:
+def in_parts(rows: Iterable[Row], most: int = _ROWS_AT_ONCE) -> Iterator[dict[str, bytes]]:
     left = iter(rows)
-    return iter(lambda: dict(islice(left, _ROWS_AT_ONCE)), {})
+    return iter(lambda: dict(islice(left, most)), {})
 
 
 class Pile:

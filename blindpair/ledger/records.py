@@ -1,6 +1,7 @@
 """What the accounts keep, and under which keys. docs/protocol/ledger.md has the main ones."""
 
 import contextlib
+from collections.abc import Callable
 from typing import Annotated, NamedTuple, Self
 
 import msgspec
@@ -27,6 +28,8 @@ TOKENS = ROOT + "token/"
 STUBS = ROOT + "stub/"  # See stubs.py.
 TRACES = ROOT + "trace/"  # See traces.py.
 TRACED_BELOW = ROOT + "traced-below"
+OPEN_FROM = ROOT + "open-from"  # See `first_open_key`.
+FORMER_SEATS = ROOT + "former-seats"  # the keys of each lost ledger's seats
 OVERDRAWN = ROOT + "overdrawn"  # by group: the credit that a merge found drawn in two ledgers
 BARS = ROOT + "bar/"  # Protocol 5 wrote them. They mean nothing now, and are only folded away.
 PAYOUTS = ROOT + "payout/"
@@ -133,7 +136,7 @@ class Returns(Message):
     pools: dict[Amount, Pool] = {}  # by the key's number  # noqa: RUF012 (msgspec copies it)
     pooled_until: Amount = 0  # Keys below this one have no pool of their own, and use this one's.
     unpaid: Amount = 0  # by how many charges exceeded draws, in the pools that are closed
-    cancelled: Amount = 0  # of the folded charges, those whose answers an upgrade cut short
+    cancelled: Amount = 0  # of the folded charges, those in vain, or cut short by an upgrade
 
 
 class Totals(Message):
@@ -165,11 +168,25 @@ decode_totals: Decoder[Totals] = Decoder(Totals)
 decode_overdrawn: Decoder[dict[str, int]] = Decoder(dict[str, Amount])
 _decode_taken_back: Decoder[Transfer] = Decoder(TakenBack)
 _decode_mandate: Decoder[Mandate] = Decoder(Mandate)
+_decode_seats: Decoder[list[list[bytes]]] = Decoder(list[list[Bytes32]])
 _decode_number: Decoder[int] = Decoder(Amount)
 
 
 def number(stored: bytes | None) -> int:
     return 0 if stored is None else _decode_number(stored)
+
+
+def first_open_key(value: Callable[[str], bytes | None]) -> int:
+    """The first token key under which a ledger takes what an earlier one confirmed.
+
+    A restore sets it to its copies' floor, which may be below the new ledger's. The fold raises it
+    before it touches a key, since a row that has been folded away would count again.
+    """
+    return number(value(OPEN_FROM) or value(FLOOR))
+
+
+def former_seats(stored: bytes | None) -> list[list[bytes]]:
+    return _decode_seats(stored) if stored else []
 
 
 def decode_grant(stored: bytes) -> Transfer:

@@ -59,6 +59,7 @@ class Restore:
         lines = _lines(accounts)
         # Another may have draws under a key that the first has folded, which is then folded again.
         self._first_key = min(each.totals.folded_below for each in lines)
+        self._open_from = max(each.first_open_key for each in lines)
         starts = [each for each in (last_start, *more_starts) if each is not None]
         self._line = line = parting.joined(lines, starts, accounts)
         self._floor = _agreed_floor(line, accounts)
@@ -119,6 +120,7 @@ class Restore:
             records.EXCESS: encode(self._excess(floor)),
             records.OVERDRAWN: encode(dict(sorted((accounts.debts - accounts.taken_back).items()))),
             records.TRACED_BELOW: encode(floor + MOST_KEYS_ALIVE),
+            records.OPEN_FROM: encode(min(floor, self._open_from)),
             records.FLOOR: encode(floor),
         }
         into.update(self.values | last)

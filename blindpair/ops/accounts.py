@@ -286,6 +286,7 @@ async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
         known_floor = max(office.bundle().token_key_floor, office.keeper().progress.extent.floor)
         _renew_mandates(office, merged.values)
         _hand_over_halves(office, merged.values)
+        _note_former_seats(office, merged.values)
         new_ledger.emptied(office.path)
         with writing(file) as draft:
             merged.write(draft, known_floor)
@@ -314,6 +315,15 @@ def _renew_mandates(office: Office, values: dict[str, bytes]) -> None:
             has_short = _may_have_unknown_codes(old, values[account]) or group in with_short
             has_short &= not _ended_file(office, group).exists()
             values[key] = _renewed_mandate(old, _shared_half(office, group), has_short)
+
+
+def _note_former_seats(office: Office, values: dict[str, bytes]) -> None:
+    """The new ledger may have too few of them to check the lost one's receipts."""
+    lost, former = sorted(each.key for each in office.config.replicas), []
+    with contextlib.suppress(PeerFault):
+        former = records.former_seats(values.get(records.FORMER_SEATS))
+    if lost and lost not in former:
+        values[records.FORMER_SEATS] = encode([*former, lost])
 
 
 def _ended_file(office: Office, group: str) -> Path:

@@ -8,7 +8,7 @@ in that batch.
 """
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Annotated
 
 from msgspec import Meta
@@ -17,7 +17,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.config import Config
-from blindpair.protocol.tickets import NONCE_BYTES, Entry, Members, Nonce
+from blindpair.protocol.tickets import NONCE_BYTES, Entry, Members, Nonce, Record
 
 DEPTH = 10
 MOST_STAMPS = 2**DEPTH
@@ -27,6 +27,7 @@ GOOD_FOR_S = 120
 is good, and refuses a repeat, works once for one ticket."""
 
 _PURPOSE = "ledger said"
+_RecordName = Annotated[bytes, Meta(max_length=32)]  # the hash of all that ends with the entry
 
 
 class Stamp(Message):
@@ -34,6 +35,7 @@ class Stamp(Message):
 
     work: Bytes32  # names a ticket's entry, with its committee and length
     saved_at_s: Count  # the time of the block that wrote it
+    record: _RecordName = b""
 
 
 class LedgerReceipt(Message):
@@ -44,6 +46,7 @@ class LedgerReceipt(Message):
     path: Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
     said: Bytes32  # the hash of all else that the seats signed with the root
     signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
+    record: _RecordName = b""  # Only a later ledger has a use for it.
 
 
 def quorum(seats: int) -> int:
@@ -54,6 +57,12 @@ def quorum(seats: int) -> int:
 def stamp(entry: Entry, saved_at_s: int) -> Stamp:
     ticket = entry.ticket
     return Stamp(_work(_name(entry), entry.nonce, ticket.members, ticket.length), saved_at_s)
+
+
+def stamp_record(epoch: int, record: Record, saved_at_s: int) -> Stamp:
+    """For its last entry. Counts speak for themselves, and are left out."""
+    name = digest("ledger record", encode((epoch, record.uncounted)))
+    return Stamp(stamp(record.entries[-1], 0).work, saved_at_s, name)
 
 
 def nonce_for(gateway: bytes, manifest: bytes, salt: bytes) -> bytes:
@@ -67,7 +76,7 @@ class Tree:
 
     def __init__(self, stamps: Sequence[Stamp], secret: bytes) -> None:
         assert 0 < len(stamps) <= MOST_STAMPS
-        self._places = {each.work: (at, each.saved_at_s) for at, each in enumerate(stamps)}
+        self._places = {each.work: (at, each) for at, each in enumerate(stamps)}
         self._levels, level = list[list[bytes]](), list(map(_leaf, stamps))
         for depth in range(DEPTH):
             if len(level) % 2:
@@ -82,11 +91,10 @@ class Tree:
         """For the gateway. None if the call neither wrote nor read that entry."""
         if (place := self._places.get(stamp(entry, 0).work)) is None:
             return None
-        at, saved_at_s = place
+        at, leaf = place
         path = tuple(level[(at >> depth) ^ 1] for depth, level in enumerate(self._levels))
-        return LedgerReceipt(
-            _name(entry), entry.nonce, entry.ticket.length, saved_at_s, path, said, dict(signatures)
-        )
+        work = _name(entry), entry.nonce, entry.ticket.length
+        return LedgerReceipt(*work, leaf.saved_at_s, path, said, dict(signatures), leaf.record)
 
 
 def sign_reply(seat: Signer, said: bytes, root: bytes) -> bytes:
@@ -111,12 +119,18 @@ def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: flo
     if abs(now_s - receipt.saved_at_s) > GOOD_FOR_S:
         return False
     work = _work(receipt.entry, receipt.nonce, members, receipt.length)
-    root = _leaf(Stamp(work, receipt.saved_at_s))
+    seats = {each.key for each in config.replicas}
+    signed = signers(receipt, Stamp(work, receipt.saved_at_s, receipt.record), seats)
+    return len(signed) > len(config.replicas) - quorum(len(config.replicas))
+
+
+def signers(receipt: LedgerReceipt, leaf: Stamp, among: Set[bytes]) -> set[bytes]:
+    """Those seats whose signatures in the receipt vouch for that leaf."""
+    root, said = _leaf(leaf), receipt.said
     for sibling in receipt.path:
         root = _node(root, sibling)
-    seats = {each.key for each in config.replicas} & receipt.signatures.keys()
-    signed = sum(is_reply_signed(key, receipt.signatures[key], receipt.said, root) for key in seats)
-    return signed > len(config.replicas) - quorum(len(config.replicas))
+    signed = ((key, it) for key, it in receipt.signatures.items() if key in among)
+    return {key for key, signature in signed if is_reply_signed(key, signature, said, root)}
 
 
 def _name(entry: Entry) -> bytes:

@@ -5,6 +5,7 @@ tickets that have been used, and no count of output bears on the next, so no fau
 an answer up. This file is the whole rule, for clients, gateways and the ledger alike.
 """
 
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ from typing import Annotated, NamedTuple, Self
 import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
+from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.lengths import ANSWER_LENGTHS
@@ -158,6 +160,15 @@ class Record(Message):
     def has_charge(self) -> bool:
         return self.entries[0].ticket.number == 0
 
+    @property
+    def is_in_vain(self) -> bool:
+        """Whether the token was charged, and its committees have signed that they gave nothing."""
+        return self.has_charge and not any(paid_output(self))
+
+    @property
+    def uncounted(self) -> Self:
+        return msgspec.structs.replace(self, entries=tuple(it.uncounted for it in self.entries))
+
     def is_dated(self, now_s: float) -> bool:
         return abs(self.charged_at_s - now_s) <= CLOCK_SLACK_S
 
@@ -165,6 +176,14 @@ class Record(Message):
     def stub(self) -> Stub:
         first = self.entries[0].ticket
         return Stub(first.number + len(self.entries), first.mark, self.charged_at_s)
+
+
+class Rival(Record, tag="rival"):
+    """One entry of a lost ledger, whose ticket's number has been used again since the restore."""
+
+    @property
+    def has_charge(self) -> bool:
+        return False
 
 
 class Use(Message):
@@ -191,7 +210,14 @@ class NotNow(Message, tag="not-now"):
 
 USED_UP = NotNow(TICKETS, 2**32 - 1)
 
-decode_record: Decoder[Record] = Decoder(Record)
+_decode_record: Decoder[Record] = Decoder(Record)
+_decode_rival: Decoder[Rival] = Decoder(Rival)
+
+
+def decode_record(stored: bytes) -> Record:
+    with contextlib.suppress(PeerFault):
+        return _decode_record(stored)
+    return _decode_rival(stored)
 
 
 def opens_after_s(number: int) -> float:
@@ -242,7 +268,7 @@ def follows(old: Record | Stub | None, new: Record, now_s: float) -> bool:
         is_next = not earlier and written == old
     else:
         is_next = not earlier and new.has_charge and new.is_dated(now_s)
-    is_next = is_next and latest.counts == ()
+    is_next = is_next and latest.counts == () and not isinstance(new, Rival)
     return is_next and not written.wait_s(now_s) and latest.ticket.is_signed_by(new.holder)
 
 

@@ -22,6 +22,7 @@ from blindpair.ledger.restoring import Restore
 from blindpair.net.folder import Folder
 from blindpair.net.member import background
 from blindpair.protocol.counts import sign_count
+from blindpair.protocol.roster import Publication
 from blindpair.protocol.tickets import OPENS_AFTER_S, Entry, Ticket, Use
 from tests.support.books import BareLedger
 from tests.support.charges import issued
@@ -35,8 +36,10 @@ OTHERS = tuple(bytes([at]) * 32 for at in range(4))
 GROUP = "alder"
 
 
-def roster_with(floor=0):
-    return mock.Mock(**{"listing.publication.token_key_floor": floor})
+def roster_with(floor=0, key_age_s=15):
+    publication = Publication((b"a key",), token_key_floor=floor)
+    listing = mock.Mock(publication=publication, starts_at_s=key_age_s)
+    return mock.Mock(listing=listing, **{"config.rules.token_key_s": 30})
 
 
 class World:
@@ -44,6 +47,7 @@ class World:
 
     def __init__(self, root):
         self.root, self.ledger, self.restores = root, BareLedger(root / "first"), 0
+        self.terms = {}  # of the next ledger
 
     def store(self, role, machine=""):
         return self.ledger.member(role, machine).store
@@ -71,14 +75,15 @@ class World:
         backup.copy_rows(lambda: backup.read_checkpoint(path, name), values := {})
         return values
 
-    async def restore(self, *copies, publishes=True):
-        Restore(copies).write(values := {})
+    async def restore(self, *copies, publishes=True, signers=None, floor=0):
+        Restore(copies).write(values := {}, floor)
         rows = [(key, 1, bytes(8) + value) for key, value in sorted(values.items())]
         now_s, self.restores = self.ledger.now_s, self.restores + 1
-        self.ledger = BareLedger(self.root / f"after-{self.restores}", rows, 1)
+        folder = self.root / f"after-{self.restores}"
+        self.ledger = BareLedger(folder, rows, 1, signers or self.ledger.signers, **self.terms)
         self.ledger.now_s = now_s + 3600
         if publishes:
-            await self.ledger.publish(0, 1)
+            await self.ledger.publish(floor, floor + 1)
 
     async def accounts(self):
         found = await take_audit(self.ledger.office.store)
@@ -170,7 +175,6 @@ async def test_one_that_another_gateway_has_taken_meanwhile_is_charged_once(worl
     assert (await world.accounts())[:2] == (10, 8)
 
 
-@known_bug("U-record-5", "its first committee is unpaid")
 async def test_and_both_of_its_committees_are_paid(world):
     saved = world.copy()
     await world.enter(world.gateway(), book := issued())
@@ -197,14 +201,14 @@ async def test_work_is_entered_though_its_key_retired_after_the_backup(world):
     saved = world.copy()
     await a_days_work(world)
     before = await world.accounts()
-    await world.restore(saved | {records.FLOOR: encode(1)}, publishes=False)
-    await world.ledger.publish(1, 2)
+    await world.restore(saved, floor=1)
     await resend(*all_copybooks(world))
     assert await world.accounts() == before, "the day's work is lost"
 
 
 async def test_what_the_new_ledger_cannot_take_yet_is_sent_until_it_can(world):
-    """It lacks the token key and the group's credit, and the fifth ticket has yet to open."""
+    """It can check no receipt, lacks the token key and the group's credit, and the fifth ticket has
+    yet to open."""
     saved, book, gateway = world.copy(), issued(), world.gateway()
     await Accounts(world.ledger.office.store).grant(GROUP, 50, b"later")
     await world.issuer()[0].draw(GROUP, 120, b"", 0)
@@ -212,7 +216,7 @@ async def test_what_the_new_ledger_cannot_take_yet_is_sent_until_it_can(world):
         world.ledger.wait(OPENS_AFTER_S[number])
         await world.enter(gateway, book, book.use(number, members=MEMBERS))
     before = await world.accounts()
-    await world.restore(saved, publishes=False)
+    await world.restore(saved, publishes=False, signers={"gateway": Signer.generate()})
     books = all_copybooks(world)
     for step in (
         partial(world.ledger.publish, 0, 1),

@@ -20,6 +20,7 @@ from blindpair.ledger.store import Store
 from blindpair.ledger.succession import Decision
 from blindpair.net.folder import Folder
 from blindpair.net.links import Links
+from blindpair.protocol.receipts import DEPTH
 from tests.support import census
 from tests.support.forgery import Forger, type_of
 from tests.support.ledger import EVERYONE, PATIENCE_S
@@ -47,6 +48,9 @@ class SeatForger(Forger):
 
     def make(self, kind):
         return self._value(type_of(kind), "")
+
+    def _value(self, kind, name):
+        return (bytes(32),) * DEPTH if name == "path" else super()._value(kind, name)
 
     def _scalar(self, kind, name):
         if name in ("height", "after") and self.rng.random() < 0.7:

@@ -10,7 +10,9 @@ from blindpair.ledger.calls import Block, Call, Part, Refusal, Reply, Request, S
 from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import OFFICE, Authority, Credentials, Holder, holder_in
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.protocol import receipts
 from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules
+from blindpair.protocol.tickets import Entry
 from tests.support.charges import signed_roster
 
 START_S = 1_800_000_000
@@ -38,6 +40,7 @@ class Member:
         self._ledger, self.name, self.sign = ledger, papers.name(), papers.signer()
         self.certificate, self.ledger = papers.certificate.read_bytes(), bytes(ledger.folder)
         self.store = Store(StoreSettings(""), line=self)
+        self._trees: dict[bytes, receipts.Tree] = {}  # by each stamp's work
 
     def signed(self, request: Request, after: int | None = None) -> Call:
         after = self._ledger.head.height if after is None else after
@@ -55,10 +58,16 @@ class Member:
     async def call(self, request: Request, timeout_s: float) -> tuple[Reply, bool]:
         if isinstance(reply := self.ask(request), Refusal):
             raise reply.error()
+        if stamps := getattr(reply, "stamps", None):
+            self._trees |= dict.fromkeys((it.work for it in stamps), receipts.Tree(stamps, b""))
         return reply, False
 
-    def receipt(self, entry: object) -> None:
-        """No seat signs here."""
+    def receipt(self, entry: Entry) -> receipts.LedgerReceipt | None:
+        if not (tree := self._trees.get(receipts.stamp(entry, 0).work)):
+            return None
+        seats, said = [self._ledger.signers[name] for name in KEEPERS[:5]], bytes(32)
+        signatures = {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
+        return tree.receipt(entry, said, signatures)
 
     def clock_s(self) -> float:
         return self._ledger.now_s
@@ -70,11 +79,11 @@ class Member:
 class BareLedger:
     """`terms` are those of the first checkpoint. Each role's group has the role's name."""
 
-    def __init__(self, folder: Path, rows=(), revision=0, **terms) -> None:
+    def __init__(self, folder: Path, rows=(), revision=0, signers=(), **terms) -> None:
         self.folder, self.now_s, self.blocks = folder, START_S, list[bytes]()
         roles = {"gateway": (Role.GATEWAY,), "issuer": (Role.ISSUER,), "registry": ()}
         roles |= dict.fromkeys(KEEPERS, ())
-        self.signers = {name: Signer.generate() for name in roles}
+        self.signers = {name: Signer.generate() for name in roles} | dict(signers)
         groups = tuple(Group(name, self.signers[name].public, roles[name]) for name in roles)
         registry = Registry(self.signers["registry"].public, "registry:1", "registry")
         seats = tuple(seat_of(name, self.signers[name].public) for name in KEEPERS)

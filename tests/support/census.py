@@ -42,11 +42,12 @@ NOT_FUZZED = {
     "is a file that people carry": ("ledger.credentials.Admission", "ops"),
     "is read only under the signatures of a majority": (
         *(f"ledger.calls.{each}" for each in ("Noted", "Outcome", "Outcomes", "Page", "Refusal")),
-        *(f"ledger.calls.{each}" for each in ("Row", "Watched")),
+        *(f"ledger.calls.{each}" for each in ("Reentered", "Row", "Watched")),
         "model.tokenizer.Alphabet",
         "protocol.config",
         "protocol.receipts.Stamp",
         "protocol.roster.Listing",
+        "protocol.tickets.Rival",
     ),
     "is read only by a client or a browser": (
         "protocol.affairs.Credit",
@@ -80,6 +81,7 @@ NOT_FUZZED = {
             f"ledger.calls.{each}"
             for each in ("Glance", "Listing", "Part", "Seats", "WantCheckpoint", "Watch")
         ),
+        *(f"ledger.calls.{each}" for each in ("Proved", "Reenter")),
         "ledger.succession",
         "ledger.wire",
     ),

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, ClientFault, PeerFault, Unavailable
 from blindpair.ledger import calls, layout, records, returning, rights, shares, vetting
-from blindpair.ledger.books import checkpoint, chores, draws, groups, members
+from blindpair.ledger.books import checkpoint, chores, draws, groups, members, reentry
 from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.books.members import Terms
 from blindpair.ledger.books.table import OWN, Draft, Snapshot, Table
@@ -272,6 +272,8 @@ class Books:
         match request:
             case Batch():
                 return _batch(draft, caller, request, complaints)
+            case calls.Reenter():
+                return reentry.carry_out(draft, caller, request)
             case Listing():
                 return self._list(draft, caller, request)
             case Watch(after, keys, prefixes):
@@ -377,9 +379,9 @@ def _stamps(caller: Caller, rows: Iterable[Kept | None]) -> list[receipts.Stamp]
     for row in rows if caller.holder.role == "gateway" else ():
         if row and row.key.startswith(prefix) and len(stamps) < receipts.MOST_STAMPS:
             with contextlib.suppress(PeerFault):
-                stamps.append(
-                    receipts.stamp(decode_record(payload(row.stored)).entries[-1], row.at_s)
-                )
+                epoch = returning.epoch_of(row.key.decode()) or 0
+                record = decode_record(payload(row.stored))
+                stamps.append(receipts.stamp_record(epoch, record, row.at_s))
     return stamps
 
 

@@ -10,8 +10,10 @@ from blindpair.ledger.calls import payload
 from blindpair.ledger.records import TokenId
 
 _LAST_CHARGE = OWN + "charged/"  # for each epoch
+_RESTORED_AT = OWN + "restored"  # the time of a restored ledger's first block
 _SWEPT = OWN + "swept"  # the last record that was looked at for a stub
 _END = "\x80"
+_FIRST_TO_CANCEL = 9  # A block from before that protocol must replay as it ran.
 
 
 def note_charge(draft: Draft, key: str, value: bytes) -> None:
@@ -25,17 +27,24 @@ def note_charge(draft: Draft, key: str, value: bytes) -> None:
 
 
 def fold(most: int, draft: Draft) -> None:
-    """The oldest retired epoch, once its tokens have had their tickets for a key's life."""
+    """The oldest retired epoch, once its tokens have had their tickets for a key's life.
+
+    After a restore, gateways and issuers have as long to send what the backup lacked.
+    """
     floor = records.number(draft.value(records.FLOOR))
     epoch = records.totals(draft.value(records.TOTALS)).folded_below
-    age_s = draft.now_s - records.number(draft.value(last := f"{_LAST_CHARGE}{epoch}"))
-    if epoch >= floor or abs(age_s) < members.members(draft).latest.rules.token_key_s:
+    open_from, waits_for = records.first_open_key(draft.value), [last := f"{_LAST_CHARGE}{epoch}"]
+    if draft.row(records.OPEN_FROM) and not draft.row(_RESTORED_AT):
+        draft.put({_RESTORED_AT: encode(draft.now_s)})
+    waits_for += [_RESTORED_AT] * (epoch >= open_from)
+    age_s = min(abs(draft.now_s - records.number(draft.value(key))) for key in waits_for)
+    if epoch >= floor or age_s < members.members(draft).latest.rules.token_key_s:
         return
     for prefix in (f"{each}{epoch}/" for each in records.BY_EPOCH):
         if keys := draft.keys(prefix, prefix + _END, most):
-            folding.fold_slice(epoch, keys, draft)
+            folding.fold_slice(epoch, keys, draft, cancels=_cancels(draft))
             return
-    following = min(each for each in (floor, *_epochs(draft)) if each > epoch)
+    following = min(each for each in (floor, open_from, *_epochs(draft)) if each > epoch)
     if folding.fold_slice(epoch, [], draft, following=following):
         draft.put({last: None})
 
@@ -56,7 +65,11 @@ def make_room(most: int, draft: Draft) -> None:
         )
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
-        folding.leave_stubs(epoch, list(some), draft)
+        folding.leave_stubs(epoch, list(some), draft, cancels=_cancels(draft))
+
+
+def _cancels(draft: Draft) -> bool:
+    return members.members(draft).latest.rules.protocol_version >= _FIRST_TO_CANCEL
 
 
 def _epochs(draft: Draft) -> list[int]:

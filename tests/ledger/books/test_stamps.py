@@ -44,18 +44,20 @@ async def test_only_a_saved_ticket_is_stamped_and_a_repeat_or_a_read_keeps_its_t
         call, gateway.signed(Batch([charge(book, book.use())]))
     ).replies.values()
     replies.append(gateway.ask(read := Batch([Part(reads=[records.token_key(book.id)])])))
-    assert [each.stamps for each in replies] == [[receipts.stamp(use.entry, START_S)]] * 4
+    stamp = receipts.stamp_record(0, book.record(use, charged_at_s=START_S), START_S)
+    assert [each.stamps for each in replies] == [[stamp]] * 4
     assert ledger.office.ask(read).stamps == []
 
 
 @pytest.mark.parametrize("count", [1, 2, 3, 37, receipts.MOST_STAMPS])
 def test_a_receipt_holds_and_has_one_size_whatever_its_batch(ledger, count):
-    entries = [Book.made_up().use().entry for _ in range(count)]
-    stamps = [receipts.stamp(each, START_S) for each in entries]
+    saved = [Book.made_up().record() for _ in range(count)]
+    stamps = [receipts.stamp_record(0, each, START_S) for each in saved]
+    entries = [each.entries[0] for each in saved]
     for entry in (entries[0], entries[count // 2], entries[-1]):
         receipt = receipt_for(entry, stamps, seats(ledger))
         assert is_paid(ledger.config, receipt, MEMBERS, START_S)
-        assert len(encode(receipt)) == 937
+        assert len(encode(receipt)) == 971
     assert receipt_for(Book.made_up().use().entry, stamps, seats(ledger)) is None
 
 

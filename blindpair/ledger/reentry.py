@@ -1,0 +1,115 @@
+"""A record that an earlier ledger confirmed goes into this one, with that ledger's receipt.
+
+The receipt shows that the token was charged while its key was good, and that each committee was
+told to work. So the record is entered though the key has retired since, and though the token has
+been used again. An entry whose number another has taken is kept as a `Rival`, which pays its
+committee and charges nobody.
+
+`enter` is the rule, for the books and for a merge. The rest is the gateway's side.
+"""
+
+import contextlib
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import Decoder, encode
+from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.hashing import digest
+from blindpair.ledger import charging, records, stubs
+from blindpair.ledger.calls import CALL_TIMEOUT_S, Proved, Reenter, Reentered
+from blindpair.ledger.records import TokenId
+from blindpair.ledger.returning import Values
+from blindpair.ledger.store import Store
+from blindpair.protocol.counts import counts_in, filed
+from blindpair.protocol.receipts import LedgerReceipt
+from blindpair.protocol.tickets import Entry, Record, Rival, Stub, decode_record
+
+_decode_kept = Decoder[tuple[bytes, LedgerReceipt | None]](tuple[bytes, LedgerReceipt | None])
+
+
+def rival_id(token: TokenId, nonce: bytes) -> TokenId:
+    """It is filed like a token, so that folds, stubs and merges treat it as any record."""
+    return TokenId(token.epoch, digest("rival entry", token.digest, nonce))
+
+
+def are_rivals(one: Record, other: Record) -> bool:
+    """Whether they have used one ticket's number for different attempts."""
+    nonces = {each.ticket.number: each.nonce for each in one.entries}
+    return any(nonces.get(each.ticket.number, each.nonce) != each.nonce for each in other.entries)
+
+
+def enter(epoch: int, kept: Record, rows: Values) -> bool:
+    """A repeat changes nothing. False if an entry must wait for the ones before it."""
+    token = TokenId(epoch, kept.token.id)
+    return all(_enter(token, kept, entry, rows) for entry in kept.entries)
+
+
+def _enter(token: TokenId, kept: Record, entry: Entry, rows: Values) -> bool:
+    ticket, rival = entry.ticket, rival_id(token, entry.nonce)
+    own, aside = _held(token, rows), _held(rival, rows)
+    for place, held in ((token, own), (rival, aside)):
+        if isinstance(held, Record) and entry.uncounted in held.uncounted.entries:
+            if (counted := filed(held, counts_in(kept))) != held:
+                rows.put({records.token_key(place): encode(counted)})
+            return True
+    earlier = own.entries if isinstance(own, Record) else ()
+    stub = own.stub if isinstance(own, Record) else own or Stub(0, ticket.mark, kept.charged_at_s)
+    is_same_question = ticket.mark == stub.mark
+    # A stub does not say whose entries it stands for. They may have been these, so they are.
+    if aside or (is_same_question and ticket.number < stub.number - len(earlier)):
+        return True
+    if is_same_question and ticket.number > stub.number:
+        return False
+    if is_same_question and ticket.number == stub.number:
+        place, new = token, Record(kept.token, kept.holder, stub.charged_at_s, (*earlier, entry))
+    else:
+        place, new = rival, Rival(kept.token, kept.holder, kept.charged_at_s, (entry,))
+    # Only counts that their members signed are kept.
+    new = filed(replace(new, entries=(*new.entries[:-1], entry.uncounted)), counts_in(kept))
+    rows.put({records.token_key(place): encode(new)})
+    return True
+
+
+def _held(token: TokenId, rows: Values) -> Record | Stub | None:
+    if (stored := rows.value(records.token_key(token))) is not None:
+        return decode_record(stored)
+    return stubs.find(rows.value(stubs.sheet_key(token)), token)
+
+
+def to_keep(store: Store, found: Mapping[TokenId, charging.Found]) -> dict[str, bytes]:
+    """For the copybook. A key begins with the token's, and ends with the first entry's nonce, so
+    that a record replaces none but its own earlier state."""
+    kept = {}
+    for token, record in found.items():
+        if isinstance(record, Record):
+            key = records.token_key(token) + record.entries[0].nonce.hex()
+            kept[key] = encode((encode(record), store.receipt(record.entries[-1])))
+    return kept
+
+
+async def resend(store: Store, rows: Mapping[str, bytes]) -> list[str]:
+    """Rows of `to_keep`. Returns those that need no further try.
+
+    Without a receipt that the books accept, a record can only go by the ordinary writes.
+    """
+    kept = dict[str, tuple[int, bytes, LedgerReceipt | None]]()
+    for key, value in rows.items():
+        with contextlib.suppress(PeerFault, ValueError):
+            kept[key] = TokenId.from_key(key).epoch, *_decode_kept(value)
+    proved = {key: Proved(at, stored, it) for key, (at, stored, it) in kept.items() if it}
+    if proved:
+        reply, _ = await store.line.call(Reenter(list(proved.values())), CALL_TIMEOUT_S)
+        if not isinstance(reply, Reentered):
+            raise Unavailable("the ledger's reply does not fit the request")
+        for key, is_in in zip(proved, reply.are_in, strict=True):
+            if is_in:
+                del kept[key]
+    own = {
+        key: records.token_key(TokenId(epoch, decode_record(stored).token.id))
+        for key, (epoch, stored, _) in kept.items()
+    }
+    tried = {place: key for key, place in own.items()}  # one record of each token at a time
+    plain = {place: kept[key][1] for place, key in tried.items()}
+    settled = {tried[place] for place in await charging.resend(store, plain)}
+    return [key for key in rows if key not in kept or key in settled]
