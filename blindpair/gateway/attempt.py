@@ -183,7 +183,7 @@ class Attempt:
         self.sent_at_s = now_s
 
     def note_write(self) -> None:
-        """The reading has shown its ticket to be the next, so that is being written."""
+        """Its ticket is taken to be the next, so that is being written."""
         self.may_be_saved = True
 
     def start(self, now_s: float, token_age_s: float) -> None:

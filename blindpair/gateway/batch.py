@@ -5,7 +5,7 @@ delaying that link. So tickets leave only together, and carry the boundary's tim
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import chain
@@ -16,6 +16,10 @@ from blindpair.ledger.records import TokenId
 from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 from blindpair.protocol.tickets import FinalCount, Use
+
+READING_S = 0.25
+"""How long after its boundary a batch's starts wait for the ledger. That is half of what a batch
+leaves of the promised 2 s. The rest is for our own process being late."""
 
 _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
@@ -146,6 +150,7 @@ class Writer:
     def __init__(self) -> None:
         self.waiting: list[Submitted] = []  # for the next batch
         self._under_way: dict[Save, list[Submitted]] = {}
+        self._unread = deque[Save](maxlen=2)  # the newest, since the ledger last read one
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = self._next_s = 0.0
         self._passings = 0  # empty batches in a row that were answered while a ticket was not
@@ -176,11 +181,22 @@ class Writer:
         self.waiting = [each for each in self.waiting if each.token in busy]
         save = Save({each.token: each.use for each in leaving}, at_s)
         self._under_way[save] = leaving
+        self._unread.append(save)
         return save
+
+    def note_reading(self, save: Save) -> None:
+        while save in self._unread:
+            self._unread.popleft()
+
+    def may_start_unread(self) -> list[Submitted]:
+        """The newest batch's, if the one before was read. So an outage wastes no second one."""
+        batch = self._under_way.get(self._unread[0], []) if len(self._unread) == 1 else []
+        return [each for each in batch if each.state is State.WRITING]
 
     def take_back(self, save: Save, *, is_answered: bool) -> list[Submitted]:
         """Those of its attempts that are still to be decided."""
         if is_answered:
+            self.note_reading(save)
             # Seats refuse a wrong clock's charges, and take its empty batches. One empty batch may
             # pass the tickets by chance, as when an outage ends.
             owed = chain(self.waiting, *self._under_way.values())

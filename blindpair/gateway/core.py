@@ -2,7 +2,7 @@
 
 A gateway knows attempts, not requests, and never asks whose fault a failure was. Its offer books
 the committee that the client named. It runs that once the ledger shows that the ticket is the next,
-whether or not the client is still there. The ledger's receipt then releases the output.
+or is slow to say, whether or not the client is still there. The ledger's receipt releases output.
 
 `now_s` is any steady clock. Call `tick` on every batch boundary, and `take_effects` after any call.
 """
@@ -693,10 +693,11 @@ class Core:
     def read(self, save: Save, found: Mapping[TokenId, Found], now_s: float) -> None:
         """What the ledger held before a `Save`. The tickets that it would take start together.
 
-        So no write holds a start up, and no committee sees a question whose ticket is used or has
-        yet to open.
+        So no write holds a start up, and no committee works on a ticket that is used or has yet to
+        open.
         """
         self._rests.update(now_s)
+        self.writer.note_reading(save)
         for token, use in save.uses.items():
             attempt = self._pending.get(use.holder)
             if attempt is None or attempt.use != use or attempt.state is not State.WRITING:
@@ -707,6 +708,18 @@ class Core:
             if is_good and attempt not in self.in_flight:  # We had expected a refusal.
                 self._seat(attempt)
             if is_good and not attempt.is_sent and self._is_whole(attempt):
+                self._send(attempt, None, now_s)
+
+    def start_unread(self, now_s: float) -> None:
+        """Call it `READING_S` after each boundary. A slow reading then holds no start up either.
+
+        If a ticket proves to be used, its committee has worked for nothing, but has given nothing
+        either (`volunteer/trust.py`). Those that we expect to be refused have no seats, and wait.
+        """
+        self._rests.update(now_s)
+        for attempt in self.writer.may_start_unread():
+            if attempt in self.in_flight and not attempt.is_sent and self._is_whole(attempt):
+                attempt.note_write()
                 self._send(attempt, None, now_s)
 
     def saved(

@@ -16,7 +16,7 @@ from prometheus_client import REGISTRY
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.gateway import messages, workers
-from blindpair.gateway.batch import Save
+from blindpair.gateway.batch import READING_S, Save
 from blindpair.gateway.core import Core
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.fragments import Fragments
@@ -137,12 +137,18 @@ class Gateway:
         member.publish_again()
 
     async def keep_ticking(self) -> None:
+        loop = asyncio.get_running_loop()
         while True:
             batch_s = self._member.config.rules.batch_s
-            await asyncio.sleep(until_next(batch_s))
+            due_s = loop.time() + (pause_s := until_next(batch_s))
+            await asyncio.sleep(pause_s)
             boundary_s = round(self._store.line.clock_s() / batch_s) * batch_s
             self.core.tick(time.monotonic(), int(boundary_s))
             self._fragments.forget(time.monotonic())
+            self._carry_out()
+            if (pause_s := due_s + min(READING_S, batch_s / 2) - loop.time()) > 0:
+                await asyncio.sleep(pause_s)
+            self.core.start_unread(time.monotonic())
             self._carry_out()
 
     async def keep_following(self) -> None:

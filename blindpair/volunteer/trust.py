@@ -3,17 +3,20 @@
 A gateway sends an envelope while its ticket is still being written, and the receipt afterwards. We
 start *on trust*, and hold back all that we have to tell that gateway about the request.
 
-What is never paid for becomes that gateway's debt, in seconds. While it is in debt, its envelopes
+What is not paid for becomes that gateway's debt, in seconds. While it is in debt, its envelopes
 wait here for their receipts. To the other members that is an envelope that came late, and giving
 up is a cancellation. A gateway can bring either about at will, so neither can be held against us.
+
+Time and receipts pay a debt off, so that an outage of the ledger costs an honest gateway little.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Ended, Outcome, Paid, Payment, Run, Tokens
-from blindpair.protocol.envelopes import Part
+from blindpair.protocol.envelopes import Manifest, Part
 from blindpair.protocol.receipts import GOOD_FOR_S, LedgerReceipt
 from blindpair.volunteer.channels import Channel, Clock, Outbox
 
@@ -22,9 +25,9 @@ TRUST_S = 8.0
 the ledger, and ends before a host would give up on a member that has yet to start."""
 
 FORGIVEN_SHARE = 0.01
-"""Of each second. So in the long run a gateway has one seat for nothing, for 1% of the time."""
+"""Of each second. So one that never pays has one seat for nothing, for 1% of the time."""
 
-_LEAST_DEBT_S = 1.0  # A start costs something, however soon it is cancelled.
+_LEAST_DEBT_S = 1.0  # A start costs something, however soon it is cancelled. A paid one earns it.
 _MOST_AWAITED = 1024  # of one gateway
 
 
@@ -34,6 +37,14 @@ class _Awaited:
     since_s: float
     is_begun: bool
     held: list[Tokens | Ended] = field(default_factory=list)
+
+
+class _Owed(NamedTuple):
+    """For work that we gave up. Its receipt may yet come."""
+
+    manifest: Manifest
+    salt: bytes
+    debt_s: float
 
 
 class Trust:
@@ -50,6 +61,7 @@ class Trust:
         self.on_paid: Callable[[bytes, Payment], None] = lambda *_: None  # of one that has started
         self._awaited: dict[Channel, dict[bytes, _Awaited]] = {}  # by gateway, then by manifest
         self._clear_at_s: dict[Channel, float] = {}  # when each debt will have been forgiven
+        self._owed: dict[Channel, dict[bytes, _Owed]] = {}  # by gateway in debt, then by manifest
         self._used: dict[bytes, int] = {}  # when each entry was saved
 
     @property
@@ -84,8 +96,11 @@ class Trust:
         self._stop(gateway, manifest)  # first, so that its last tokens are held back too
         awaited, now_s = self._awaited.get(gateway, {}).pop(manifest, None), self._clock.now_s()
         if awaited and awaited.is_begun:
-            debt_s = self._debt_s(gateway) + max(_LEAST_DEBT_S, now_s - awaited.since_s)
-            self._clear_at_s[gateway] = now_s + debt_s / FORGIVEN_SHARE
+            self._owe(gateway, debt_s := max(_LEAST_DEBT_S, now_s - awaited.since_s))
+            run, owed = awaited.run, self._owed.setdefault(gateway, {})
+            owed[manifest] = _Owed(run.part.manifest, run.voucher.salt, debt_s)
+            if len(owed) > _MOST_AWAITED:
+                del owed[next(iter(owed))]
 
     def lose(self, channel: Channel) -> None:
         for manifest in list(self._awaited.get(channel, ())):
@@ -97,6 +112,14 @@ class Trust:
         for gateway, awaited in self._awaited.items():
             for manifest in [name for name, each in awaited.items() if each.since_s < oldest_s]:
                 self.cancel(gateway, manifest)
+        self._owed = {
+            gateway: owed for gateway, owed in self._owed.items() if self._debt_s(gateway)
+        }
+
+    def _owe(self, gateway: Channel, more_s: float) -> None:
+        """No credit can be saved up."""
+        debt_s = self._debt_s(gateway) + more_s
+        self._clear_at_s[gateway] = self._clock.now_s() + debt_s / FORGIVEN_SHARE
 
     def _debt_s(self, gateway: Channel) -> float:
         return max(0.0, self._clear_at_s.get(gateway, 0.0) - self._clock.now_s()) * FORGIVEN_SHARE
@@ -112,6 +135,7 @@ class Trust:
     def _settle(self, gateway: Channel, paid: Paid) -> None:
         awaited = self._awaited.get(gateway, {}).get(paid.manifest)
         if not (awaited and self._use(paid.receipt, gateway, awaited.run)):
+            self._take_late_receipt(gateway, paid)
             self.cancel(gateway, paid.manifest)
             self._outbox.send(gateway, Ended(paid.manifest, Outcome.UNPAID))
             return
@@ -122,7 +146,14 @@ class Trust:
             self._start(gateway, awaited.run.part)
         self._note_paid(gateway, awaited.run, paid.receipt)
 
+    def _take_late_receipt(self, gateway: Channel, paid: Paid) -> None:
+        if not (owed := self._owed.get(gateway, {}).pop(paid.manifest, None)):
+            return
+        if Payment(gateway.key, owed.salt, paid.receipt).is_for(owed.manifest, self._directory):
+            self._owe(gateway, -owed.debt_s)
+
     def _note_paid(self, gateway: Channel, run: Run, receipt: LedgerReceipt) -> None:
+        self._owe(gateway, -_LEAST_DEBT_S)
         self.on_paid(run.part.manifest.id(), Payment(gateway.key, run.voucher.salt, receipt))
 
     def _use(self, receipt: LedgerReceipt, gateway: Channel, run: Run) -> bool:

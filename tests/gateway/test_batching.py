@@ -9,7 +9,6 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Send
 from blindpair.protocol.dispatch import Cancel, Dispute, Run
 from blindpair.protocol.envelopes import Seat
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import RECEIPTS, STEP_S, Rehearsal, midway
 
 
@@ -201,15 +200,16 @@ def longest_wait_for_a_start_s(world: Rehearsal) -> float:
     return max(at_s - world.core.attempts[run.part.manifest.id()].queued_at_s for at_s, run in runs)
 
 
-@pytest.mark.parametrize("write_s", [0.5, 0.75, 1.75, 2.75])
-def test_however_slow_the_ledger_a_start_waits_for_one_boundary_and_its_own_write(
-    write_s: float,
+@pytest.mark.parametrize(("reading_s", "waited_s"), [(0.5, 0.25), (1.5, 0.25), (2.75, 2.75)])
+def test_a_start_waits_for_its_reading_only_if_the_batch_before_has_had_none(
+    reading_s: float, waited_s: float
 ) -> None:
     """The two waits are reported apart, and add up to the whole."""
-    world = with_a_slow_ledger(write_s)
+    world = with_a_slow_ledger(reading_s)
     core = world.core
-    assert longest_wait_for_a_start_s(world) == 1.5 + write_s
-    assert (core.queue.longest_wait_s, core.totals.longest_ledger_wait_s) == (1.5, write_s)
+    assert longest_wait_for_a_start_s(world) == 1.5 + waited_s
+    assert (core.queue.longest_wait_s, core.totals.longest_ledger_wait_s) == (1.5, waited_s)
+    assert world.ledger.writes == len(world.people)
 
 
 @pytest.mark.parametrize("write_s", [0.75, 1.75, 2.75])
@@ -220,7 +220,6 @@ def test_no_write_holds_a_start_up(write_s: float) -> None:
     assert world.ledger.writes == len(world.people)
 
 
-@known_bug("G9", r"assert 2\.25 <= 2")
 def test_a_committee_starts_within_2_s_though_a_reading_takes_longer_than_half_a_second() -> None:
     assert longest_wait_for_a_start_s(with_a_slow_ledger(0.75)) <= 2
 

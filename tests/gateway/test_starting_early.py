@@ -6,7 +6,7 @@ from blindpair.gateway.attempt import Ending
 from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Paid, Run
 from blindpair.protocol.receipts import nonce_for
 from tests.support.mishaps import record_of, restart, send, submission
-from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.rehearsal import RECEIPTS, STEP_S, Rehearsal, issuer_key
 from tests.support.tokens import mint
 
 
@@ -109,3 +109,44 @@ def test_an_ending_is_excused_only_if_the_receipt_was_late(write_s, is_blamed, o
     world.tell(world.core, member, Ended(attempt.manifest, outcome))
     assert attempt.ending is Ending.MEMBER_QUIT
     assert bool(world.core.health._circuits) is is_blamed
+
+
+class Mute(Slow):
+    """Nor is a batch read until it is written."""
+
+    def read(self, core, save):
+        pass
+
+
+def test_a_spent_token_that_started_unread_gets_no_receipt_and_no_second_start():
+    world, credit = Mute(), mint(issuer_key())
+    send(world, submission(world, credit, 0))
+    world.run_until(lambda: world.unwritten)
+    world.write()
+    restart(world)  # so that only the ledger knows
+    world.run(2)
+    world.sent.clear()
+    for _ in range(2):
+        send(world, submission(world, credit, 0))
+        world.run(2)
+        world.write()
+    assert (world.told(), world.ledger.writes) == ([Run] * 4 + [Cancel] * 4, 1)
+
+
+@pytest.mark.parametrize("steps", range(6))
+def test_an_outage_starts_one_batch_for_nothing_and_its_askers_are_answered(steps):
+    world = Rehearsal(seats=20)
+    world.run(3 + steps * STEP_S)
+    for _ in range(8):
+        world.ask(16)
+        world.run(STEP_S)
+    save, silent = world._save, []
+    world._save = lambda core, batch: silent.append(batch)
+    world.sent.clear()
+    world.run(15)
+    assert len({at_s for at_s, send in world.sent if isinstance(send.message, Run)}) == 1
+    world._save = save
+    for batch in silent:
+        world.core.saved(batch, None, RECEIPTS, world.now_s)
+    world.finish()
+    assert all(person.is_answered for person in world.people)

@@ -172,7 +172,7 @@ def a_usual_answer_comes_in_parts(schedule: Schedule) -> Schedule:
 
 def a_ticket_waits_for_a_slow_ledger(_: object) -> None:
     writes_are_slow(_)
-    substitute(Core, read=lambda *_: None)
+    substitute(Core, read=lambda *_: None, start_unread=lambda *_: None)
 
 
 def a_receipt_takes_3_s(_: object) -> None:

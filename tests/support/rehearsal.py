@@ -26,7 +26,7 @@ from blindpair.client.replay import Replay
 from blindpair.client.request import Request
 from blindpair.client.session import Route, Session
 from blindpair.client.shortlist import Choice, Shortlist
-from blindpair.gateway.batch import Save
+from blindpair.gateway.batch import READING_S, Save
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.fragments import Fragments
@@ -390,6 +390,8 @@ class Rehearsal:
             self.tell(core, member, said)
         if self.now_s % self.rules.batch_s == 0:
             core.tick(self.now_s, int(self.now_s))
+        elif self.now_s % self.rules.batch_s == READING_S:
+            core.start_unread(self.now_s)
 
     def _lost(self) -> list[Core]:
         live = self._live()

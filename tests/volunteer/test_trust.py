@@ -149,6 +149,40 @@ def test_a_gateway_in_debt_gets_paid_work_only_and_another_keeps_its_trust(rig):
     assert at_work(rig) == [1] * 4
 
 
+@pytest.mark.parametrize("is_sound", [True, False])
+def test_receipts_that_an_outage_held_up_pay_off_its_debt(rig, is_sound):
+    dealer, held_up = [Seat.DEALER_A], []
+    for _ in range(4):
+        held_up.append(on_trust(rig, dealer))
+    rig.wait(15)
+    for asking in held_up:
+        receipt = (asking if is_sound else rig.seal()).run(Seat.DEALER_A).receipt
+        rig.tell(rig.member(Seat.DEALER_A).key, Paid(asking.id, receipt))
+    on_trust(rig, dealer)
+    rig.wait(0.25)
+    assert rig.member(Seat.DEALER_A).core.open_requests == is_sound
+
+
+def test_each_paid_start_makes_up_for_a_cancelled_one_but_earns_no_credit(rig):
+    for _ in range(2):
+        for _ in range(3):
+            rig.until(on_trust_and_paid(rig).is_answered)
+        asking = on_trust(rig, length=32)
+        rig.wait(0.25)
+        assert at_work(rig) == [1] * 4
+        pay(rig, asking)
+        rig.until(asking.is_answered)
+        run_into_debt(rig)
+        asking = on_trust(rig, length=32)
+        rig.wait(0.25)
+        assert at_work(rig) == [0] * 4
+
+
+def on_trust_and_paid(rig):
+    pay(rig, asking := on_trust(rig))
+    return asking
+
+
 def test_a_new_link_clears_no_debt(rig):
     for _ in range(int(TRUST_S) + 1):
         on_trust(rig, [Seat.DEALER_A])
