@@ -154,12 +154,14 @@ class Notes:
         """The manifests of the submissions that it has lied about, as a gateway."""
         return self.lines("swindles")
 
-    def note_wait(self, queued_at_s: float, *waits_s: float) -> None:
-        """The time is given by the steady clock, and noted in Unix time."""
-        self.append("waits", " ".join(map(str, (clock.BOOTED_AT_UNIX_S + queued_at_s, *waits_s))))
+    def note_wait(self, times_s: tuple[float, ...], unread: str) -> None:
+        """The first is given by the steady clock, and noted in Unix time."""
+        figures = clock.BOOTED_AT_UNIX_S + times_s[0], *times_s[1:]
+        self.append("waits", " ".join((*map(str, figures), unread)))
 
-    def waits(self) -> list[tuple[float, ...]]:
-        return [tuple(map(float, line.split())) for line in self.lines("waits")]
+    def waits(self) -> list[tuple[tuple[float, ...], str]]:
+        lines = (line.split() for line in self.lines("waits"))
+        return [(tuple(map(float, words[:4])), "".join(words[4:])) for words in lines]
 
     def _timed(self, name: str) -> list[tuple[float, str]]:
         parts = (line.partition(" ") for line in self.lines(name))

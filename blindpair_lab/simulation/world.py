@@ -35,7 +35,7 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
 from blindpair_lab.local.taps import noting_deals, watch_receipts, watch_work
-from blindpair_lab.local.waits import watch_waits
+from blindpair_lab.local.waits import Times, watch_waits
 from blindpair_lab.simulation import ledger, routers, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
 from blindpair_lab.simulation.schedule import Schedule
@@ -190,8 +190,8 @@ class World:
                 self.named.append((self.now_s, self.scheduler.current.name, each))
             return choice
 
-        def note_wait(*times_s: float) -> None:
-            self.waits.append(Wait(self.scheduler.current.name, *times_s))
+        def note_wait(times_s: Times, unread: str) -> None:
+            self.waits.append(Wait(self.scheduler.current.name, *times_s, unread))
 
         def note_receipt(manifest: bytes) -> None:
             self.machines[self.scheduler.current.name].receipts.append((self.now_s, manifest.hex()))

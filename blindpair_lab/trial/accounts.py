@@ -45,7 +45,8 @@ def _check_bound(history: History, record: Record) -> Findings:
     """The bound on a liar: every attempt that gave output has a ticket to itself, which was open.
 
     The ticket is saved first, so no reading that begins after a member's receipt may lack it. A
-    committee may start before that, but only once and on the token's next ticket.
+    committee may start before that, but only once, and on the token's next ticket unless the ledger
+    was too slow to say.
     """
     attempts = record.every_attempt
     started = [(at, each) for each in attempts for at in history.starts.get(each.manifest, ())]
@@ -53,6 +54,7 @@ def _check_bound(history: History, record: Record) -> Findings:
     runs = Counter(each.number for _, each in released), Counter(it.manifest for _, it in started)
     if any(count > 1 for counts in runs for count in counts.values()):
         yield Kind.OVERSPEND, "ran two attempts on one ticket"
+    started = [(at, each) for at, each in started if each.manifest not in history.unread]
     for books in history.books:
         charge = books.charges.get(record.token or "")
         tickets = charge.tickets if charge else ()

@@ -236,6 +236,7 @@ class Wait:
     batch_s: float
     ledger_s: float
     receipt_s: float = 0.0  # then, by a committee that was at work, for its ticket to be saved
+    unread: str = ""  # its manifest, if it began because the ledger's reading was slow
 
 
 @dataclass(frozen=True)
@@ -275,6 +276,11 @@ class History:
     def starts(self) -> dict[str, list[float]]:
         """By manifest: each time that a committee was set to work, as its dealers saw it."""
         return _earliest([each.dealings for each in self.volunteers])
+
+    @cached_property
+    def unread(self) -> set[str]:
+        """The manifests that a gateway sent out without having read their tokens' records."""
+        return {each.unread for each in self.waits if each.unread}
 
     @cached_property
     def releases(self) -> dict[str, list[float]]:

@@ -163,9 +163,11 @@ class Witness:
 
     def waits(self) -> list[Wait]:
         return [
-            Wait(node.name, queued_at - self._origin_unix_s, *waits_s)
+            Wait(node.name, queued_at - self._origin_unix_s, batch_s, ledger_s, receipt_s, unread)
             for node in self._network.of_role("gateway")
-            for queued_at, *waits_s in Notes(self._network.layout, node.name).waits()
+            for (queued_at, batch_s, ledger_s, receipt_s), unread in Notes(
+                self._network.layout, node.name
+            ).waits()
         ]
 
     def misreported(self) -> frozenset[str]:

@@ -783,6 +783,22 @@ def test_two_members_who_came_to_no_harm_hold_the_pay_to_what_they_computed(
     assert found_in(history, "ask 0") == ({Kind.WRONG_PAYOUT} if is_named else set())
 
 
+@pytest.mark.parametrize(
+    ("unread", "is_paid", "is_found"),
+    [("again", False, False), ("again", True, True), ("m1", False, True)],
+)
+def test_a_used_ticket_may_start_only_unread_and_never_be_released(
+    unread: str, is_paid: bool, is_found: bool
+) -> None:
+    history = both(
+        record(0, replays=[Replay(40, [Attempt(40, "again", list("wxyz"), number=1)])]),
+        dealt((6.1, "m1")),
+        dealt((40.1, "again"), is_paid=is_paid),
+        changed(waits=[Wait("g0", 39, 0.75, 0.25, 0, unread)]),
+    )(clean())
+    assert (Kind.OVERSPEND in found_in(history, "ask 0")) == is_found
+
+
 @pytest.mark.parametrize(("receipt_s", "found"), [(2.0, set()), (2.1, {Kind.LONG_WAIT})])
 def test_a_committee_waits_at_most_2_s_for_its_receipt(receipt_s: float, found: set[Kind]) -> None:
     waits = [Wait("g0", 20, 1.5, 0.5), Wait("g0", 22, 0, 0, receipt_s)]
