@@ -102,8 +102,8 @@ def token_key(network: Network, newest: roster.Roster) -> IssuerKey:
     return issuer.key(keyring(newest.listing.publication).current)
 
 
-def gateways_store(network: Network) -> StoreSettings:
-    folder = network.of_role("gateway")[0].site.folder
+def gateways_store(network: Network, index: int = 0) -> StoreSettings:
+    folder = network.of_role("gateway")[index].site.folder
     settings: StoreSettings = read_settings(folder / SETTINGS_FILE, node.Settings).store
     return replace(settings, credentials=str(folder / settings.credentials))
 

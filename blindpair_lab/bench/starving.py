@@ -5,7 +5,7 @@ import multiprocessing
 import os
 import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import psutil
 
@@ -23,10 +23,7 @@ def set_apart(server: psutil.Process, stolen: float) -> Iterator[None]:
     first, *others = allowed = sorted(os.sched_getaffinity(0))
     if not others:
         raise BadInput("this benchmark needs two cores")
-    for process in (ours := psutil.Process(), *ours.children(recursive=True)):
-        with contextlib.suppress(psutil.Error, OSError):
-            for thread in process.threads():
-                os.sched_setaffinity(thread.id, others)
+    _pin(_all_ours(), others)
     os.sched_setaffinity(server.pid, [first])
     thief = multiprocessing.get_context("spawn").Process(
         target=_steal, args=(server.pid, first, stolen)
@@ -38,6 +35,30 @@ def set_apart(server: psutil.Process, stolen: float) -> Iterator[None]:
             stack.callback(thief.join)
             stack.callback(thief.terminate)
         yield
+
+
+@contextlib.contextmanager
+def crowd(servers: Sequence[psutil.Process], count: int) -> Iterator[None]:
+    """They share that many cores, and all else of ours gets the others."""
+    if len(allowed := sorted(os.sched_getaffinity(0))) <= count:
+        raise BadInput(f"this benchmark needs more than {count} cores")
+    _pin(_all_ours(), allowed[count:])
+    _pin(servers, allowed[:count])
+    try:
+        yield
+    finally:
+        _pin(_all_ours(), allowed)
+
+
+def _all_ours() -> list[psutil.Process]:
+    return [ours := psutil.Process(), *ours.children(recursive=True)]
+
+
+def _pin(processes: Sequence[psutil.Process], cores: Sequence[int]) -> None:
+    for process in processes:
+        with contextlib.suppress(psutil.Error, OSError):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, cores)
 
 
 def _steal(victim: int, core: int, share: float) -> None:

@@ -125,14 +125,17 @@ def bench_seats(
     rates: Annotated[list[int], typer.Argument(min=1, help="Questions a second.")],
     strangers: Annotated[int, typer.Option(min=0, help="Who keep dialling the first seat.")] = 0,
     stolen: _Stolen = 0,
+    seat_cores: Annotated[int, typer.Option(min=0, help="For all the seats together.")] = 0,
+    seconds: Annotated[int, typer.Option(min=1, help="That are counted, of each rate.")] = 15,
 ) -> None:
     """Offer the ledger a draw and a charge for each question. Prints JSON for each rate."""
     import uvloop
 
-    from blindpair_lab.bench.seats import measure
+    from blindpair_lab.bench.seats import Load, measure
 
+    load = Load(rates, seconds, strangers, stolen, seat_cores)
     with tempfile.TemporaryDirectory() as folder:
-        for figures in uvloop.run(measure(Path(folder), rates, strangers, stolen)):
+        for figures in uvloop.run(measure(Path(folder), load)):
             typer.echo(json.dumps(figures))
 
 
