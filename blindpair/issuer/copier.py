@@ -22,7 +22,7 @@ class CodeCopier:
     def __init__(self, codes: Codes, folder: Path) -> None:
         self._codes, self.copy = codes, IssuerFolder(folder)
         self._try_s = CALL_TIMEOUT_S
-        self._copied = ABSENT  # the codes' version
+        self.version = ABSENT  # of the codes, as the folder has them
         self._known: dict[str, str] = {}  # as of that version
         self._is_behind = asyncio.Event()
         self._looks_begun = self._last_good_look = self._awaited_look = 0
@@ -38,10 +38,10 @@ class CodeCopier:
             self._is_behind.clear()
             with contextlib.suppress(Unavailable):
                 version = await lookout.read(is_quiet=not is_awaited)
-                if version != self._copied or not await asyncio.to_thread(self._is_readable):
+                if version != self.version or not await asyncio.to_thread(self._is_readable):
                     await self._copy_up_to(version)
                 async with self._has_looked:
-                    self._copied, self._last_good_look = version, self._looks_begun
+                    self.version, self._last_good_look = version, self._looks_begun
                     self._has_looked.notify_all()
             self.has_ledger = self._last_good_look == self._looks_begun
             with contextlib.suppress(TimeoutError):
@@ -49,15 +49,15 @@ class CodeCopier:
                     await self._is_behind.wait()
 
     async def _copy_up_to(self, version: int) -> None:
-        """Every draw waits for this, so it reads only what has changed.
+        """Draws may wait for this, so it reads only what has changed.
 
         The ledger has just answered. So if this fails, our line may be too slow for its pages, and
         the next try gets longer.
         """
         try_s, self._try_s = self._try_s, min(4 * self._try_s, _LONGEST_TRY_S)
-        if ABSENT < self._copied < version:
-            self._known |= await self._codes.changed_since(self._copied, try_s)
-            lists = await self._codes.lists_since(self._copied, try_s)
+        if ABSENT < self.version < version:
+            self._known |= await self._codes.changed_since(self.version, try_s)
+            lists = await self._codes.lists_since(self.version, try_s)
         else:
             self._known = await self._codes.list(try_s)
             lists = await self._codes.lists_since(ABSENT, try_s)
@@ -78,9 +78,9 @@ class CodeCopier:
     async def catch_up(self) -> None:
         """Until the folder has every change so far. We may have missed a revocation."""
         version = await self._codes.version()
-        if self._copied < version:
+        if self.version < version:
             self._is_behind.set()
-        await self._until(lambda: self._copied >= version)
+        await self._until(lambda: self.version >= version)
 
     async def await_next_look(self) -> None:
         """The same, but slower, and with no call of its own: for strangers, who could flood it."""

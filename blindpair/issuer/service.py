@@ -8,13 +8,12 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 
-from blindpair.base.errors import BadInput, ClientFault, Refused, Unavailable
+from blindpair.base.errors import ClientFault, Refused, Unavailable
 from blindpair.issuer.copier import CodeCopier
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.members import shown_hash
 from blindpair.issuer.tallies import Tally, part_of_cap
-from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
-from blindpair.ledger.calls import Full
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts, OldCodes
 from blindpair.ledger.records import NoConsent, NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import privacy_pass
@@ -31,6 +30,7 @@ _SIGNED_WITHIN_S = 1.5
 _LATEST, _FEWEST_IN_FLIGHT = 1000, 512
 # Repeats are free, so without this one member could keep every other group waiting.
 GROUP_IN_FLIGHT_MAX = 1024
+_HELD_FOR_EACH_FREE = 8
 _BUSY_RETRY_S = 2.0
 # A block costs every seat as much as fifty draws do. So once a few have come within a second, they
 # go to the ledger together with the other issuers', at multiples of this in Unix time.
@@ -67,7 +67,8 @@ class Issuer:
         self._accounts = accounts
         self._roster = roster
         self._copier = copier
-        self._in_flight: Counter[str] = Counter()
+        self._in_flight: Counter[str] = Counter()  # tokens, by group
+        self._unpaid: Counter[str] = Counter()  # draws
         self._signature_s = 0.0  # by the time of day, so that it counts any wait for a processor
         self._came_at_s = deque([-math.inf] * _FEW_DRAWS, _FEW_DRAWS)
         self._round: asyncio.Task[None] | None = None
@@ -135,33 +136,46 @@ class Issuer:
         signature: bytes,
     ) -> bytes:
         """Nothing is signed until the ledger has the debit, and the ledger hears only the group."""
-        if len(messages) > self._room_for(group):
+        if len(messages) > self._room_for(group) or not self._has_place(group):
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
-        self._in_flight[group] += len(messages)
-        try:
-            draw_id = privacy_pass.draw_id(key.public, messages)
-            # Before any call that names the group, from which seats could tell this code's draws.
-            refusal = self._refusal_by_cap(code, group, draw_id)
-            if refusal and not await self._accounts.is_paid(group, draw_id, key_epoch):
-                raise refusal
-            await self._await_round()
-            await self._copier.catch_up()
+        with _holding(self._in_flight, group, len(messages)):
+            with _holding(self._unpaid, group, 1):
+                draw_id = privacy_pass.draw_id(key.public, messages)
+                await self._pay(code, group, len(messages), draw_id, key_epoch, signature)
+            return b"".join([await self._sign(key, message) for message in messages])
+
+    async def _pay(
+        self, code: str, group: str, count: int, draw_id: bytes, key_epoch: int, signature: bytes
+    ) -> None:
+        def tally() -> None:
+            if counts_by_code(self._roster().config, group):
+                self._tally(group).add(code, draw_id, count)
+
+        async def draw(codes: int | None) -> None:
             if self._group_of(code) != group:
                 raise _Revoked
-            with self._counting(code, group, len(messages), draw_id) as on_new:
-                # Or one wallet could hold all that a small group has. A client then asks for fewer.
-                await self._accounts.draw(
-                    group,
-                    len(messages),
-                    draw_id,
-                    key_epoch,
-                    signature,
-                    is_sparing=True,
-                    on_new=on_new,
-                )
-            return b"".join([await self._sign(key, message) for message in messages])
-        finally:
-            self._in_flight[group] -= len(messages)
+            # Or one wallet could hold all that a small group has. A client then asks for fewer.
+            await self._accounts.draw(
+                group,
+                count,
+                draw_id,
+                key_epoch,
+                signature,
+                is_sparing=True,
+                codes=codes,
+                on_new=tally,
+            )
+
+        # Before any call that names the group, from which seats could tell this code's draws.
+        refusal = self._refusal_by_cap(code, group, draw_id)
+        if refusal and not await self._accounts.is_paid(group, draw_id, key_epoch):
+            raise refusal
+        await self._await_round()
+        try:
+            await draw(self._copier.version)
+        except OldCodes:  # Only once, or a stream of revocations could stop every draw.
+            await self._copier.catch_up()
+            await draw(None)
 
     def _refusal_by_cap(self, code: str, group: str, draw_id: bytes) -> Exception | None:
         """Only by what the group is shown. It may have kept a copy of the code, and could probe a
@@ -177,26 +191,6 @@ class Issuer:
         is_failing = self._folder.tallies.is_failing
         return Unavailable("this issuer cannot save what capped codes draw") if is_failing else None
 
-    @contextlib.contextmanager
-    def _counting(
-        self, code: str, group: str, count: int, draw_id: bytes
-    ) -> Iterator[Callable[[], None]]:
-        """Call what this yields if the ledger lacks the draw. It then counts, unless it is refused.
-        One whose outcome is unknown stays counted."""
-        is_added = False
-
-        def add() -> None:
-            nonlocal is_added
-            if counts_by_code(self._roster().config, group):
-                is_added |= self._tally(group).add(code, draw_id, count)
-
-        try:
-            yield add
-        except (BadInput, Full):
-            if is_added:
-                self._tally(group).take_back(code, draw_id, count)
-            raise
-
     def _tally(self, group: str) -> Tally:
         return self._folder.tallies.of(group, self._roster().config.rules, time.time())
 
@@ -210,6 +204,12 @@ class Issuer:
     def _group_of(self, code: str) -> str | None:
         groups = self._roster().config.groups
         return self._folder.group_of(code, (it.key for it in groups if Role.COVER in it.roles))
+
+    def _has_place(self, group: str) -> bool:
+        """In the next call to the ledger. The more a group holds, the more it must leave free."""
+        queue = self._accounts.queue
+        free = queue.places + queue.under_way - self._unpaid.total()
+        return self._unpaid[group] < _HELD_FOR_EACH_FREE * free
 
     def _room_for(self, group: str) -> int:
         each_s = max(self._signature_s, _SIGNED_WITHIN_S / TOKENS_IN_FLIGHT_MAX)
@@ -225,3 +225,12 @@ class Issuer:
 
     def _keyring(self) -> Keyring:
         return keyring(self._roster().listing.publication)
+
+
+@contextlib.contextmanager
+def _holding(held: Counter[str], group: str, count: int) -> Iterator[None]:
+    held[group] += count
+    try:
+        yield
+    finally:
+        held[group] -= count

@@ -40,16 +40,10 @@ class Tally(msgspec.Struct):
     def has(self, shown: str, draw_id: bytes) -> bool:
         return _mark(shown, draw_id) in self.marks
 
-    def add(self, shown: str, draw_id: bytes, count: int) -> bool:
-        """Whether it was new."""
-        if is_new := not self.has(shown, draw_id):
+    def add(self, shown: str, draw_id: bytes, count: int) -> None:
+        if not self.has(shown, draw_id):
             self.drawn[shown_hash(shown)] = self.drawn_by(shown) + count
             self.marks.add(_mark(shown, draw_id))
-        return is_new
-
-    def take_back(self, shown: str, draw_id: bytes, count: int) -> None:
-        self.drawn[shown_hash(shown)] = max(0, self.drawn_by(shown) - count)
-        self.marks.discard(_mark(shown, draw_id))
 
     def view(self) -> dict[str, int]:
         return {code: n - n % DRAWS_STEP for code, n in self.told.items() if n >= DRAWS_STEP}

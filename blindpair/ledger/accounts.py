@@ -1,38 +1,39 @@
 """The groups' credit: what the federation grants, and what issuers draw as tokens."""
 
-import asyncio
 import contextlib
-from collections import defaultdict
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
 from functools import partial
-from itertools import compress
 
 from msgspec.structs import replace
 
-from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, BlindpairError, Unavailable
+from blindpair.base.codec import Decoder, encode
+from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger import records
-from blindpair.ledger.calls import PATIENCE_S, Full
+from blindpair.ledger.calls import Draw, Full, Verdict
 from blindpair.ledger.copybook import Copybook
-from blindpair.ledger.records import Group, NoConsent, NoCredit, TokenExpired, TokenId, Transfer
+from blindpair.ledger.draw_queue import DrawQueue
+from blindpair.ledger.records import Group, Mandate, NoConsent, NoCredit, TokenExpired, Transfer
 from blindpair.ledger.store import ABSENT, Store, Transaction
+from blindpair.protocol.receipts import Voucher
 
 COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
 
-_DRAWS_AT_ONCE = 400
+
+class OldCodes(Exception):
+    """The member's code may have been revoked since that version of the codes."""
 
 
-@dataclass(eq=False)
-class _Draw:
-    key: str
-    transfer: Transfer
-    epoch: int
-    is_sparing: bool
-    on_new: Callable[[], object]
-    refusal: Exception | None = None
-    stored: bytes = b""
-    is_decided: asyncio.Event = field(default_factory=asyncio.Event)  # or given up by its caller
+_REFUSALS: dict[Verdict, Callable[[], Exception]] = {
+    Verdict.NO_CREDIT: partial(NoCredit, "the group has too little credit left"),
+    Verdict.NO_CONSENT: partial(NoConsent, "the group's key has not signed that draw"),
+    Verdict.EXPIRED: partial(TokenExpired, "the token's key has been retired"),
+    Verdict.NO_ROOM: Full,
+    Verdict.OLD_CODES: OldCodes,
+    Verdict.UNSOUND: partial(BadInput, "that id was used for another amount, or a row is spoilt"),
+}
+_FOR_GOOD = (Verdict.PAID, Verdict.PAID_BEFORE, Verdict.EXPIRED)
+
+_decode_kept: Decoder[tuple[Transfer, Voucher | None]] = Decoder(tuple[Transfer, Voucher | None])
 
 
 class Accounts:
@@ -43,9 +44,8 @@ class Accounts:
 
     def __init__(self, store: Store, copybook: Copybook | None = None) -> None:
         self._store, self._copybook = store, copybook
-        # A batch writes a key only once, so the draws on one group take turns.
-        self._payers: dict[str, asyncio.Task[None]] = {}
-        self._waiting: defaultdict[str, list[_Draw]] = defaultdict(list)
+        self._mandates: dict[str, Mandate] = {}
+        self.queue = DrawQueue(store)
 
     async def balance(self, group: str) -> int:
         entry = await self._store.get(records.GROUPS + group)
@@ -64,7 +64,7 @@ class Accounts:
         Returns its name under `records.GRANTS`, and what is stored there.
         """
         name, transfer = records.transfer_name(group, grant_id), _transfer(group, count)
-        await self._store.transact(partial(_move, records.GRANTS + name, transfer, is_grant=True))
+        await self._store.transact(partial(_grant, records.GRANTS + name, transfer))
         return name, encode(transfer)
 
     async def draw(
@@ -76,20 +76,31 @@ class Accounts:
         signature: bytes = b"",
         *,
         is_sparing: bool = False,
+        codes: int | None = None,
         on_new: Callable[[], object] = lambda: None,
     ) -> None:
         """Pay for `count` tokens under key number `epoch`, with the member's `signature` if any.
 
-        If it `is_sparing`, a draw of several must leave the group as many as it takes.
-        `on_new` is called before any try to write it, and so never for a mere repeat.
-        Raises `NoCredit`, `NoConsent` or `TokenExpired`.
+        See `Draw` for `is_sparing` and `codes`, and `DrawQueue.pay` for `on_new`.
+        Raises `NoCredit`, `NoConsent`, `TokenExpired` or `OldCodes`.
         """
         consent = (draw_id, signature) if signature else None
-        transfer = replace(_transfer(group, count), consent=consent)
-        draw = _Draw(records.draw_key(group, draw_id, epoch), transfer, epoch, is_sparing, on_new)
-        await self._pay(draw)
+        signed = replace(_transfer(group, count), consent=consent)
+        key = records.draw_key(group, draw_id, epoch)
+        # We check the mandate too, so that a forged draw costs no block, and counts against no cap.
+        for is_stale in (group not in self._mandates, True):
+            mandate = await self._read_mandate(group) if is_stale else self._mandates[group]
+            # Among short codes, a signature would tell the ledger that one of a few has drawn.
+            kept = replace(signed, consent=None) if mandate.has_short_codes else signed
+            verdict, voucher = Verdict.NO_CONSENT, None
+            if mandate.allows(signed, epoch):
+                verdict, voucher = await self.queue.pay(Draw(key, kept, is_sparing, codes), on_new)
+            if is_stale or verdict is not Verdict.NO_CONSENT:
+                break
+        if not verdict.is_paid:
+            raise _REFUSALS[verdict]()
         if self._copybook:
-            await self._copybook.keep({draw.key: draw.stored})
+            await self._copybook.keep({key: encode((kept, voucher))})
 
     async def is_paid(self, group: str, draw_id: bytes, epoch: int) -> bool:
         """The ledger hears only a hash, which names no group."""
@@ -98,108 +109,40 @@ class Accounts:
     async def resend(self, rows: Mapping[str, bytes]) -> list[str]:
         """Draws that an earlier ledger confirmed. Returns those that need no further try.
 
-        One that the group cannot pay for yet waits, since its tokens have been given out.
+        Their tokens have been given out. So one with a voucher may put its group in debt, and any
+        other waits until the group can pay.
         """
+        draws = [draw for row in rows.items() if (draw := kept_draw(*row))]
+        verdicts = (verdict for verdict, _ in await self._store.draw(draws))
+        owed = {
+            it.key for it, verdict in zip(draws, verdicts, strict=True) if verdict not in _FOR_GOOD
+        }
+        return [key for key in rows if key not in owed]
 
-        async def is_settled(key: str, stored: bytes) -> bool:
-            try:
-                transfer, epoch = records.decode_transfer(stored), TokenId.from_key(key).epoch
-            except (BlindpairError, ValueError):
-                return True
-            with contextlib.suppress(BlindpairError):
-                with contextlib.suppress(TokenExpired):
-                    await self._pay(_Draw(key, transfer, epoch, False, lambda: None))
-                return True
-            return False
-
-        await self._store.revision()  # An outage raises here, and costs no row its turn.
-        settled = await asyncio.gather(*(is_settled(*row) for row in rows.items()))
-        return list(compress(rows, settled))
-
-    async def _pay(self, draw: _Draw) -> None:
-        """The group's write has a task of its own. If it ran within one caller's patience, that
-        caller's end would abandon it for all, and a backlog would never clear."""
-        self._waiting[group := draw.transfer.group].append(draw)
-        if group not in self._payers or self._payers[group].done():
-            self._payers[group] = asyncio.create_task(self._pay_waiting(group))
-        try:
-            async with asyncio.timeout(2 * PATIENCE_S):
-                await draw.is_decided.wait()
-        except TimeoutError:
-            raise Unavailable("the ledger is too busy with this group's draws") from None
-        finally:
-            draw.is_decided.set()
-            self._waiting[group].remove(draw)
-        if draw.refusal:
-            raise draw.refusal
-
-    async def _pay_waiting(self, group: str) -> None:
-        """A group's balance is one key, so its draws share a write: singly, a distant ledger
-        takes about ten a second, and a meeting that lets out asks for many more."""
-        waiting = self._waiting[group]
-        while draws := [it for it in waiting if not it.is_decided.is_set()][:_DRAWS_AT_ONCE]:
-            try:
-                await self._write(draws)
-            except Exception as error:  # Each caller raises it.
-                for draw in draws:
-                    draw.refusal = error
-            for draw in draws:
-                draw.is_decided.set()
-
-    async def _write(self, draws: list[_Draw]) -> None:
-        try:
-            await self._store.transact(partial(_draw_all, draws))
-        except Full as full:  # A repeat needs no room, though it shared this write.
-            saved = await self._store.get_together(keys := list({draw.key for draw in draws}))
-            for draw in draws:
-                if not saved[keys.index(draw.key)]:
-                    draw.refusal = full
+    async def _read_mandate(self, group: str) -> Mandate:
+        entry = await self._store.get(records.MANDATES + group)
+        self._mandates[group] = mandate = records.mandate(entry.value if entry else None)
+        return mandate
 
 
-async def _draw_all(draws: list[_Draw], transaction: Transaction) -> None:
-    """Draws of one group, as if one after another, with everything fetched in one round trip."""
-    group = draws[0].transfer.group
-    keys = {records.GROUPS + group, *(draw.key for draw in draws)}
-    transaction.shown = (records.FLOOR, records.MANDATES + group)
-    floor, stored, *_ = await transaction.read(*transaction.shown, *sorted(keys))
-    mandate = records.mandate(stored)
-    for draw in (each for each in draws if not each.is_decided.is_set()):
-        try:
-            records.require_current(draw.epoch, floor)
-            if not mandate.allows(draw.transfer, draw.epoch):
-                raise NoConsent("the group's key has not signed that draw")
-            # Among short codes, a signature would tell the ledger that one of a few has drawn.
-            kept = (
-                replace(draw.transfer, consent=None) if mandate.has_short_codes else draw.transfer
-            )
-            spared = kept.count if draw.is_sparing and kept.count > 1 else 0
-            if await transaction.read(draw.key) == [None]:
-                draw.on_new()
-            await _move(draw.key, kept, transaction, is_grant=False, spared=spared)
-            draw.refusal, draw.stored = None, encode(kept)
-        except BadInput as refusal:
-            draw.refusal = refusal
+def kept_draw(key: str, kept: bytes) -> Draw | None:
+    """From a row of an issuer's copybook. Earlier ones have the bare transfer."""
+    with contextlib.suppress(PeerFault):
+        transfer, voucher = _decode_kept(kept)
+        return Draw(key, transfer, voucher=voucher)
+    with contextlib.suppress(PeerFault):
+        return Draw(key, records.decode_transfer(kept))
+    return None
 
 
-async def _move(
-    key: str, transfer: Transfer, transaction: Transaction, *, is_grant: bool, spared: int = 0
-) -> None:
-    """The transfer is kept under `key`, which is how a repeat is known. A new draw must leave the
-    group `spared` credits."""
-    group_key = records.GROUPS + transfer.group
-    earlier, stored = await transaction.read(key, group_key)
-    if earlier is not None:
-        if records.decode_transfer(earlier).count != transfer.count:
-            raise BadInput("that id was already used for another amount")
-        return
-    group = records.decode_group(stored) if stored else Group()
-    if is_grant:
-        group = group.more(transfer.count)
-    elif (drawn := group.less(transfer.count)) and drawn.balance >= spared:
-        group = drawn
-    else:
-        raise NoCredit("the group has too little credit left")
-    transaction.write |= {group_key: encode(group), key: encode(transfer)}
+async def _grant(key: str, transfer: Transfer, transaction: Transaction) -> None:
+    """The transfer is kept under `key`, which is how a repeat is known."""
+    earlier, stored = await transaction.read(key, account := records.GROUPS + transfer.group)
+    if earlier is None:
+        group = records.decode_group(stored) if stored else Group()
+        transaction.write |= {account: encode(group.more(transfer.count)), key: encode(transfer)}
+    elif records.decode_transfer(earlier).count != transfer.count:
+        raise BadInput("that id was already used for another amount")
 
 
 def _transfer(group: str, count: int) -> Transfer:

@@ -16,9 +16,10 @@ from msgspec import Meta, field
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
+from blindpair.ledger.records import Transfer
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import Config
-from blindpair.protocol.receipts import MOST_STAMPS, LedgerReceipt, Stamp
+from blindpair.protocol.receipts import MOST_STAMPS, LedgerReceipt, Stamp, Voucher
 from blindpair.protocol.roster import Certificate
 from blindpair.protocol.tickets import Entry
 
@@ -32,6 +33,7 @@ CALL_LIFE_BLOCKS = 4096
 
 MAX_KEY_BYTES = 256
 MAX_BATCH_PARTS = 1024
+MAX_DRAWS = MOST_STAMPS
 MAX_PART_KEYS = 2048
 MAX_PAGE_KEYS = 4096
 MAX_BLOCK_CALLS = 256
@@ -78,6 +80,23 @@ class Glance(Batch, tag="glance"):
     Liars can make it a block or two old, and it brings no receipts. So it serves only to prepare a
     write that compares what it has read.
     """
+
+
+class Draw(Message):
+    """A debit of the group's account, which is kept under `key` and so counts once."""
+
+    key: Key
+    transfer: Transfer
+    is_sparing: bool = False  # Then a draw of several must leave the group as many as it takes.
+    codes: Number | None = None  # the version of the codes by which its issuer knew the member
+    voucher: Voucher | None = None  # that an earlier ledger confirmed it
+
+
+class Draws(Message, tag="draws"):
+    """The books check and debit each in turn (`books/draws.py`). Its reply is `Drawn`."""
+
+    attempt: Annotated[bytes, Meta(min_length=ATTEMPT_ID_BYTES, max_length=ATTEMPT_ID_BYTES)]
+    draws: Annotated[list[Draw], Meta(max_length=MAX_DRAWS)]
 
 
 class Listing(Message, tag="listing"):
@@ -139,7 +158,7 @@ class Reenter(Message, tag="reenter"):
     records: Annotated[list[Proved], Meta(max_length=MAX_BATCH_PARTS)]
 
 
-Request = Batch | Glance | Listing | Watch | Amend | WantCheckpoint | Reenter
+Request = Batch | Glance | Draws | Listing | Watch | Amend | WantCheckpoint | Reenter
 
 
 def needs_block(request: Request) -> bool:
@@ -148,7 +167,7 @@ def needs_block(request: Request) -> bool:
             return request.is_writing
         case Amend():
             return request.proof is not None
-    return isinstance(request, WantCheckpoint | Reenter)
+    return isinstance(request, Draws | WantCheckpoint | Reenter)
 
 
 class Row(Message):
@@ -168,6 +187,30 @@ class Outcomes(Message, tag="outcomes"):
 
     parts: Annotated[list[Outcome], Meta(max_length=MAX_BATCH_PARTS)]
     stamps: Annotated[list[Stamp], Meta(max_length=MOST_STAMPS)] = field(default_factory=list)
+
+
+class Verdict(enum.IntEnum):
+    """Of one draw."""
+
+    PAID = 0  # by this attempt
+    PAID_BEFORE = 1
+    NO_CREDIT = 2
+    NO_CONSENT = 3
+    EXPIRED = 4
+    NO_ROOM = 5
+    OLD_CODES = 6  # The member's code may have been revoked since.
+    UNSOUND = 7
+
+    @property
+    def is_paid(self) -> bool:
+        return self <= Verdict.PAID_BEFORE
+
+
+class Drawn(Message, tag="drawn"):
+    """There is a stamp for each draw that `is_paid`, in their order."""
+
+    verdicts: Annotated[list[Verdict], Meta(max_length=MAX_DRAWS)]
+    stamps: Annotated[list[Stamp], Meta(max_length=MOST_STAMPS)]
 
 
 class Page(Message, tag="page"):
@@ -216,7 +259,8 @@ class Refusal(Message, tag="refusal"):
         return Full() if self.reason is Reason.FULL else Denied(self.reason, self.detail)
 
 
-Reply = Outcomes | Page | Watched | Versions | Noted | Reentered | Refusal
+Stamped = Outcomes | Drawn
+Reply = Outcomes | Drawn | Page | Watched | Versions | Noted | Reentered | Refusal
 
 
 class Denied(Unavailable):
@@ -250,6 +294,9 @@ class Line(Protocol):
 
     def receipt(self, entry: Entry) -> LedgerReceipt | None:
         """For an entry that a gateway has lately written, or read, through this line."""
+
+    def voucher(self, work: bytes) -> Voucher | None:
+        """For a stamp of a recent reply."""
 
     def clock_s(self) -> float:
         """A Unix time that the ledger would take as a charge's date, even if our clock is wrong."""

@@ -23,11 +23,11 @@ from blindpair.ledger.calls import (
     Denied,
     Glance,
     Listing,
-    Outcomes,
     Reason,
     Refusal,
     Reply,
     Request,
+    Stamped,
     WantCheckpoint,
     Watch,
     Watched,
@@ -41,7 +41,7 @@ from blindpair.ledger.succession import Succession
 from blindpair.ledger.wire import Confirmed, Order, Read, Statement, Word
 from blindpair.net.links import Links
 from blindpair.net.member import background
-from blindpair.protocol.receipts import LedgerReceipt, Tree, is_reply_signed, stamp
+from blindpair.protocol.receipts import LedgerReceipt, Tree, Voucher, is_reply_signed, stamp
 from blindpair.protocol.tickets import CLOCK_SLACK_S, Entry
 
 _AGAIN_S = 0.05
@@ -119,6 +119,12 @@ class Quorum:
             return None
         tree, proof = found
         return tree.receipt(entry, proof.statement.said(self.ledger), proof.signatures)
+
+    def voucher(self, work: bytes) -> Voucher | None:
+        if not (found := self._receipts.get(work)):
+            return None
+        tree, proof = found
+        return tree.voucher(work, proof.statement.said(self.ledger), proof.signatures)
 
     def clock_s(self) -> float:
         """Ours stands if it is near, since theirs comes late, and in whole seconds."""
@@ -255,7 +261,7 @@ class Quorum:
     def _keep(self, proof: Confirmed, reply: bytes) -> None:
         if proof.statement.height > (self._confirmed.statement.height if self._confirmed else 0):
             self._confirmed = proof
-        if proof.root and isinstance(outcomes := decode_reply(reply), Outcomes):
+        if proof.root and isinstance(outcomes := decode_reply(reply), Stamped):
             found = Tree(outcomes.stamps, proof.statement.call), proof
             for each in outcomes.stamps:
                 self._receipts[each.work] = found

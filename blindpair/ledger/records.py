@@ -225,11 +225,6 @@ def draw_key(group: str, draw_id: bytes, epoch: int) -> str:
     return f"{DRAWS}{epoch}/{transfer_name(group, draw_id)}"
 
 
-def require_current(epoch: int, stored_floor: bytes | None) -> None:
-    if epoch < number(stored_floor):
-        raise TokenExpired("the token's key has been retired")
-
-
 def token_key(token: TokenId) -> str:
     return TOKENS + token.path()
 

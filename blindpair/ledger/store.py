@@ -30,7 +30,9 @@ from blindpair.ledger.calls import (
     PATIENCE_S,
     Amend,
     Batch,
-    Denied,
+    Draw,
+    Drawn,
+    Draws,
     Full,
     Glance,
     Line,
@@ -42,6 +44,7 @@ from blindpair.ledger.calls import (
     Proof,
     Request,
     Row,
+    Verdict,
     Versions,
     Watch,
     Watched,
@@ -50,7 +53,7 @@ from blindpair.ledger.calls import payload as payload
 from blindpair.ledger.quorum import Quorum
 from blindpair.ledger.room import needs_room
 from blindpair.protocol import tickets
-from blindpair.protocol.receipts import LedgerReceipt
+from blindpair.protocol.receipts import LedgerReceipt, Voucher
 
 T = TypeVar("T")
 
@@ -165,6 +168,12 @@ class Store:
         """Show the ledger an amendment, or only ask which it knows."""
         return (await _ask(self.line, Amend(proof), Versions))[0]
 
+    async def draw(self, draws: Sequence[Draw]) -> Sequence[tuple[Verdict, Voucher | None]]:
+        """One call, of `MAX_DRAWS` at most. Those that are paid have a voucher."""
+        drawn, _ = await _ask(self.line, Draws(os.urandom(ATTEMPT_ID_BYTES), [*draws]), Drawn)
+        vouchers = (self.line.voucher(each.work) for each in drawn.stamps)
+        return [(it, next(vouchers) if it.is_paid else None) for it in drawn.verdicts]
+
     async def list(
         self,
         prefix: str,
@@ -248,7 +257,6 @@ class Transaction:
         self._seen: dict[str, Entry | None] = {}
         self.expect: dict[str, int] = {}
         self.write: dict[str, bytes | None] = {}
-        self.shown: Sequence[str] = ()  # keys that are only read, whose values the books must see
 
     async def read(self, *keys: str) -> list[bytes | None]:
         """The values with our own writes applied. Each key is fetched only once."""
@@ -261,8 +269,7 @@ class Transaction:
 
     def change(self) -> Change:
         replaced = (key for key, value in self.write.items() if value is not None)
-        shown = (*replaced, *self.shown)
-        before = {key: entry.stored for key in shown if (entry := self._seen.get(key))}
+        before = {key: entry.stored for key in replaced if (entry := self._seen.get(key))}
         return Change(self.expect, self.write, before)
 
 
@@ -309,12 +316,10 @@ class _Batcher:
                 except Full:
                     if rest := _refuse_new_records(batch):
                         await self._send(rest, is_repeat=True)
-            except Denied as denial:
+            except Exception as error:  # Nobody awaits this task, so each caller raises it.
                 for call in batch:
                     if not call.reply.done():
-                        call.reply.set_exception(denial)
-            except Unavailable:  # Each caller's own deadline has passed by then.
-                pass
+                        call.reply.set_exception(error)
 
     async def _send(self, batch: Sequence[_Call], *, is_repeat: bool) -> None:
         request, rivals = Batch([call.part for call in batch]), [*self._waiting]

@@ -33,19 +33,35 @@ _RecordName = Annotated[bytes, Meta(max_length=32)]  # the hash of all that ends
 class Stamp(Message):
     """A leaf of the tree."""
 
-    work: Bytes32  # names a ticket's entry, with its committee and length
+    work: Bytes32  # names a draw, or a ticket's entry with its committee and length
     saved_at_s: Count  # the time of the block that wrote it
     record: _RecordName = b""
 
 
+_Path = Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
+_Signatures = Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
+
+
+class Voucher(Message):
+    """The seats' word on one stamp. An issuer keeps one for each draw."""
+
+    saved_at_s: Count
+    path: _Path
+    said: Bytes32  # the hash of all else that the seats signed with the root
+    signatures: _Signatures
+    record: _RecordName
+
+
 class LedgerReceipt(Message):
+    """A ticket's `Voucher`, with what a member needs to know of the ticket."""
+
     entry: Bytes32  # its hash
     nonce: Nonce  # the entry's
     length: Count  # the most output tokens that it pays for
     saved_at_s: Count
-    path: Annotated[tuple[Bytes32, ...], Meta(min_length=DEPTH, max_length=DEPTH)]
-    said: Bytes32  # the hash of all else that the seats signed with the root
-    signatures: Annotated[dict[Bytes32, Bytes64], Meta(max_length=64)]  # by each seat's key
+    path: _Path
+    said: Bytes32
+    signatures: _Signatures
     record: _RecordName = b""  # Only a later ledger has a use for it.
 
 
@@ -89,12 +105,19 @@ class Tree:
         self, entry: Entry, said: bytes, signatures: Mapping[bytes, bytes]
     ) -> LedgerReceipt | None:
         """For the gateway. None if the call neither wrote nor read that entry."""
-        if (place := self._places.get(stamp(entry, 0).work)) is None:
+        if not (it := self.voucher(stamp(entry, 0).work, said, signatures)):
+            return None
+        work = _name(entry), entry.nonce, entry.ticket.length
+        return LedgerReceipt(*work, it.saved_at_s, it.path, said, it.signatures, it.record)
+
+    def voucher(
+        self, work: bytes, said: bytes, signatures: Mapping[bytes, bytes]
+    ) -> Voucher | None:
+        if (place := self._places.get(work)) is None:
             return None
         at, leaf = place
         path = tuple(level[(at >> depth) ^ 1] for depth, level in enumerate(self._levels))
-        work = _name(entry), entry.nonce, entry.ticket.length
-        return LedgerReceipt(*work, leaf.saved_at_s, path, said, dict(signatures), leaf.record)
+        return Voucher(leaf.saved_at_s, path, said, dict(signatures), leaf.record)
 
 
 def sign_reply(seat: Signer, said: bytes, root: bytes) -> bytes:
@@ -124,7 +147,7 @@ def is_paid(config: Config, receipt: LedgerReceipt, members: Members, now_s: flo
     return len(signed) > len(config.replicas) - quorum(len(config.replicas))
 
 
-def signers(receipt: LedgerReceipt, leaf: Stamp, among: Set[bytes]) -> set[bytes]:
+def signers(receipt: LedgerReceipt | Voucher, leaf: Stamp, among: Set[bytes]) -> set[bytes]:
     """Those seats whose signatures in the receipt vouch for that leaf."""
     root, said = _leaf(leaf), receipt.said
     for sibling in receipt.path:

@@ -51,7 +51,8 @@ def crowd(servers: Sequence[psutil.Process], count: int) -> Iterator[None]:
 
 
 def _all_ours() -> list[psutil.Process]:
-    return [ours := psutil.Process(), *ours.children(recursive=True)]
+    ours = psutil.Process()
+    return [ours, *ours.children(recursive=True)]
 
 
 def _pin(processes: Sequence[psutil.Process], cores: Sequence[int]) -> None:

@@ -136,11 +136,11 @@ class Line:
         self._trees: dict[bytes, receipts.Tree] = {}  # by each stamp's work
 
     def receipt(self, entry: Entry) -> receipts.LedgerReceipt | None:
-        if not (tree := self._trees.get(receipts.stamp(entry, 0).work)):
-            return None
-        said, seats = bytes(32), _SIGNERS[: receipts.quorum(len(_SIGNERS))]
-        signatures = {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
-        return tree.receipt(entry, said, signatures)
+        tree = self._trees.get(receipts.stamp(entry, 0).work)
+        return tree.receipt(entry, *_signed(tree.root)) if tree else None
+
+    def voucher(self, work: bytes) -> receipts.Voucher | None:
+        return tree.voucher(work, *_signed(tree.root)) if (tree := self._trees.get(work)) else None
 
     def clock_s(self) -> float:
         return time.time()
@@ -172,7 +172,7 @@ class Line:
             raise Unavailable("the ledger has no quorum")
         if isinstance(reply := first.result(), Refusal):
             raise reply.error()
-        if isinstance(reply, calls.Outcomes) and reply.stamps:
+        if isinstance(reply, calls.Stamped) and reply.stamps:
             tree = receipts.Tree(reply.stamps, self.name.encode())
             self._trees |= {each.work: tree for each in reply.stamps}
         return reply, False
@@ -188,6 +188,11 @@ class Line:
                     seen = len(ledger.changes)
                 return calls.Watched(True)
         return calls.Watched(False)
+
+
+def _signed(root: bytes) -> tuple[bytes, dict[bytes, bytes]]:
+    said, seats = bytes(32), _SIGNERS[: receipts.quorum(len(_SIGNERS))]
+    return said, {each.public: receipts.sign_reply(each, said, root) for each in seats}
 
 
 def _adds_ticket(part: calls.Part, key: str) -> bool:

@@ -149,7 +149,7 @@ async def test_an_issuer_with_a_real_federations_codes_starts_on_a_slow_line(wor
 async def test_a_callers_end_does_not_abandon_the_write_that_others_share(world):
     """Under a backlog each has only a moment's patience left, so no write would ever finish."""
     store, is_writing, may_end = world.ledger.issuer.store, asyncio.Event(), asyncio.Event()
-    commit, commits = store.commit, []
+    commit, commits = store.draw, []
 
     async def slow_commit(change):
         commits.append(change)
@@ -158,7 +158,7 @@ async def test_a_callers_end_does_not_abandon_the_write_that_others_share(world)
         return await commit(change)
 
     await Accounts(world.ledger.office.store).grant("a", 2, b"")
-    store.commit, payer = slow_commit, Accounts(store)
+    store.draw, payer = slow_commit, Accounts(store)
     oldest, other = (asyncio.create_task(payer.draw("a", 1, name, 0)) for name in (b"a", b"b"))
     await eventually(is_writing.is_set, PATIENCE_S)
     oldest.cancel()

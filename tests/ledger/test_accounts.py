@@ -324,9 +324,9 @@ async def test_a_reading_does_not_wait_for_a_write_that_is_under_way(
 class DistantStore(Store):
     delay_s = 0.02
 
-    async def commit(self, change: Change) -> bool:
+    async def draw(self, draws: Any) -> Any:
         await asyncio.sleep(self.delay_s)
-        return await super().commit(change)
+        return await super().draw(draws)
 
 
 async def test_a_busy_issuer_near_the_ledger_does_not_starve_a_distant_one(

@@ -26,7 +26,6 @@ from blindpair.protocol.roster import Publication
 from blindpair.protocol.tickets import OPENS_AFTER_S, Entry, Ticket, Use
 from tests.support.books import BareLedger
 from tests.support.charges import issued
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
 from tests.support.waiting import PATIENCE_S, eventually
 
@@ -185,7 +184,6 @@ async def test_and_both_of_its_committees_are_paid(world):
     assert paid == dict.fromkeys(MEMBERS + OTHERS, 300), "its first committee is unpaid"
 
 
-@known_bug("W-gate-3", "the first draw is not entered")
 async def test_a_draw_is_entered_though_the_group_has_drawn_that_credit_again(world):
     saved = world.copy()
     await world.issuer()[0].draw(GROUP, 100, b"first", 0)
@@ -194,9 +192,9 @@ async def test_a_draw_is_entered_though_the_group_has_drawn_that_credit_again(wo
     await world.issuer()[1]._send_all()
     found = await take_audit(world.ledger.office.store)
     assert found.drawn == 200, "the first draw is not entered"
+    assert (found.groups[GROUP].balance, found.violations()) == (-100, [])
 
 
-@known_bug("W-restore-3", "the day's work is lost")
 async def test_work_is_entered_though_its_key_retired_after_the_backup(world):
     saved = world.copy()
     await a_days_work(world)

@@ -63,11 +63,15 @@ class Member:
         return reply, False
 
     def receipt(self, entry: Entry) -> receipts.LedgerReceipt | None:
-        if not (tree := self._trees.get(receipts.stamp(entry, 0).work)):
-            return None
+        tree = self._trees.get(receipts.stamp(entry, 0).work)
+        return tree.receipt(entry, *self._signed(tree)) if tree else None
+
+    def voucher(self, work: bytes) -> receipts.Voucher | None:
+        return tree.voucher(work, *self._signed(tree)) if (tree := self._trees.get(work)) else None
+
+    def _signed(self, tree: receipts.Tree) -> tuple[bytes, dict[bytes, bytes]]:
         seats, said = [self._ledger.signers[name] for name in KEEPERS[:5]], bytes(32)
-        signatures = {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
-        return tree.receipt(entry, said, signatures)
+        return said, {each.public: receipts.sign_reply(each, said, tree.root) for each in seats}
 
     def clock_s(self) -> float:
         return self._ledger.now_s

@@ -42,7 +42,7 @@ NOT_FUZZED = {
     "is a file that people carry": ("ledger.credentials.Admission", "ops"),
     "is read only under the signatures of a majority": (
         *(f"ledger.calls.{each}" for each in ("Noted", "Outcome", "Outcomes", "Page", "Refusal")),
-        *(f"ledger.calls.{each}" for each in ("Reentered", "Row", "Watched")),
+        *(f"ledger.calls.{each}" for each in ("Drawn", "Reentered", "Row", "Watched")),
         "model.tokenizer.Alphabet",
         "protocol.config",
         "protocol.receipts.Stamp",
@@ -81,7 +81,8 @@ NOT_FUZZED = {
             f"ledger.calls.{each}"
             for each in ("Glance", "Listing", "Part", "Seats", "WantCheckpoint", "Watch")
         ),
-        *(f"ledger.calls.{each}" for each in ("Proved", "Reenter")),
+        *(f"ledger.calls.{each}" for each in ("Draw", "Draws", "Proved", "Reenter")),
+        "protocol.receipts.Voucher",
         "ledger.succession",
         "ledger.wire",
     ),

@@ -66,7 +66,7 @@ class Issuers:
 
     @contextlib.asynccontextmanager
     async def one_more(self) -> AsyncIterator[None]:
-        folder, copier = IssuerFolder(self.folder), mock.AsyncMock(has_ledger=True)
+        folder, copier = IssuerFolder(self.folder), mock.AsyncMock(has_ledger=True, version=0)
         issuer = Issuer(folder, Accounts(self.store), lambda: self.roster, copier)
         async with serve("127.0.0.1", 0, list(map(self._tampered, issuer.routes()))) as port:
             self.ports.append(port)

@@ -2,9 +2,13 @@
 
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.store import ABSENT, Entry, Store
+from blindpair.ledger.books.draws import debit
+from blindpair.ledger.calls import Verdict
+from blindpair.ledger.store import ABSENT, Change, Entry, Store
 
 
 class PaperStore(Store):
@@ -37,6 +41,22 @@ class PaperStore(Store):
 
     async def count(self, prefix, _revision):
         return len(await self.list(prefix))
+
+    def value(self, key):
+        return self.entries[key].value if key in self.entries else None
+
+    def put_now(self, values):
+        self.entries |= {key: Entry(value, self._revision) for key, value in values.items()}
+
+    async def draw(self, draws):
+        """By the books' own rule."""
+        await self.commit(Change({}, {}))
+        rows, replies = SimpleNamespace(value=self.value, put=self.put_now), []
+        for draw in draws:
+            replies.append((verdict := debit(rows, draw, has_room=True, is_vouched=False), None))
+            if verdict is Verdict.PAID:
+                self.put_now({draw.key: encode(draw.transfer)})
+        return replies
 
     async def commit(self, change):
         await asyncio.sleep(0)

@@ -274,6 +274,8 @@ class Books:
                 return _batch(draft, caller, request, complaints)
             case calls.Reenter():
                 return reentry.carry_out(draft, caller, request)
+            case calls.Draws():
+                return draws.carry_out(draft, caller, request)
             case Listing():
                 return self._list(draft, caller, request)
             case Watch(after, keys, prefixes):

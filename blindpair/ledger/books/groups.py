@@ -12,10 +12,13 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.ledger import codes, layout, records, usage
 from blindpair.ledger.books import members
-from blindpair.ledger.books.table import Draft
-from blindpair.ledger.calls import Part, payload
+from blindpair.ledger.books.table import OWN, Draft
+from blindpair.ledger.calls import ABSENT, Part, payload
 from blindpair.protocol.code_lists import CodeList
 from blindpair.protocol.drawing import HASHED
+
+# When a code was last revoked or capped: any group's, or with a name, that one's.
+_BARRED = OWN + "barred/"
 
 
 def vet(draft: Draft, part: Part) -> None:
@@ -35,11 +38,29 @@ def note(draft: Draft, key: str, value: bytes) -> None:
     """Before each write."""
     if key.startswith(layout.CODE_LISTS) and (new := codes.list_in(value)):
         _enter(draft, new, _earlier(draft, new))
+    elif key.startswith(layout.CODE_HASHES):
+        if draft.value(key) not in (None, value) or codes.is_barred(value.decode("latin-1")):
+            _note_barring(draft)
     elif key.startswith(records.DRAWS):
         with contextlib.suppress(PeerFault):
             draw = records.decode_transfer(value)
             if layout.kind_of(days := layout.USAGE + draw.group):
                 draft.put({days: usage.with_draw(draft.value(days), draw.count, draft.now_s)})
+
+
+def barred_at(draft: Draft, group: str) -> int:
+    """An issuer whose copy of the codes has this version lacks none of that group's revocations.
+    So it need not hold draws up while it copies new codes, or another group's list."""
+    latest = row.version if (row := draft.row(layout.CODES_CHANGED)) else ABSENT
+    if not draft.row(_BARRED):
+        draft.put({_BARRED: encode(latest)})
+    return min(latest, max(records.number(draft.value(_BARRED + it)) for it in ("", group)))
+
+
+def _note_barring(draft: Draft, group: str = "") -> None:
+    """Only once an issuer has asked, so that earlier protocols' blocks replay as they ran."""
+    if draft.row(_BARRED):
+        draft.put({_BARRED + group: encode(draft.revision + 1)})
 
 
 def _earlier(draft: Draft, new: CodeList) -> CodeList:
@@ -58,6 +79,9 @@ def _enter(draft: Draft, new: CodeList, old: CodeList) -> None:
         is_lost = draft.row(key) is None and key.startswith(layout.CODE_HASHES + HASHED)
         if is_lost or draft.value(key) == ours:
             draft.put({key: codes.REVOKED.encode()})
+    recapped = {code for code, _ in new.caps.items() - old.caps.items()} - (new.made - old.made)
+    if recapped or new.revoked - old.revoked:
+        _note_barring(draft, new.group)
     if new.ends_short_codes:
         mandate = records.joined_mandate(draft.value(key := records.MANDATES + new.group))
         if mandate.has_short_codes:

@@ -10,7 +10,7 @@ from blindpair.ledger.books.table import Draft
 from blindpair.ledger.calls import Proved, Reenter, Reentered
 from blindpair.ledger.rights import Caller
 from blindpair.protocol import receipts
-from blindpair.protocol.receipts import LedgerReceipt, Stamp
+from blindpair.protocol.receipts import LedgerReceipt, Stamp, Voucher
 from blindpair.protocol.tickets import decode_record
 
 
@@ -21,7 +21,7 @@ def carry_out(draft: Draft, caller: Caller, request: Reenter) -> Reentered:
     return Reentered([_take(draft, each) for each in request.records])
 
 
-def may_reenter(draft: Draft, epoch: int, receipt: LedgerReceipt, leaf: Stamp) -> bool:
+def may_reenter(draft: Draft, epoch: int, receipt: LedgerReceipt | Voucher, leaf: Stamp) -> bool:
     """Whether a lost ledger confirmed that row, and this one cannot have folded it away.
 
     Of seats that a restore has replaced it takes a quorum, since more than two of those may be in

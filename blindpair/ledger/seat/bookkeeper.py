@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger.books import Applied, Damaged, Snapshot
-from blindpair.ledger.calls import Call, Head, Outcomes, Reply, Request, Seats
+from blindpair.ledger.calls import Call, Head, Reply, Request, Seats, Stamped
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.seat.checkpoints import Checkpoints
 from blindpair.ledger.seat.disk import Part
@@ -126,7 +126,7 @@ class Bookkeeper:
             self.checkpoints.take(snapshot)
 
     def _word(self, name: bytes, reply: Reply, head: Head, block: bytes) -> Word:
-        stamps = reply.stamps if isinstance(reply, Outcomes) else []
+        stamps = reply.stamps if isinstance(reply, Stamped) else []
         root = Tree(stamps, name).root if stamps else b""
         word = Word(head.height, head.seats.version, block, encode(reply), root, b"")
         if not (block or root):

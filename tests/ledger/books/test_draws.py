@@ -1,8 +1,9 @@
-"""Two issuers read one account, and both write it."""
+"""Two issuers read one account, and both write it, as in the blocks of protocol 8."""
 
 import pytest
 
-from blindpair.ledger import accounts, grants, records
+from blindpair.base.codec import encode
+from blindpair.ledger import grants, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.store import Transaction
@@ -18,8 +19,10 @@ async def ledger(tmp_path):
 
 async def prepared(ledger, name, count):
     key, transfer = records.draw_key("group", name, 0), records.Transfer("group", count)
-    transaction = Transaction(ledger.issuer.store)
-    await accounts._draw_all([accounts._Draw(key, transfer, 0, True, bool)], transaction)
+    transaction, account = Transaction(ledger.issuer.store), records.GROUPS + "group"
+    stored, *_ = await transaction.read(account, key, records.FLOOR, records.MANDATES + "group")
+    after = records.decode_group(stored).less(count)
+    transaction.write |= {account: encode(after), key: encode(transfer)}
     return transaction.change()
 
 
