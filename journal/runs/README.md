@@ -4,6 +4,7 @@ These are measurements, records of clients under faults, and independent tests. 
 
 ## Speed and scale
 
+- [The peak of 0.8.0](the-peak-of-0-8-0.md): the runs on many machines, and what gives way beyond the peak.
 - [Where the time goes](where-the-time-goes.md).
 - [The benchmarks of 0.7.0, in full](the-benchmarks-of-0-7-0.md).
 - [Where overload goes, at the ledger and at a gateway](where-overload-goes.md): why a starved ledger still loses draws, and four cures that failed.
