@@ -104,6 +104,10 @@ class Pong(Message, tag="pong"):
     secrets: tuple[Bytes32, ...] = ()  # all that open polls from now on
 
 
+class Behind(Message, tag="behind"):
+    """For a batch that the core has taken too late to answer. It is at work, and not frozen."""
+
+
 class Answer(Message, tag="answer"):
     number: int
     reply: bytes  # encoded
@@ -123,4 +127,4 @@ class Dismiss(Message, tag="dismiss"):
 
 
 ToCore = Ping | Polled | Dialled | Linked | Heard | Unlinked
-ToServer = Pong | Answer | Admit | Post | Dismiss
+ToServer = Pong | Behind | Answer | Admit | Post | Dismiss

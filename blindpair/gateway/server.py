@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import mmap
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavailable
@@ -27,7 +27,9 @@ REPLY_AFTER_S = 0.15
 PING_S = 0.25
 
 _MALFORMED = encode(Reply(None, Refusal(Reason.MALFORMED)))
-_PINGS_BEHIND = 4  # counted, not timed, so that a pause of our own is not held against the core
+# Pings are counted, not timed, so that a pause of our own is not held against the core. With more
+# than so many unanswered it is full, gets no further reports, and is as good as frozen.
+_PINGS_FULL, _PINGS_BEHIND, _PINGS_LOST = 2, 4, 20
 _VOLUNTEER_FRAME_BYTES = MAX_TRANSCRIPT_BYTES + 16_384
 _VOLUNTEER_SILENCE_S = 30.0
 _REPLAY_PLACES = 2**20
@@ -82,7 +84,7 @@ class Server:
         self._replays = replays or Replays()
         self._visits: dict[int, _Visit] = {}
         self._status = GatewayStatus()
-        self._unanswered_pings = 0
+        self._unanswered_pings = self._pings_in_silence = 0
         self._core_keeps_up = asyncio.Event()
         self._core_keeps_up.set()
 
@@ -112,11 +114,13 @@ class Server:
 
     async def keep_pinging(self) -> None:
         while True:
+            self._pings_in_silence += 1
             self._count_pings(+1)
             self._tell(messages.Ping())
             await asyncio.sleep(PING_S)
 
     def obey(self, message: messages.ToServer) -> None:
+        self._pings_in_silence = 0
         if isinstance(message, messages.Answer):
             if message.number in self._replies:
                 self._replies[message.number] = message.reply
@@ -125,7 +129,7 @@ class Server:
             if message.secrets and message.secrets != self._key.secrets:
                 self._key = ohttp.GatewayKey(*message.secrets)
             self._count_pings(-1)
-        elif visit := self._visits.get(message.link):
+        elif not isinstance(message, messages.Behind) and (visit := self._visits.get(message.link)):
             _attend(visit, message)
 
     def _count_pings(self, change: int) -> None:
@@ -157,9 +161,10 @@ class Server:
         """Call it before decrypting. The loop's clock stands still during that work, so a timer set
         afterwards for the time that remains would ring early, by just as long as the work took.
 
-        Without a core every poll fails unread, idle or not, so that all clients move alike.
+        Without a core every poll fails unread, idle or not, so that all clients move alike. But
+        one that is working off a rush keeps them, or they would take that rush to the next.
         """
-        if not self._core_keeps_up.is_set():
+        if self._pings_in_silence > _PINGS_BEHIND or self._unanswered_pings > _PINGS_LOST:
             raise Unavailable("the gateway is not keeping up")
         is_due = asyncio.Event()
         asyncio.get_running_loop().call_later(REPLY_AFTER_S, is_due.set)
@@ -180,7 +185,9 @@ class Server:
             await is_due.wait()
         finally:
             replies = list(map(self._replies.pop, numbers))
-        packed = {it: polls.pack_encoded_reply(self._rules, it, self._status) for it in {*replies}}
+        is_full = self._unanswered_pings > _PINGS_FULL  # Then the core itself cannot say so.
+        status = replace(self._status, is_full=True) if is_full else self._status
+        packed = {it: polls.pack_encoded_reply(self._rules, it, status) for it in {*replies}}
         return [
             it.seal_response(packed[said]) for said, (_, it) in zip(replies, opened, strict=True)
         ]

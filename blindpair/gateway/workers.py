@@ -171,6 +171,7 @@ class Supervisor:
         self.has_started.set()
         if waited_s > _STALE_S:
             batch = [each for each in batch if not isinstance(each, messages.Polled)]
+            server(messages.Behind())
         self._scheduler.take(server, batch)
 
     async def _watch(self) -> None:

@@ -39,6 +39,7 @@ def test_a_core_that_is_behind_drops_polls_and_nothing_else(
     scheduler, server = mock.Mock(), mock.Mock()
     Supervisor(scheduler, mock.Mock())._take(server, waited_s, [POLLED, HEARD])
     scheduler.take.assert_called_once_with(server, taken)
+    assert server.mock_calls == [mock.call(messages.Behind())] * (POLLED not in taken)
 
 
 def test_a_second_gateway_cannot_share_the_first_ones_port() -> None:

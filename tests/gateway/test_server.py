@@ -88,6 +88,27 @@ async def test_without_a_core_all_polls_fail_alike_until_it_is_back() -> None:
         assert polls.unpack_status(await counter.poll(None)) == GatewayStatus(48)
 
 
+async def test_a_core_that_works_off_a_rush_keeps_its_clients_for_a_while_but_is_full() -> None:
+    """R-5."""
+    counter = Counter()
+
+    async def fall_behind(pings: int) -> None:
+        async def hear_of_it(_: float) -> None:
+            counter.server.obey(messages.Behind())
+            if len(counter.told) >= pings:
+                raise TimeoutError
+
+        with mock.patch("asyncio.sleep", hear_of_it), pytest.raises(TimeoutError):
+            await counter.server.keep_pinging()
+
+    for pings, is_full in ((1, False), (12, True)):
+        await fall_behind(pings)
+        assert polls.unpack_status(await counter.poll(None)).is_full == is_full
+    await fall_behind(24)
+    with pytest.raises(Unavailable):
+        await counter.poll(None)
+
+
 @pytest.mark.parametrize("frames", [0, 2])
 async def test_a_volunteer_that_hangs_up_at_once_does_not_replace_its_own_link(frames: int) -> None:
     """It meant to call the gateway that had this address before a disk was lost."""
