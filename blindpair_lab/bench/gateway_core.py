@@ -40,7 +40,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.volunteer.means import means_for
 from blindpair_lab.bench.metered import Row
-from blindpair_lab.bench.scripted_worker import ANSWER_S, Script, Tally, play
+from blindpair_lab.bench.scripted_worker import ANSWER_S, Script, Tally, make_orphan, play
 from blindpair_lab.bench.starving import set_apart
 from blindpair_lab.local.network import MODEL, Network, launch
 from blindpair_lab.local.plan import Plan, cores
@@ -52,8 +52,13 @@ _START_S = 8.0
 _FILLING_S, _COUNTED_S = ANSWER_S + 10, ANSWER_S
 
 
-async def measure(folder: Path, rates: Sequence[int], volunteers: int, stolen: float) -> list[Row]:
-    """Each rate in turn. Only its last 25 s count, once answers end."""
+async def measure(
+    folder: Path, rates: Sequence[int], volunteers: int, stolen: float, orphans: int
+) -> list[Row]:
+    """Each rate in turn. Only its last 25 s count, once answers end.
+
+    As those begin, the askers of a dead gateway bring so many `orphans` to be adopted.
+    """
     async with launch(folder, Plan(4, cover_floor=0)) as network, Caller() as caller:
         real = await Mirror(network.office.config, caller).refresh()
         for each in network.nodes:
@@ -63,11 +68,14 @@ async def measure(folder: Path, rates: Sequence[int], volunteers: int, stolen: f
         means = means_for(catalogue.load(MODEL), None, 1e9, 1e9)
         directory = _on_paper(real, volunteers)
         keys = [each.key for each in directory.newest.listed(Role.VOLUNTEER)]
+        key = token_key(network, real)
+        lost = [[make_orphan(directory.newest, key) for _ in range(orphans)] for _ in rates]
         stages, at_s = [], time.monotonic() + _START_S
         for rate in rates:
             stages.append((rate / count, at_s + _FILLING_S, at_s := at_s + _FILLING_S + _COUNTED_S))
-        common = directory.config, directory.newest.signed, token_key(network, real).pem()
-        scripts = [Script(*common, keys[at::count], means, stages) for at in range(count)]
+        common = directory.config, directory.newest.signed, key.pem()
+        shares = (slice(at, None, count) for at in range(count))
+        scripts = [Script(*common, keys[it], means, stages, lost, it) for it in shares]
         async with Store(gateways_store(network)) as store, asyncio.TaskGroup() as tasks:
             follower = SimpleNamespace(directory=directory)
             member = SimpleNamespace(follower=follower, config=directory.config, publish_again=list)
@@ -149,6 +157,7 @@ async def _meter(gateway: node.Gateway, network: Network, from_s: float, until_s
 def _figures(tallies: Sequence[Tally]) -> Row:
     counts = sum((tally.counts for tally in tallies), Counter[str]())
     acceptances_s = [time_s for tally in tallies for time_s in tally.acceptances_s]
+    pauses_s = [time_s for tally in tallies for time_s in tally.pauses_s]
     counts["accepted"], counts["polls"] = (
         len(acceptances_s),
         counts["answered"] + counts["unanswered"],
@@ -158,6 +167,11 @@ def _figures(tallies: Sequence[Tally]) -> Row:
         "unanswered_share": round(counts["unanswered"] / max(1, counts["polls"]), 4),
         "last_refusal_s": round(max(tally.last_refusal_s for tally in tallies), 1),
         "acceptance_p99_s": percentile(acceptances_s, 99),
+        "adopted": len(pauses_s),
+        "restarted": counts["restarted"],
+        "pause_p50_s": percentile(pauses_s, 50),
+        "pause_p99_s": percentile(pauses_s, 99),
+        "longest_lag_s": round(max(tally.longest_lag_s for tally in tallies), 2),
         "longest_answer_s": round(max(tally.longest_answer_s for tally in tallies), 1),
         "callers_delay_p99_s": percentile((it for each in tallies for it in each.own_delays_s), 99),
     }

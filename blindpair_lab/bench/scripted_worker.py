@@ -10,7 +10,7 @@ import os
 import random
 import socket
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Generator
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder
 from blindpair.gateway import messages, workers
 from blindpair.gateway.server import PING_S, REPLY_AFTER_S
+from blindpair.model.model import KEY_BYTES
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, LONG_LOT_TOKENS, Job, masked_input_bytes
 from blindpair.mpc.kernel.script import ROUND_HASH_BYTES
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
@@ -28,10 +29,30 @@ from blindpair.net.member import background
 from blindpair.protocol import dispatch, polls
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Config
-from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, Terms, seal_input, seal_question
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
+    Manifest,
+    Seat,
+    Terms,
+    seal_input,
+    seal_question,
+    sealed_input_bytes,
+)
 from blindpair.protocol.needs import Means
-from blindpair.protocol.polls import Ask, Fetch, Fragment, Offer, Poll, Refusal, Reply, Rest, Submit
-from blindpair.protocol.privacy_pass import Credit, IssuerKey
+from blindpair.protocol.polls import (
+    Ask,
+    Claim,
+    Fetch,
+    Fragment,
+    Offer,
+    Poll,
+    Refusal,
+    Reply,
+    Rest,
+    Submit,
+)
+from blindpair.protocol.privacy_pass import Credit, IssuerKey, Token
+from blindpair.protocol.receipts import DEPTH, LedgerReceipt, nonce_for
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.protocol.tickets import Ticket
 from blindpair_lab.bench.books import mint
@@ -43,6 +64,7 @@ _SEATS = 1000  # so that the core is what gives way
 _COMMITTEES = 2000  # drawn ahead, since a refusal must cost us little too
 _PATIENCE_S = 25.0  # a client's, while its question is free
 _TRANSCRIPT_BYTES = 2 * EXCHANGES_PER_TOKEN * ROUND_HASH_BYTES  # for each token
+_INPUT = bytes(sealed_input_bytes(_JOB))
 _decode_reply: Decoder[Reply] = Decoder(Reply)
 
 # It yields each poll, or `None` to idle, is sent the reply, and returns how the question ended.
@@ -59,6 +81,9 @@ class Script:
     volunteers: list[bytes]  # whose links end here
     means: tuple[Means, ...]  # of each
     stages: list[tuple[float, float, float]]  # each has its rate, `count_from_s` and its end
+    # A dead gateway's answers, whose askers come as each stage begins to count. Ours are `claimed`.
+    orphans: list[list[tuple[Token, Manifest]]]
+    claimed: slice
 
 
 @dataclass
@@ -67,7 +92,15 @@ class Tally:
     last_refusal_s: float = 0.0  # into its stage: the last refusal
     acceptances_s: list[float] = field(default_factory=list)  # from a question's first poll
     longest_answer_s: float = 0.0  # likewise
+    pauses_s: list[float] = field(default_factory=list)  # from a first claim, until output
+    longest_lag_s: float = 0.0  # of a ping
     own_delays_s: list[float] = field(default_factory=list)  # If long, we lack a processor.
+
+
+def make_orphan(roster: Roster, key: IssuerKey) -> tuple[Token, Manifest]:
+    credit, committee = mint(key), draw_committee(roster, os.urandom(32))
+    terms = Terms(roster.config.rules.model_digest, roster.epoch, _JOB, committee, (bytes(8),) * 4)
+    return credit.token, Manifest(terms, credit.holder.public, (bytes(32),) * 2, bytes(32))
 
 
 def play(script: Script, end: socket.socket) -> list[Tally]:
@@ -91,6 +124,8 @@ class _Worker:
         self._asks = [self._name_committee() for _ in range(_COMMITTEES)]
         self._unspent: list[Credit] = []
         self._seats: dict[tuple[int, bytes], Seat] = {}  # of those that await a receipt
+        self._orphans = {it.id(): it for each in script.orphans for _, it in each}
+        self._pinged_at_s = deque[float]()
         self._tally = Tally()
 
     async def run(self) -> list[Tally]:
@@ -100,11 +135,15 @@ class _Worker:
         tallies = []
         async with background(self._listen(), self._ping()):
             await asyncio.sleep(2 * self._rules.batch_s)
-            for rate, count_from_s, until_s in self._script.stages:
+            stages = zip(self._script.stages, self._script.orphans, strict=True)
+            for (rate, count_from_s, until_s), orphans in stages:
                 began_s = self._refused_at_s = time.monotonic()
                 await self._arrive(rate, count_from_s)
                 tallies.append(tally := Tally())
                 self._tally = tally
+                for token, manifest in orphans[self._script.claimed]:
+                    asking = self._claim(token, manifest)
+                    self._later(random.random(), self._poll, manifest.holder, asking, next(asking))
                 await self._arrive(rate, until_s)
                 self._tally, tally.last_refusal_s = Tally(), self._refused_at_s - began_s
         return tallies
@@ -112,6 +151,7 @@ class _Worker:
     async def _ping(self) -> None:
         while True:
             self._pipe.post(messages.Ping())
+            self._pinged_at_s.append(time.monotonic())
             await asyncio.sleep(PING_S)
 
     async def _listen(self) -> None:
@@ -121,6 +161,9 @@ class _Worker:
             for message in batch:
                 if isinstance(message, messages.Post):
                     self._work(message.link, dispatch.decode_from_gateway(message.frame))
+                elif isinstance(message, messages.Pong):
+                    lag_s = time.monotonic() - self._pinged_at_s.popleft()
+                    self._tally.longest_lag_s = max(self._tally.longest_lag_s, lag_s)
                 elif (
                     isinstance(message, messages.Answer)
                     and self._polled_at_s.get(message.number, 0) > oldest_s
@@ -144,14 +187,27 @@ class _Worker:
                 self._begin(link, manifest)
         elif isinstance(order, dispatch.Paid):
             self._begin(link, order.manifest)
+        elif isinstance(order, dispatch.Adopt):
+            self._hand_over(link, order)
 
-    def _begin(self, link: int, manifest: bytes) -> None:
+    def _hand_over(self, link: int, adopt: dispatch.Adopt) -> None:
+        """The roster on paper has no seats, so a receipt needs no signatures."""
+        manifest, key = adopt.manifest, self._script.volunteers[link]
+        seat = Seat(self._orphans[manifest].terms.committee.members.index(key))
+        nonce, path = nonce_for(key, manifest, b""), (key,) * DEPTH
+        receipt = LedgerReceipt(key, nonce, _JOB.answer_length, int(time.time()), path, key, {})
+        paid = (_INPUT, dispatch.Payment(key, b"", receipt)) if seat.is_host else (b"", None)
+        self._pipe.post(messages.Heard(link, [dispatch.Adopted(manifest, adopt.name, *paid)]))
+        self._seats[link, manifest] = seat
+        self._begin(link, manifest, 1 + manifest[1])
+
+    def _begin(self, link: int, manifest: bytes, done: int = 1) -> None:
         # Both hosts keep one pace, and pairs differ, or a batch's output would all come at once.
         token_s = (0.9 + 0.2 * manifest[0] / 255) * ANSWER_S / _JOB.answer_length
         ended = messages.Heard(link, [dispatch.Ended(manifest, dispatch.Outcome.FINISHED)])
-        self._later((_JOB.answer_length + LONG_LOT_TOKENS) * token_s, self._pipe.post, ended)
+        self._later((_JOB.answer_length + LONG_LOT_TOKENS - done) * token_s, self._pipe.post, ended)
         if self._seats.pop((link, manifest)).is_host:
-            self._later(token_s, self._deliver, link, manifest, token_s, 0, 1)
+            self._later(token_s, self._deliver, link, manifest, token_s, 0, done)
 
     def _deliver(self, link: int, manifest: bytes, token_s: float, index: int, count: int) -> None:
         sizes = (SEALED_TOKEN_BYTES, FINGERPRINT_BYTES, _TRANSCRIPT_BYTES)
@@ -170,6 +226,7 @@ class _Worker:
             credit = self._unspent.pop() if self._unspent else mint(self._key)
             self._tally.counts["offered"] += 1
             self._poll(credit.holder.public, asking := self._ask(credit), next(asking))
+        await asyncio.sleep(until_s - time.monotonic())
 
     def _poll(self, holder: bytes, asking: _Asking, poll: Poll | None) -> None:
         if poll is None:
@@ -225,23 +282,30 @@ class _Worker:
             if time.monotonic() > began_s + self._rules.deadline_s:
                 return "failed"
         self._tally.acceptances_s.append(time.monotonic() - began_s)
-        ending = yield from self._read(reply.stream.manifest, start)
+        ending = yield from self._read(reply.stream.manifest, credit.token)
         self._tally.longest_answer_s = max(self._tally.longest_answer_s, time.monotonic() - began_s)
         return ending
 
-    def _read(self, manifest: bytes, start: Fragment) -> _Asking:
-        """Each poll also names a fallback, and brings the input of a retry up to date."""
-        until_s, have = time.monotonic() + self._rules.deadline_s, 0
-        fallback = random.choice(self._asks)
-        fragment = replace(start, name=os.urandom(8), data=bytes(_JOB.input_length))
+    def _claim(self, token: Token, manifest: Manifest) -> _Asking:
+        claim = Claim(manifest, Claim.hash_of(_INPUT), 0, _JOB.answer_length, 1, bytes(64))
+        return self._read(manifest.id(), token, claim)
+
+    def _read(self, manifest: bytes, token: Token, claim: Claim | None = None) -> _Asking:
+        """Each poll also names a fallback. The input of a retry goes ahead, and goes again with any
+        poll that follows an unanswered one."""
+        began_s, have, reply = time.monotonic(), 0, Reply()
+        fallback = replace(random.choice(self._asks), number=1)
+        ahead = Fragment(os.urandom(8), 0, bytes(KEY_BYTES + _JOB.input_length), token)
         while have < _JOB.answer_length:
-            reply = yield Poll(Fetch(manifest, have), fallback, None, fragment)
-            if time.monotonic() > until_s:
+            again = (None, None) if reply.stream else (ahead, claim)
+            reply = yield Poll(Fetch(manifest, have), fallback, None, *again)
+            if time.monotonic() > began_s + self._rules.deadline_s:
                 return "failed"
+            if claim and isinstance(reply.decision, Offer):
+                return "restarted"
+            if claim and not have and reply.stream and reply.stream.count:
+                self._tally.pauses_s.append(time.monotonic() - began_s - self._rules.poll_period_s)
             have += reply.stream.count if reply.stream else 0
-            if reply.held:
-                more = bytes(_JOB.input_length + have - reply.held)
-                fragment = Fragment(fragment.name, reply.held, more, None)
         return "finished"
 
     def _name_committee(self) -> Ask:

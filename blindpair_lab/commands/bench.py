@@ -110,6 +110,7 @@ def bench_gateway(
     rates: Annotated[list[int], typer.Argument(min=1, help="Questions a second.")],
     volunteers: Annotated[int, typer.Option(min=100, max=10_000)] = 2500,
     stolen: _Stolen = 0,
+    orphans: Annotated[int, typer.Option(min=0, help="A dead gateway's answers, to adopt.")] = 0,
 ) -> None:
     """Offer a gateway's main process each rate in turn, for a minute. Prints JSON for each."""
     import uvloop
@@ -117,7 +118,7 @@ def bench_gateway(
     from blindpair_lab.bench.gateway_core import measure
 
     with tempfile.TemporaryDirectory() as folder:
-        for figures in uvloop.run(measure(Path(folder), rates, volunteers, stolen)):
+        for figures in uvloop.run(measure(Path(folder), rates, volunteers, stolen, orphans)):
             typer.echo(json.dumps(figures))
 
 
