@@ -15,8 +15,11 @@ Count = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 
 
 @dataclass_transform(frozen_default=True)
-class Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Base of every message. Members of a union add `tag=...`. Contents never print."""
+class Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
+    """Base of every message. Members of a union add `tag=...`. Contents never print.
+
+    What came over a wire is in no cycle, so the garbage collector need not track it.
+    """
 
     def __repr__(self) -> str:
         return f"<{type(self).__name__}>"

@@ -241,8 +241,8 @@ class Request:
             return self._submit(self._submission, left_s)
         fetch = attempt.fetch(have) if attempt and not attempt.is_spoilt else None
         objection = attempt.objection if attempt else None
-        claim = attempt.claim(self._gateway) if attempt and fetch and not self._is_carried else None
-        self._is_carried = False
+        is_carried, self._is_carried = self._is_carried, False
+        claim = attempt.claim(self._gateway) if attempt and fetch and not is_carried else None
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
         # A claim needs an ask too. If there is no fallback, that names the claim's own committee,
         # which tells nothing new, and no decision on it is taken up.
@@ -257,14 +257,14 @@ class Request:
             ask = replace(ask, model=self._query.model.digest, acceptance=shown)
         room = self._rules.poll_request_bytes - polls.AROUND_EARLY_FRAGMENT_BYTES
         room -= sum(len(encode(it)) for it in (objection, ask.acceptance if ask else None, claim))
-        fragment = self._early_fragment(room, is_growing=fetch is not None) if ask else None
+        fragment = self._early_fragment(room, bool(fetch), is_carried) if ask else None
         return Poll(fetch, ask, objection, fragment, claim)
 
-    def _early_fragment(self, room: int, *, is_growing: bool) -> Fragment | None:
+    def _early_fragment(self, room: int, is_growing: bool, is_carried: bool) -> Fragment | None:
         """So that after an offer one poll is enough, however long the prompt is."""
         draft = self._draft = self._usable_draft()
         if draft.is_ready(self.output, self._stop, self._room_in_rest):
-            return draft.reminder(room)
+            return None if is_carried else draft.reminder(room)
         return draft.early_fragment(self.output, self._stop, room, is_growing=is_growing)
 
     def _usable_draft(self) -> Draft:

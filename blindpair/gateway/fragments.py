@@ -17,7 +17,8 @@ from blindpair.protocol.polls import Ask, Fetch, Fragment, Poll, Reason, Refusal
 from blindpair.protocol.privacy_pass import Token
 
 MAX_BYTES = 128 * 2**20
-KEPT_S = 30.0  # after the holder's last poll
+KEPT_S = 30.0  # after the holder's last poll that was noted
+_NOTED_EVERY_S = 5.0  # of those that bring nothing
 _INPUTS_PER_HOLDER = 2  # so that a late fragment of the last input cannot displace the present one
 _HOLDER_BYTES = 1024  # what we keep of each, beside its inputs
 _RETRY_HINT_S = 10
@@ -48,6 +49,10 @@ class Fragments:
 
         It hears a fragment only if that has made its input longer, which prolongs a booking.
         """
+        step, known = poll.step, self._heard.get(holder)
+        is_lately_heard = known and now_s - known.heard_at_s < _NOTED_EVERY_S
+        if known and is_lately_heard and type(step) is Ask and not (poll.fragment or step.token):
+            return say(replace(poll, step=replace(step, token=known.token)))  # as nearly all are
         before_bytes = self._ever_kept_bytes
         whole, ours = self.take(holder, poll, now_s)
         has_grown = ours.held and self._ever_kept_bytes > before_bytes

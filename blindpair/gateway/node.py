@@ -17,7 +17,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.gateway import messages, workers
 from blindpair.gateway.batch import READING_S, Save
-from blindpair.gateway.core import Core
+from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.fragments import Fragments
 from blindpair.gateway.intake import Intake
@@ -251,15 +251,16 @@ class Gateway:
 
     def _carry_out(self) -> None:
         for effect in self.core.take_effects():
-            if isinstance(effect, Save):
+            if isinstance(effect, Send):
+                if place := self._links.get(effect.volunteer):
+                    server, link = place
+                    server(messages.Post(link, encode(effect.message)))
+            elif isinstance(effect, Save):
                 self._tasks.create_task(self._save(effect))
             elif isinstance(effect, Prosecute):
                 self._tasks.create_task(self._prosecute(effect))
-            elif isinstance(effect, Tell | Publish):
+            else:
                 self._take_notice(effect)
-            elif place := self._links.get(effect.volunteer):
-                server, link = place
-                server(messages.Post(link, encode(effect.message)))
 
     async def _save(self, save: Save) -> None:
         def read(found: dict[TokenId, Found]) -> None:

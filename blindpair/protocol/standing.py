@@ -31,7 +31,7 @@ SEATS_PER_SHUNNED = 4
 """A group's gateways may have one host shunned for so many seats of its cap, and at least one."""
 
 
-class Entry(Message, dict=True):
+class Entry(Message, dict=True, gc=True):
     """A notice, with all that the rule needs from the listing of its epoch."""
 
     notice: Logged

@@ -190,3 +190,15 @@ def test_no_lie_or_late_reply_has_a_secret_used_twice_or_a_poll_outgrow_its_size
             talk.poll()
     assert len({submit.question for submit in talk.submits}) > 1
     talk.check_secrets()
+
+
+def test_the_input_goes_again_only_after_a_poll_that_brought_no_stream(world: World) -> None:
+    talk = Talk(world, 600, 300)
+    talk.gateway.pace = 1
+    talk.polls_until_accepted()
+    for _ in range(3):
+        talk.poll()
+    assert (talk.said[-1].fragment, bool(talk.said[-1].fetch)) == (None, True)
+    assert talk.request.poll(talk.key, world.roster, talk.now_s)  # which is lost
+    talk.poll()
+    assert talk.said[-1].fragment

@@ -262,7 +262,8 @@ export class Request {
   #ask(nowS: number): Poll | null {
     const [have, attempt] = [this.output.length, this.#attempt];
     const fetch = attempt && !attempt.isSpoilt ? attempt.fetch(have) : null;
-    const claim = attempt && fetch && !this.#isCarried ? attempt.claim(this.#gateway) : null;
+    const isCarried = this.#isCarried;
+    const claim = attempt && fetch && !isCarried ? attempt.claim(this.#gateway) : null;
     this.#isCarried = false;
     // A claim needs an ask too. If there is no fallback, that names the claim's own committee,
     // which tells nothing new, and no decision on it is taken up.
@@ -286,14 +287,15 @@ export class Request {
     const shown = encode(optional(Acceptance), step?.acceptance ?? null);
     const claimed = encode(optional(Claim), claim);
     const room = this.#rules.pollRequestBytes - around - shown.length - claimed.length;
-    const fragment = step && this.#earlyFragment(room, fetch !== null);
+    const fragment = step && this.#earlyFragment(room, fetch !== null, isCarried);
     return fetch || step || objection ? { fetch, step, objection, fragment, claim } : null;
   }
 
   /** So that after an offer one poll is enough, however long the prompt is. */
-  #earlyFragment(room: number, isGrowing: boolean): Fragment | null {
+  #earlyFragment(room: number, isGrowing: boolean, isCarried: boolean): Fragment | null {
     const draft = this.#keptDraft();
-    if (draft.isReady(this.output, this.#partStop, this.#roomInRest)) return draft.reminder(room);
+    if (draft.isReady(this.output, this.#partStop, this.#roomInRest))
+      return isCarried ? null : draft.reminder(room);
     return draft.earlyFragment(this.output, this.#partStop, room, isGrowing);
   }
 
