@@ -44,14 +44,6 @@ class Audit:
         return sum(group.granted for group in self.groups.values())
 
     @property
-    def taken_back(self) -> Counter[str]:
-        """By group."""
-        taken = Counter[str]()
-        for grant in self.grants:
-            taken[grant.group] -= min(0, grant.count)
-        return taken
-
-    @property
     def debts(self) -> Counter[str]:
         """By group. See `Group`."""
         return -Counter({name: group.balance for name, group in self.groups.items()})
@@ -137,7 +129,7 @@ class Audit:
         granted = sum(grant.count for grant in self.grants)
         drawn = self.folded.drawn + sum(draw.count for draw in self.draws)
         yield not self.spoilt, "a record cannot be read"
-        is_explained = self.debts <= self.taken_back + Counter(self.overdrawn)
+        is_explained = self.debts <= Counter(self.overdrawn)
         yield is_explained and self.debts.total() <= self.excess, "a group is overdrawn"
         yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"

@@ -79,7 +79,9 @@ class Contents:
             elif not key.startswith(records.MANY):
                 self.values[key] = value
         self.name, self.accounts = hashed.digest(), read_audit(0, self.values)
-        if any(key.startswith((records.GROUPS, records.PAYOUTS)) for key in self.accounts.spoilt):
+        kinds = [outvoting.spoilt(self.accounts, it) for it in (records.GROUPS, records.PAYOUTS)]
+        self.estimated = {key for keys in kinds if len(keys) > 1 for key in keys}
+        if any(kinds):
             self.values |= outvoting.remade(self.values, self.many())
             self.accounts = read_audit(0, self.values)
         self.ledger = self.values.pop(layout.RESTORED_FROM, b"")  # It tells one from the next.
@@ -172,6 +174,21 @@ class Contents:
         drawn, charged = self.accounts.drawn, self.charged
         is_as_far = drawn >= later.folded.drawn and charged >= later.folded.charged
         return began_so and is_as_far and self.has_records and not self.ledger
+
+    def take_rows_of(self, other: "Contents") -> None:
+        """In place of estimates, if the other has folded just the same, and has them all."""
+        is_alike = (other.ledger, other.accounts.folded) == (self.ledger, self.accounts.folded)
+        known = other.values.keys() - other.estimated - other.accounts.spoilt.keys()
+        if self.estimated and is_alike and self.estimated <= known:
+            ours, theirs = (outvoting.unfolded_draws(it.many()) for it in (self, other))
+            for key in self.estimated - self.accounts.spoilt.keys():
+                value = other.values[key]
+                if key.startswith(records.GROUPS):
+                    own, sound = (records.decode_group(it) for it in (self.values[key], value))
+                    drawn = sound.drawn - theirs[key] + ours[key]
+                    value = encode(records.Group(own.granted, drawn, sound.returned))
+                self.values[key] = value
+            self.accounts, self.estimated = read_audit(0, self.values), set()
 
     def overcounts(self, other: "Contents") -> bool:
         """No sum checks the count of folded charges. But every fold of a charge adds to the pay,

@@ -6,10 +6,11 @@ names, codes, stubs or dates.
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate
 
 from blindpair.base.codec import encode
 from blindpair.ledger import layout, records
-from blindpair.ledger.audit import COMMITTEE_SIZE, read_audit
+from blindpair.ledger.audit import COMMITTEE_SIZE, Audit, read_audit
 from blindpair.ledger.pile import Row, in_parts
 
 # Among copies of one ledger that have folded the same, no such name is ever taken away.
@@ -38,27 +39,54 @@ def mended(
 
 
 def remade(values: Mapping[str, bytes], many: Iterable[Row]) -> dict[str, bytes]:
-    """An account or a payout that cannot be read, and at which the fold would stop. If it is the
-    only one of its kind, all that it held follows from the sums."""
+    """The accounts and payouts that cannot be read, and at which the fold would stop.
+
+    The sums say what those of a kind held together, and so all about a single one. Several share
+    whatever has no name on it: payouts equally, and accounts by their grants.
+    """
     audit, found = read_audit(0, values), dict[str, bytes]()
-    groups, payouts = (
-        [key for key in audit.spoilt if key.startswith(it)]
-        for it in (records.GROUPS, records.PAYOUTS)
-    )
+    payouts, groups = (spoilt(audit, each) for each in (records.PAYOUTS, records.GROUPS))
     shares = COMMITTEE_SIZE * audit.folded.paid - audit.payouts.total() - audit.unlisted
-    if len(payouts) == 1 and shares >= 0:
-        found[payouts[0]] = encode(shares)
-    if len(groups) == 1:
-        name, pools = groups[0].removeprefix(records.GROUPS), audit.returns.pools.values()
-        granted = sum(grant.count for grant in audit.grants if grant.group == name)
-        parts = in_parts(row for row in many if row[0].startswith(records.DRAWS))
-        unfolded = sum(draw.count for part in parts for draw in read_audit(0, part).draws)
-        drawn = audit.folded.drawn + unfolded - audit.drawn
-        settled = audit.folded.drawn - sum(pool.unspent for pool in pools) + audit.returns.unpaid
-        returned = settled - audit.charged - audit.returned
-        if min(drawn, returned) >= 0:
-            found[groups[0]] = encode(records.Group(granted, drawn, returned))
+    if shares >= 0:
+        found |= {key: encode(it) for key, it in _shared(shares, dict.fromkeys(payouts, 1)).items()}
+    if not groups:
+        return found
+    granted, unfolded = _by_account(audit.grants), unfolded_draws(many)
+    named = unfolded + _by_account(audit.shares)
+    drawn = (
+        audit.folded.drawn + unfolded.total() - audit.drawn - sum(map(named.__getitem__, groups))
+    )
+    unspent = sum(pool.unspent for pool in audit.returns.pools.values())
+    returned = audit.folded.drawn - unspent + audit.returns.unpaid - audit.charged - audit.returned
+    if min(drawn, returned) >= 0:
+        weights = {key: max(1, granted[key]) for key in groups}
+        draws, returns = _shared(drawn, weights), _shared(returned, weights)
+        for key in groups:
+            found[key] = encode(records.Group(granted[key], named[key] + draws[key], returns[key]))
     return found
+
+
+def spoilt(audit: Audit, prefix: str) -> list[str]:
+    return sorted(key for key in audit.spoilt if key.startswith(prefix))
+
+
+def unfolded_draws(many: Iterable[Row]) -> Counter[str]:
+    """By the account's key."""
+    parts = in_parts(row for row in many if row[0].startswith(records.DRAWS))
+    return _by_account(draw for part in parts for draw in read_audit(0, part).draws)
+
+
+def _by_account(transfers: Iterable[records.Transfer]) -> Counter[str]:
+    sums = Counter[str]()
+    for each in transfers:
+        sums[records.GROUPS + each.group] += each.count
+    return sums
+
+
+def _shared(count: int, weights: Mapping[str, int]) -> dict[str, int]:
+    """It rounds the running sum, so the parts add up."""
+    ends = [count * each // sum(weights.values()) for each in accumulate(weights.values())]
+    return {key: end - first for key, first, end in zip(weights, [0, *ends], ends, strict=False)}
 
 
 def halves(key: str, prefix: str) -> tuple[str, ...]:

@@ -35,7 +35,8 @@ class Restore:
     """`members` are the codes that are known apart from the copies. The starts have the rows that
     earlier restores made, oldest first. Raises `BadInput` if it cannot keep all of every copy.
 
-    `values` are all the rows but the `records.MANY`. Its caller may add to them.
+    `values` are all the rows but the `records.MANY`. Its caller may add to them. Those that are
+    `estimated` could be read in no copy.
     """
 
     def __init__(
@@ -47,6 +48,7 @@ class Restore:
     ) -> None:
         found = list(map(Contents, copies))
         for one, other in permutations(found, 2):
+            one.take_rows_of(other)
             if one.overcounts(other):
                 one.take_count_of(other)
         found.sort(key=_rank, reverse=True)
@@ -59,6 +61,7 @@ class Restore:
         lines = _lines(accounts)
         # Another may have draws under a key that the first has folded, which is then folded again.
         self._first_key = min(each.totals.folded_below for each in lines)
+        self.estimated = sorted({key for each in lines for key in each.furthest.estimated})
         self._open_from = max(each.first_open_key for each in lines)
         starts = [each for each in (last_start, *more_starts) if each is not None]
         self._line = line = parting.joined(lines, starts, accounts)
@@ -118,7 +121,7 @@ class Restore:
             DESCENT: encode(self._line.reach),
             records.TOTALS: encode(replace(saved, folded_below=min(floor, self._first_key))),
             records.EXCESS: encode(self._excess(floor)),
-            records.OVERDRAWN: encode(dict(sorted((accounts.debts - accounts.taken_back).items()))),
+            records.OVERDRAWN: encode(dict(sorted(accounts.debts.items()))),
             records.TRACED_BELOW: encode(floor + MOST_KEYS_ALIVE),
             records.OPEN_FROM: encode(min(floor, self._open_from)),
             records.FLOOR: encode(floor),

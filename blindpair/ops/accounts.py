@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import fcntl
 import tempfile
 import time
@@ -261,6 +262,7 @@ class Treasurer:
 async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
     """Makes a new ledger, which no seat has yet, and returns its accounts without the tokens.
 
+    Their `spoilt` rows are those that had to be estimated.
     None if it was made from these very copies already.
     """
     began = office.bundle()
@@ -291,7 +293,9 @@ async def restore(office: Office, copies: Sequence[Backup]) -> Audit | None:
         with writing(file) as draft:
             merged.write(draft, known_floor)
         office.open_ledger(merged.floor(known_floor))
-    return read_audit(0, merged.values)
+    return dataclasses.replace(
+        read_audit(0, merged.values), spoilt=dict.fromkeys(merged.estimated, b"")
+    )
 
 
 def kept_grants(office: Path) -> dict[str, bytes]:

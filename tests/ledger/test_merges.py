@@ -17,7 +17,6 @@ from blindpair_lab.bench.books import LENGTH, Book
 from tests.ledger.test_returns import GRANT, GROUPS, used
 from tests.support.backups import copy_of, rows_of
 from tests.support.folds import fold_settled_records
-from tests.support.known_bugs import known_bug
 from tests.support.paper_store import PaperStore
 from tests.support.returns import retire
 
@@ -169,17 +168,48 @@ async def test_they_are_refused_if_the_start_at_which_they_parted_is_lost():
         Restore(copies[1:], None, starts[0])
 
 
-@pytest.mark.parametrize("prefix", [records.GROUPS, records.PAYOUTS])
-@pytest.mark.parametrize("count", [1, pytest.param(2, marks=known_bug("J-14", "still spoilt"))])
-async def test_a_restore_remakes_a_spoilt_row_so_that_the_fold_goes_on(prefix, count):
+async def spoilt(prefix, count):
+    """Returns the ledger, an earlier copy, and a last one in which so many rows cannot be read."""
     store = await used(await used(PaperStore(), 0, (30, 10), 20), 1, (8, 8), 4)
     await retire(store, 1)
-    copy = await copy_of(store)
-    copy |= dict.fromkeys([key for key in copy if key.startswith(prefix)][:count], b"\xc1")
-    rows = rows_of(Restore([copy]))
+    earlier = await copy_of(store)
+    await Accounts(store).draw(GROUPS[0], 3, b"later", 1)
+    keys = sorted(key for key in earlier if key.startswith(prefix))[:count]
+    return store, earlier, await copy_of(store) | dict.fromkeys(keys, b"\xc1")
+
+
+@pytest.mark.parametrize("prefix", [records.GROUPS, records.PAYOUTS])
+@pytest.mark.parametrize(("count", "has_earlier"), [(1, False), (2, True)])
+async def test_a_restore_remakes_a_spoilt_row_so_that_the_fold_goes_on(prefix, count, has_earlier):
+    store, earlier, last = await spoilt(prefix, count)
+    rows = rows_of(restore := Restore([last, *[earlier] * has_earlier]))
     assert not read_audit(0, rows).spoilt, "a row is still spoilt"
     found, true = await retire(PaperStore(rows), 2), await retire(store, 2)
-    assert (found.groups, found.payouts) == (true.groups, true.payouts)
+    assert (found.groups, found.payouts, restore.estimated) == (true.groups, true.payouts, [])
+
+
+@pytest.mark.parametrize("prefix", [records.GROUPS, records.PAYOUTS])
+async def test_rows_that_no_copy_has_share_their_sums_and_are_named(prefix):
+    """J-14."""
+    store, _, last = await spoilt(prefix, 2)
+    rows = rows_of(restore := Restore([last]))
+    assert not read_audit(0, rows).spoilt, "a row is still spoilt"
+    assert [last[key] for key in restore.estimated] == [b"\xc1"] * 2
+    found, true = await retire(PaperStore(rows), 2), await retire(store, 2)
+    for name in ("granted", "drawn", "returned", "charged", "paid"):
+        assert getattr(found, name) == getattr(true, name)
+
+
+async def test_no_restore_could_tell_how_two_spoilt_accounts_divide():
+    """Two histories leave the same rows, but for those two."""
+
+    async def readable(draws):
+        await retire(store := await used(PaperStore(), 0, draws, 20), 1)
+        return {
+            k: it for k, it in (await copy_of(store)).items() if not k.startswith(records.GROUPS)
+        }
+
+    assert await readable((30, 10)) == await readable((10, 30))
 
 
 class ManyDraws:

@@ -1,5 +1,6 @@
 """A lost ledger's receipt gets a record into the next one, and buys nothing else."""
 
+import dataclasses
 import itertools
 
 import pytest
@@ -9,7 +10,7 @@ from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.gateway.batch import Save
 from blindpair.gateway.counts import Postbag
-from blindpair.ledger import records
+from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.calls import Batch, Proved, Reenter, Refusal
@@ -29,7 +30,7 @@ from tests.ledger.test_copybook import (
     roster_with,
     world,
 )
-from tests.support.books import KEEPERS, charge
+from tests.support.books import KEEPERS, BareLedger, charge
 from tests.support.charges import issued
 
 __all__ = ["world"]
@@ -210,3 +211,28 @@ async def test_a_charge_that_bought_no_output_comes_back(world, goes_on):
     world.ledger.wait(a_keys_life_s(world))
     audit = await take_audit(world.ledger.office.store)
     assert (audit.charged, audit.returned, audit.violations()) == (1 + goes_on, 4 - goes_on, [])
+
+
+async def test_a_debt_that_has_been_paid_excuses_no_other(world):
+    await Accounts(world.store("issuer")).draw(GROUP, 60, b"first", 0)
+    taken = {records.GRANTS + "a" * 64: encode(records.TakenBack(GROUP, -70))}
+    await world.restore(world.copy(), taken)
+    for count, left in ((0, 30), (10, 20), (50, 0)):
+        if count:
+            await Accounts(world.ledger.office.store).grant(GROUP, count, bytes([count]))
+        audit = await take_audit(world.ledger.office.store)
+        assert (audit.debts[GROUP], audit.violations()) == (left, [])
+        account = audit.groups[GROUP]
+        planted = replace(account, drawn=account.drawn + account.balance + left + 1)
+        found = dataclasses.replace(audit, groups={GROUP: planted}).violations()
+        assert "a group is overdrawn" in found
+
+
+async def test_a_ledger_that_an_earlier_release_restored_leaves_traces_from_now_on(tmp_path):
+    """V-leads-8."""
+    ledger = BareLedger(tmp_path, [(layout.RESTORED_FROM, 1, bytes(40))], 1)
+    await ledger.publish(0, 1)
+    await ledger.enter(issued())
+    await ledger.publish(1, 2)
+    ledger.wait(ledger.config.rules.token_key_s)
+    assert len(await ledger.office.store.list(records.TRACES)) == 1

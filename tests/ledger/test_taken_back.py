@@ -109,8 +109,8 @@ async def test_nor_do_stubs_of_other_tokens_than_the_one_that_is_retried(epoch):
     assert (found.paid, found.violations()) == ((await take_audit(store)).paid, [])
 
 
-@pytest.mark.parametrize("planted", [{"excess": 499}, {"grants": []}])
-async def test_only_a_take_back_in_a_restored_ledger_explains_a_debt(planted):
+@pytest.mark.parametrize("planted", [{"excess": 499}, {"overdrawn": {"alder": 499}}])
+async def test_only_what_the_restore_found_explains_a_debt(planted):
     lost, backup = await with_a_return_taken_back()
     audit = await take_audit(await restored(backup, await grants_in(lost)))
     assert "a group is overdrawn" in dataclasses.replace(audit, **planted).violations()

@@ -17,6 +17,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,7 +29,12 @@ from blindpair.model import catalogue, reference
 from blindpair.ops.office import Office
 from blindpair.protocol import lengths
 from blindpair.protocol.config import Role
+from blindpair.protocol.counts import filed
 from blindpair.protocol.roster import Roster
+from blindpair.protocol.tickets import paid_output
+from blindpair.volunteer.node import _COUNTS_FILE
+from blindpair.volunteer.tabs import COUNT_AFTER_S
+from blindpair.volunteer.unfiled import _decode as _decode_counts
 from tests.ledger.test_federation import KEEPERS, audit, has_ledger
 from tests.ops.test_apart import _convict
 from tests.support.apart import GROUPS, Apart
@@ -45,7 +51,7 @@ _REGISTRIES = [group for group, roles in GROUPS.items() if "registry" in roles]
 _HONEST, _MEMBERS = ("ana", "ben", "cy", "di"), ("member-0", "member-1")
 _BARRED = [(f"withdrawn-{turn}", f"evicted-{turn}") for turn in range(2)]
 _TOKENS, _GRANT = 8, 1000
-_PATIENCE_S = 600
+_PATIENCE_S, _SAVING_S = 600, 10
 _DYING = """
 import os, signal, sys
 from blindpair.ops.commands.main import main
@@ -168,10 +174,23 @@ class Drill:
             tickets = [each.uncounted for each in accounts.tokens[token].entries]
             assert tickets[: len(record.entries)] == [each.uncounted for each in record.entries]
         assert accounts.charged == answers
-        due = answers * lengths.round_up(_TOKENS)
-        self._say(f"{accounts.paid} output tokens are paid so far, and {due} were given")
-        self._until("the final counts are in", lambda: audit(self._apart).paid == due)
+        self._check_pay(answers)
         self._say("nothing is lost or counted twice, and nobody is back")
+
+    def _check_pay(self, answers: int) -> None:
+        """Once, and token by token, when no count is still to come that could change it."""
+        time.sleep(COUNT_AFTER_S + _SAVING_S)  # By then every count is signed, and on a disk.
+        self._until("the final counts are in", self._are_counts_in)
+        accounts, paid = audit(self._apart), Counter[bytes]()
+        for record in accounts.tokens.values():
+            paid[record.token.id] += sum(paid_output(record))
+        assert list(paid.values()) == [lengths.round_up(_TOKENS)] * answers, paid.values()
+        assert (accounts.paid, accounts.violations()) == (paid.total(), [])
+
+    def _are_counts_in(self) -> bool:
+        files = (it for name in _HONEST for it in (self._root / name).rglob(_COUNTS_FILE))
+        counts = [it.count for file in files for _, it, _ in _decode_counts(file.read_bytes())]
+        return all(filed(it, counts) == it for it in audit(self._apart).tokens.values())
 
     def _step(self, folder: str, *words: object) -> None:
         """One group's commands stand for all, since each kill takes a new process."""

@@ -208,6 +208,7 @@ class Books:
         draft = Draft(self._table, block.at_s)
         try:
             yield draft
+            chores.note_repayments(draft)
         except _LOCAL:
             raise
         except Exception as error:
@@ -218,7 +219,7 @@ class Books:
 
     def _do_chores(self, block: Block, most: int, applied: Applied) -> None:
         folds = partial(chores.fold, most), partial(chores.make_room, most)
-        for chore in (members.dismiss_leavers, members.raise_floor, *folds):
+        for chore in (members.dismiss_leavers, members.raise_floor, chores.note_restore, *folds):
             with self._step(block, applied) as draft:
                 chore(draft)
         applied.is_folding = bool(applied.changed)

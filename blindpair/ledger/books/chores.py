@@ -1,19 +1,22 @@
 """The folds of `folding.py`, a slice with each block. Nobody asks for them, so nobody has a say."""
 
+from collections import Counter
 from itertools import groupby
 
 from blindpair.base.codec import encode
 from blindpair.ledger import folding, layout, records
+from blindpair.ledger.audit import read_audit
 from blindpair.ledger.books import members
 from blindpair.ledger.books.table import OWN, Draft
 from blindpair.ledger.calls import payload
 from blindpair.ledger.records import TokenId
+from blindpair.ledger.returning import MOST_KEYS_ALIVE
 
 _LAST_CHARGE = OWN + "charged/"  # for each epoch
 _RESTORED_AT = OWN + "restored"  # the time of a restored ledger's first block
 _SWEPT = OWN + "swept"  # the last record that was looked at for a stub
 _END = "\x80"
-_FIRST_TO_CANCEL = 9  # A block from before that protocol must replay as it ran.
+_FIRST_WITH_THESE_RULES = 9  # A block from before that protocol must replay as it ran.
 
 
 def note_charge(draft: Draft, key: str, value: bytes) -> None:
@@ -26,6 +29,27 @@ def note_charge(draft: Draft, key: str, value: bytes) -> None:
             draft.put({last: encode(at_s)})
 
 
+def note_repayments(draft: Draft) -> None:
+    """After every step, so that a debt which has been paid excuses no later one."""
+    if not any(key.startswith(records.GROUPS) for key in draft.written):
+        return
+    if noted := records.decode_overdrawn(draft.value(records.OVERDRAWN) or encode({})):
+        accounts = {key: draft.value(key) or b"" for key in map(records.GROUPS.__add__, noted)}
+        left = Counter(noted) & read_audit(0, accounts).debts
+        if left != noted:
+            draft.put({records.OVERDRAWN: encode(dict(sorted(left.items())))})
+
+
+def note_restore(draft: Draft) -> None:
+    """A ledger that an earlier release restored begins to leave traces, for what is left of it."""
+    if draft.row(records.OPEN_FROM) and not draft.row(_RESTORED_AT):
+        draft.put({_RESTORED_AT: encode(draft.now_s)})
+    is_untraced = draft.row(layout.RESTORED_FROM) and not draft.row(records.TRACED_BELOW)
+    if is_untraced and _has_present_rules(draft):
+        floor = records.number(draft.value(records.FLOOR))
+        draft.put({records.TRACED_BELOW: encode(floor + MOST_KEYS_ALIVE)})
+
+
 def fold(most: int, draft: Draft) -> None:
     """The oldest retired epoch, once its tokens have had their tickets for a key's life.
 
@@ -34,15 +58,13 @@ def fold(most: int, draft: Draft) -> None:
     floor = records.number(draft.value(records.FLOOR))
     epoch = records.totals(draft.value(records.TOTALS)).folded_below
     open_from, waits_for = records.first_open_key(draft.value), [last := f"{_LAST_CHARGE}{epoch}"]
-    if draft.row(records.OPEN_FROM) and not draft.row(_RESTORED_AT):
-        draft.put({_RESTORED_AT: encode(draft.now_s)})
     waits_for += [_RESTORED_AT] * (epoch >= open_from)
     age_s = min(abs(draft.now_s - records.number(draft.value(key))) for key in waits_for)
     if epoch >= floor or age_s < members.members(draft).latest.rules.token_key_s:
         return
     for prefix in (f"{each}{epoch}/" for each in records.BY_EPOCH):
         if keys := draft.keys(prefix, prefix + _END, most):
-            folding.fold_slice(epoch, keys, draft, cancels=_cancels(draft))
+            folding.fold_slice(epoch, keys, draft, cancels=_has_present_rules(draft))
             return
     following = min(each for each in (floor, open_from, *_epochs(draft)) if each > epoch)
     if folding.fold_slice(epoch, [], draft, following=following):
@@ -65,11 +87,11 @@ def make_room(most: int, draft: Draft) -> None:
         )
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
-        folding.leave_stubs(epoch, list(some), draft, cancels=_cancels(draft))
+        folding.leave_stubs(epoch, list(some), draft, cancels=_has_present_rules(draft))
 
 
-def _cancels(draft: Draft) -> bool:
-    return members.members(draft).latest.rules.protocol_version >= _FIRST_TO_CANCEL
+def _has_present_rules(draft: Draft) -> bool:
+    return members.members(draft).latest.rules.protocol_version >= _FIRST_WITH_THESE_RULES
 
 
 def _epochs(draft: Draft) -> list[int]:

@@ -327,6 +327,8 @@ def restore(
         _show_balances(found.groups)
         taken_at = datetime.fromtimestamp(max(copy.taken_at_s for copy in copies), UTC)
         typer.echo(f"The accounts are as they were at {taken_at:%Y-%m-%d %H:%M} UTC.")
+        for key in found.spoilt:
+            typer.echo(f"No copy of {key} could be read, so its sums are an estimate.", err=True)
     else:
         typer.echo("Nothing was changed: the present ledger was made from those very files.")
     _ask_to_found(office)
