@@ -191,10 +191,11 @@ class Contents:
             self.accounts, self.estimated = read_audit(0, self.values), set()
 
     def overcounts(self, other: "Contents") -> bool:
-        """No sum checks the count of folded charges. But every fold of a charge adds to the pay,
-        so a count that exceeds the draws is damage if another copy has that pay for fewer."""
+        """No sum checks the count of folded charges. But a folded charge is cancelled, or adds
+        to the pay, so a count beyond the draws is damage if another has that pay for fewer."""
         but_for_charges = replace(self.folded, charged=other.folded.charged)
         is_same_fold = (other.ledger, other.folded) == (self.ledger, but_for_charges)
+        is_same_fold &= other.accounts.returns.cancelled == self.accounts.returns.cancelled
         is_fewer = other.has_accounts and other.folded.charged < self.folded.charged
         return bool(self.accounts.minted) and is_same_fold and is_fewer
 

@@ -23,6 +23,17 @@ class Line:
     def __init__(self, furthest: Contents) -> None:
         self.furthest, self.reach = furthest, furthest.reach
         self.values, self.rows = dict(furthest.values), Pile(furthest.many())
+        self.whole_keys = self._whole_keys()
+
+    def _whole_keys(self) -> set[tuple[int, int]]:
+        """Spans of token keys that began and retired in one ledger, which may have folded them
+        without a trace. Whatever any ledger ever confirmed under them is in this one."""
+        spans = set[tuple[int, int]]()
+        with contextlib.suppress(PeerFault):
+            spans |= records.decode_spans(self.values.get(records.WHOLE_KEYS, encode([])))
+        first = self.number(records.TRACED_BELOW)
+        end = min(self.totals.folded_below + 1, self.number(records.FLOOR))
+        return spans | {(first, end)} if first < end else spans
 
     @property
     def totals(self) -> records.Totals:

@@ -20,11 +20,11 @@ from blindpair.base.errors import BadInput, PeerFault
 from blindpair.ledger import records, returning, rivals, stubs, traces
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.copies import NAME_BYTES, Contents, Copy, in_both, in_either
-from blindpair.ledger.lines import Line, best
+from blindpair.ledger.lines import Line, best, record_at
 from blindpair.ledger.pile import Pile, Row, in_parts
 from blindpair.ledger.records import Pool, Transfer
 from blindpair.ledger.returning import epoch_of
-from blindpair.protocol.tickets import TICKETS, decode_record
+from blindpair.protocol.tickets import TICKETS, Rival, decode_record
 
 _CHARGED, _PAID, _UNLISTED, _CANCELLED = range(4)
 _NAMED = (records.DRAWS, records.TOKENS)
@@ -121,11 +121,9 @@ class _Counted:
 
     def __init__(self, line: Line, start: Line | None, *also: str, closed_below: int = 0) -> None:
         """The other ledger began with the keys that are `closed_below` retired. Under those it has
-        only what earlier ledgers confirmed. So this one has all of a key that it has folded, unless
-        that key was live at its own restore, and then it has traces."""
+        only what earlier ledgers confirmed, and so nothing beyond this one's `whole_keys`."""
         self._line, self._start, self.names = line, start, Pile()
-        folding = min(line.totals.folded_below + 1, line.number(records.FLOOR), closed_below)
-        self.whole_keys = range(line.number(records.TRACED_BELOW), folding)
+        self._whole = [range(first, min(end, closed_below)) for first, end in line.whole_keys]
         for key, value in line.rows.under(*_SHEETS, *also):
             for name, number in _names_in(key, value):
                 self.names.put(name, max(bytes([number]), self.names.get(name) or b""))
@@ -133,13 +131,19 @@ class _Counted:
     def of(self, name: str) -> int:
         return int.from_bytes(self.names.get(name) or b"")
 
+    def has_all_under(self, epoch: int) -> bool:
+        return any(epoch in each for each in self._whole)
+
     def tickets(self, key: str) -> int:
         """How many, of that token. Not 0 for a draw that is in the totals."""
         if (own := self._line.rows.get(key)) is not None:
             return traces.tickets_in(key, own).start
-        if not (noted := self.named(key)) and _epoch(key) in self.whole_keys:
+        if not (noted := self.named(key)) and self.has_all_under(_epoch(key)):
             return TICKETS
-        if not (most := max(noted, self.began(key))):
+        began = self._start.rows.get(key) if self._start else None
+        if isinstance(record_at(key, began), Rival):  # It has a trace, unless it has only moved.
+            began = None
+        if not (most := max(noted, 0 if began is None else traces.tickets_in(key, began).stop)):
             _require(not traces.is_full(self._line.rows.get(traces.sheet_key(key))))
         return most
 
@@ -148,10 +152,6 @@ class _Counted:
         if (own := self._line.rows.get(key)) is not None:
             return traces.tickets_in(key, own).stop
         return max((self.of(name) for name, _ in _names_in(key, b"")), default=0)
-
-    def began(self, key: str) -> int:
-        value = self._start.rows.get(key) if self._start else None
-        return 0 if value is None else traces.tickets_in(key, value).stop
 
 
 class _Join:
@@ -169,7 +169,9 @@ class _Join:
         self._more = self._beyond(start) if start else Sums()
         for line, other in ((ours, self._by_them), (theirs, self._by_us)):
             for row in _from(line.rows.under(records.TOKENS), self._first_key):
-                _require(not rivals.is_in_doubt(*row, other.tickets, other.named, other.began))
+                _require(not rivals.is_in_doubt(*row, other, start))
+        for row in start.rows.under(records.TOKENS) if start else ():
+            _require(not rivals.has_moved_unseen(*row, (self._by_us, self._by_them)))
 
     def _meeting(self) -> int:
         """A key such that, with all below it folded, the two would have the same totals.
@@ -200,8 +202,12 @@ class _Join:
             parts = ((row[0], _tickets(slice(None, count), *row)) for count, row in rows)
             return _sums((key, part) for key, part in parts if part)
 
-        began = _folded(start)
+        began, in_totals = _folded(start), _Counted(start, None)
         for line, counted in ((self._ours, self._by_us), (self._theirs, self._by_them)):
+            # After a join with no start, it may have by name what the start has in its totals.
+            for key, value in line.rows.under(*_NAMED):
+                summed = 0 if start.rows.get(key) else in_totals.named(key)
+                _require(traces.tickets_in(key, value).start >= summed)
             own = _folded(line)
             if self._is_from_totals:
                 own.update(_sums(line.rows.under(*_NAMED)))
@@ -213,8 +219,8 @@ class _Join:
         for name, number in self._by_them.names.under(""):
             _require(min(number[0], self._by_us.of(name)) <= at_start.of(name))
         for one, other in permutations((self._by_us, self._by_them)):
-            for name, number in one.names.under("") if other.whole_keys else ():
-                is_in_both = int(name.partition("/")[0]) in other.whole_keys
+            for name, number in one.names.under(""):
+                is_in_both = other.has_all_under(int(name.partition("/")[0]))
                 _require(not is_in_both or number[0] <= at_start.of(name))
         more = _folded(self._theirs)
         more.subtract(began + gone(self._by_us, self._by_them))
@@ -223,7 +229,13 @@ class _Join:
     def carry_out(self) -> None:
         ours, theirs = self._ours, self._theirs
         charges = Counter[int](map(_epoch, self._new_stubs()))
-        returned = self._join_by_name(displaced := Pile())
+        displaced = Pile()
+        for line, other in permutations((ours, theirs)):
+            for key, value in line.rows.under(records.TOKENS):
+                if rivals.differs_from_stub(key, value, other):
+                    displaced.put(key, value)
+                    line.put(key, None)
+        returned = self._join_by_name(displaced)
         for key, sheet in _from(theirs.rows.under(*_SHEETS), self._first_key):
             with contextlib.suppress(PeerFault):
                 join = stubs.joined if key.startswith(records.STUBS) else traces.joined
@@ -234,6 +246,7 @@ class _Join:
         ours.allow_for(returned + self._more[_CHARGED] - charges.total())
         if any(self._more.values()):
             _add_to_totals(ours, self._more, charges)
+        ours.whole_keys |= theirs.whole_keys
         ours.reach = in_either(ours.reach, theirs.reach)
 
     def _join_by_name(self, displaced: Pile) -> int:

@@ -28,6 +28,7 @@ TOKENS = ROOT + "token/"
 STUBS = ROOT + "stub/"  # See stubs.py.
 TRACES = ROOT + "trace/"  # See traces.py.
 TRACED_BELOW = ROOT + "traced-below"
+WHOLE_KEYS = ROOT + "whole-keys"  # See `lines.py`.
 OPEN_FROM = ROOT + "open-from"  # See `first_open_key`.
 FORMER_SEATS = ROOT + "former-seats"  # the keys of each lost ledger's seats
 OVERDRAWN = ROOT + "overdrawn"  # by group: what is left of the debt that a restore found
@@ -168,6 +169,7 @@ decode_totals: Decoder[Totals] = Decoder(Totals)
 decode_overdrawn: Decoder[dict[str, int]] = Decoder(dict[str, Amount])
 _decode_taken_back: Decoder[Transfer] = Decoder(TakenBack)
 _decode_mandate: Decoder[Mandate] = Decoder(Mandate)
+decode_spans: Decoder[set[tuple[int, int]]] = Decoder(set[tuple[Amount, Amount]])
 _decode_seats: Decoder[list[list[bytes]]] = Decoder(list[list[Bytes32]])
 _decode_number: Decoder[int] = Decoder(Amount)
 

@@ -11,8 +11,6 @@ committee and charges nobody.
 import contextlib
 from collections.abc import Mapping
 
-from msgspec.structs import replace
-
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
@@ -41,33 +39,38 @@ def are_rivals(one: Record, other: Record) -> bool:
 
 def enter(epoch: int, kept: Record, rows: Values) -> bool:
     """A repeat changes nothing. False if an entry must wait for the ones before it."""
-    token = TokenId(epoch, kept.token.id)
-    return all(_enter(token, kept, entry, rows) for entry in kept.entries)
+    token, is_new = TokenId(epoch, kept.token.id), False
+    for entry in kept.entries:
+        ticket, rival = entry.ticket, rival_id(token, entry.nonce)
+        own, aside = _held(token, rows), _held(rival, rows)
+        if _is_held(token, own, entry, kept, rows) or _is_held(rival, aside, entry, kept, rows):
+            continue
+        earlier = own.entries if isinstance(own, Record) else ()
+        stub = own.stub if isinstance(own, Record) else own
+        stub = stub or Stub(0, ticket.mark, kept.charged_at_s)
+        is_next = (ticket.number, ticket.mark) == (stub.number, stub.mark)
+        # A stub does not say whose entries it stands for, but its date tells two charges apart.
+        is_new |= ticket.mark != stub.mark
+        is_new |= not (ticket.number or aside) and kept.charged_at_s != stub.charged_at_s
+        if aside or (ticket.number < stub.number - len(earlier) and not is_new):
+            continue
+        if ticket.number > stub.number and ticket.mark == stub.mark:
+            return False
+        if is_next:
+            new = Record(kept.token, kept.holder, stub.charged_at_s, (*earlier, entry.uncounted))
+        else:
+            new = Rival(kept.token, kept.holder, kept.charged_at_s, (entry.uncounted,))
+        key = records.token_key(token if is_next else rival)
+        rows.put({key: encode(filed(new, counts_in(kept)))})  # Only signed counts are kept.
+    return True
 
 
-def _enter(token: TokenId, kept: Record, entry: Entry, rows: Values) -> bool:
-    ticket, rival = entry.ticket, rival_id(token, entry.nonce)
-    own, aside = _held(token, rows), _held(rival, rows)
-    for place, held in ((token, own), (rival, aside)):
-        if isinstance(held, Record) and entry.uncounted in held.uncounted.entries:
-            if (counted := filed(held, counts_in(kept))) != held:
-                rows.put({records.token_key(place): encode(counted)})
-            return True
-    earlier = own.entries if isinstance(own, Record) else ()
-    stub = own.stub if isinstance(own, Record) else own or Stub(0, ticket.mark, kept.charged_at_s)
-    is_same_question = ticket.mark == stub.mark
-    # A stub does not say whose entries it stands for. They may have been these, so they are.
-    if aside or (is_same_question and ticket.number < stub.number - len(earlier)):
-        return True
-    if is_same_question and ticket.number > stub.number:
+def _is_held(token: TokenId, held: object, entry: Entry, kept: Record, rows: Values) -> bool:
+    """If it is, it also takes the counts that it lacks."""
+    if not (isinstance(held, Record) and entry.uncounted in held.uncounted.entries):
         return False
-    if is_same_question and ticket.number == stub.number:
-        place, new = token, Record(kept.token, kept.holder, stub.charged_at_s, (*earlier, entry))
-    else:
-        place, new = rival, Rival(kept.token, kept.holder, kept.charged_at_s, (entry,))
-    # Only counts that their members signed are kept.
-    new = filed(replace(new, entries=(*new.entries[:-1], entry.uncounted)), counts_in(kept))
-    rows.put({records.token_key(place): encode(new)})
+    if (counted := filed(held, counts_in(kept))) != held:
+        rows.put({records.token_key(token): encode(counted)})
     return True
 
 

@@ -123,6 +123,7 @@ class Restore:
             records.EXCESS: encode(self._excess(floor)),
             records.OVERDRAWN: encode(dict(sorted(accounts.debts.items()))),
             records.TRACED_BELOW: encode(floor + MOST_KEYS_ALIVE),
+            records.WHOLE_KEYS: encode(sorted(self._line.whole_keys)),
             records.OPEN_FROM: encode(min(floor, self._open_from)),
             records.FLOOR: encode(floor),
         }

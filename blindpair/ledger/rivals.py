@@ -4,16 +4,25 @@ Both committees worked, so the merged ledger pays each once, and charges the tok
 ledger may have either entry in the token's record, or beside it as a `Rival`. See `reentry.py`.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+import contextlib
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Protocol
 
-from blindpair.ledger import records, reentry
-from blindpair.ledger.lines import record_at
+from blindpair.base.errors import PeerFault
+from blindpair.ledger import records, reentry, stubs
+from blindpair.ledger.lines import Line, record_at
 from blindpair.ledger.pile import Pile, Row
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.returning import epoch_of
-from blindpair.protocol.tickets import Record, Rival
+from blindpair.protocol.tickets import Record, Rival, Stub
 
-Tickets = Callable[[str], int]  # How many tickets of the token with that key?
+
+class Counted(Protocol):
+    """How many tickets a ledger has of the token with some key: in its totals, or by name."""
+
+    def tickets(self, key: str) -> int: ...
+
+    def named(self, key: str) -> int: ...
 
 
 def differ(key: str, one: bytes, other: bytes) -> bool:
@@ -37,22 +46,57 @@ def place(rows: Pile, displaced: Iterable[Row]) -> None:
             reentry.enter(_own(key, record).epoch, record, _Values(rows))
 
 
-def is_in_doubt(key: str, value: bytes, in_totals: Tickets, known: Tickets, began: Tickets) -> bool:
-    """Whether the other ledger's totals may have an entry of this row, under the other name.
-
-    It has so many tickets `in_totals`, has `known` so many in all, and both `began` with so many.
-    """
+def is_in_doubt(key: str, value: bytes, other: Counted, start: Line | None) -> bool:
+    """Whether the other ledger's totals may have an entry of this row, under its other name."""
     if not (record := record_at(key, value)):
         return False
-    token, first = _own(key, record), record.entries[0].ticket.number
+    token, first = _own(key, record), record.entries[0]
     if isinstance(record, Rival):
         own = records.token_key(token)
-        return not known(key) and began(own) <= first < in_totals(own)
-    aside = (
-        (each.ticket.number, records.token_key(reentry.rival_id(token, each.nonce)))
-        for each in record.entries
-    )
-    return any(known(it) and in_totals(key) <= number < in_totals(it) for number, it in aside)
+        if other.named(key) or first.ticket.number >= other.tickets(own):
+            return False
+        # What they have folded is another entry if the start had one.
+        began = record_at(own, start.rows.get(own)) if start else None
+        stub = _stub(token, start)
+        is_another = (began and reentry.are_rivals(began, record)) or (
+            stub and first.ticket.number < stub.number
+        )
+        return not is_another
+    for entry in record.entries:
+        aside = records.token_key(reentry.rival_id(token, entry.nonce))
+        if other.named(aside) and other.tickets(key) <= entry.ticket.number < other.tickets(aside):
+            return True
+    return False
+
+
+def has_moved_unseen(key: str, value: bytes, both: Sequence[Counted]) -> bool:
+    """For a row of the start. Whether a merge has since given one of its entries the other name,
+    and either ledger has folded that ticket. Its sums are then no longer the start's."""
+    if not (record := record_at(key, value)):
+        return False
+    token = _own(key, record)
+    for entry in record.entries:
+        aside = records.token_key(reentry.rival_id(token, entry.nonce))
+        if any(bool(each.named(aside)) != isinstance(record, Rival) for each in both):
+            places = (records.token_key(token), aside)
+            if any(each.tickets(it) > entry.ticket.number for each in both for it in places):
+                return True
+    return False
+
+
+def differs_from_stub(key: str, value: bytes, other: Line) -> bool:
+    """Whether it has a charge, and the other's stub is of another, with all its rivals in sight."""
+    record = record_at(key, value)
+    if not (record and record.has_charge) or _own(key, record).epoch < other.first_open_key:
+        return False
+    stub = _stub(_own(key, record), other)
+    return bool(stub and stub[1:] != record.stub[1:])
+
+
+def _stub(token: TokenId, line: Line | None) -> Stub | None:
+    with contextlib.suppress(PeerFault):
+        return stubs.find(line.rows.get(stubs.sheet_key(token)), token) if line else None
+    return None
 
 
 def _own(key: str, record: Record) -> TokenId:

@@ -74,8 +74,11 @@ class World:
         backup.copy_rows(lambda: backup.read_checkpoint(path, name), values := {})
         return values
 
-    async def restore(self, *copies, publishes=True, signers=None, floor=0):
+    async def restore(self, *copies, floor=0, **how):
         Restore(copies).write(values := {}, floor)
+        await self.begin(values, floor=floor, **how)
+
+    async def begin(self, values, publishes=True, signers=None, floor=0):
         rows = [(key, 1, bytes(8) + value) for key, value in sorted(values.items())]
         now_s, self.restores = self.ledger.now_s, self.restores + 1
         folder = self.root / f"after-{self.restores}"

@@ -96,7 +96,7 @@ class Model:
         books = {fact.book for fact in self.facts if isinstance(fact, Ticket)}
         assert [audit.groups[it].granted for it in GROUPS] == [self.granted[it] for it in GROUPS]
         assert [audit.groups[it].drawn for it in GROUPS] == [drawn[it] for it in GROUPS]
-        assert (audit.charged, audit.payouts) == (len(books), pay)
+        assert (audit.charged + audit.returns.cancelled, audit.payouts) == (len(books), +pay)
         assert audit.contradictions() == []
         for token in (book.id for book in books if book.id.epoch >= self.floor):
             stub = stubs.find(audit.sheets.get(stubs.sheet_key(token)), token)
