@@ -12,7 +12,7 @@ output.py       the output on which an attempt's hosts agree
 admission.py    whether a committee may have an attempt
 moves.py        when an answer that is under way should leave its committee
 intake.py       whether the gateway's own process has time for a newcomer
-stragglers.py   the slowest pairs, which a newcomer may be made to pass over
+stragglers.py   the slowest pairs, which a newcomer passes over
 waiting.py      retries that found no room, and the memory that is kept for them
 forecast.py     how long a committee would take over a job
 suspects.py     members that have just fallen silent, for whom a retry is got ready

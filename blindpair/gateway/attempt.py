@@ -13,6 +13,7 @@ from blindpair.gateway.forecast import forecast, needs_of, one_more
 from blindpair.gateway.health import Volunteer, take_seats
 from blindpair.gateway.messages import Delivery
 from blindpair.gateway.output import Output
+from blindpair.gateway.stragglers import pace_s
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol import tickets
@@ -98,7 +99,7 @@ class Attempt:
     __slots__ = (
         *("__dict__", "_alarmed_at_s", "_delivered_at_s", "deadline_s", "earlier_paces_s"),
         *("ending", "fetched_at_s", "holder", "idle_s", "length", "manifest", "output"),
-        *("progress", "promised_s", "seats", "state"),
+        *("progress", "promised_s", "seats", "state", "usual_s"),
     )
 
     def __init__(
@@ -151,6 +152,7 @@ class Attempt:
     def _take_promises(self) -> None:
         needs = needs_of(self.members, self.question.manifest.terms.job, self.model)
         self.reading_s, self.promised_s = forecast(self.members, needs, one_more)
+        self.usual_s = pace_s(self.members)
         # By the most modest member's word, so that liars cannot excuse a silence.
         slowest_s = min((each.slowest_reading_s for each in needs), default=0.0)
         self._excused_s = _READING_MARGIN * min(self.reading_s, slowest_s)

@@ -125,7 +125,7 @@ class Core:
         self.health = Health()
         self._suspects = Suspects(self.health.volunteers)
         self._waiting = Waiting()
-        self.stragglers: Stragglers | None = None  # Set it, and newcomers pass over slow pairs.
+        self.stragglers = Stragglers()
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
         self.writer = Writer()
@@ -248,7 +248,9 @@ class Core:
         return is_told and attempt.has_failed(index)
 
     def _is_too_slow(self, attempt: Attempt, now_s: float) -> bool:
-        return attempt.is_stalled or moves.is_behind(attempt, self._rules, now_s)
+        return attempt.is_stalled or moves.is_behind(
+            attempt, self.stragglers.slowest_s, self._rules, now_s
+        )
 
     def _object(self, holder: bytes, objection: TagMismatch | Expose, now_s: float) -> None:
         """Each attempt is objected to once, since that costs others far more than the client."""
@@ -384,8 +386,7 @@ class Core:
             return members
         if current in self.in_flight and not self._is_better(ask, members, current, now_s):
             return self._refusal(Reason.UNAVAILABLE)
-        stragglers = None if goes_first else self.stragglers
-        if stragglers and stragglers.passes(holder, ask.committee.hosts, members):
+        if not goes_first and self.stragglers.passes(holder, ask.committee.hosts, members):
             return Refusal(Reason.UNAVAILABLE)  # With no hint, its client may come round again.
         self._waiting.end(holder)
         return self._offer(holder, ask, members, now_s)
@@ -671,8 +672,7 @@ class Core:
     def _weigh_load(self, now_s: float) -> None:
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
-        if self.stragglers:
-            self.stragglers.weigh(pairs)
+        self.stragglers.weigh(pairs, self._rules.slow_share)
         seats = sum(admission.seats_of(pair, self._rules) for pair in pairs)
         self.load = Load(len(self.in_flight), seats)
         is_busy = 2 * len(self.in_flight) >= seats

@@ -10,16 +10,20 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.tickets import BEFORE_NEWCOMERS
 
 _LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
+_RECOVERY = 0.15  # of the time left: a slow spell often ends, and a move then gains nothing
 _TICKETS_FOR_FAULTS = 2  # that must still be open after a move
 
 
-def is_behind(attempt: Attempt, rules: Rules, now_s: float) -> bool:
+def is_behind(attempt: Attempt, slowest_s: float, rules: Rules, now_s: float) -> bool:
     """Whether it would gain by a committee that kept the promise which its own has made.
 
+    A straggler's is scaled to `slowest_s`, or one that told the truth would never be left.
     Once all its committees have broken theirs, it can hope only for the best that it has seen.
     """
-    seen_s = attempt.earlier_paces_s
-    hoped_s = attempt.promised_s if len(seen_s) + 1 < MAX_COMMITTEES else min(seen_s)
+    seen_s, promised_s = attempt.earlier_paces_s, attempt.promised_s
+    if attempt.usual_s > slowest_s:
+        promised_s *= slowest_s / attempt.usual_s
+    hoped_s = promised_s if len(seen_s) + 1 < MAX_COMMITTEES else min(seen_s)
     if hoped_s >= (1 - _LEAST_SAVING) * attempt.progress.token_s:  # as at nearly every poll
         return False
     hoped = Forecast(attempt.reading_s, hoped_s)
@@ -45,9 +49,8 @@ def _gains(attempt: Attempt, other: Forecast, rules: Rules, now_s: float) -> boo
     staying_s = attempt.tokens_left * attempt.progress.token_s
     slack_s = attempt.deadline_s - now_s - staying_s - FETCH_S
     moving_s = START_S + other.reading_s + attempt.tokens_left * other.token_s
-    may_move = (
-        slack_s < 0 or 2 * START_S + other.reading_s < slack_s < rules.deadline_s - rules.aim_s
-    )
+    misses_aim = slack_s + _RECOVERY * staying_s < rules.deadline_s - rules.aim_s
+    may_move = slack_s < 0 or (misses_aim and slack_s > 2 * START_S + other.reading_s)
     return may_move and moving_s < (1 - _LEAST_SAVING) * staying_s
 
 

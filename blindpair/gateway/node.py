@@ -23,7 +23,6 @@ from blindpair.gateway.fragments import Fragments
 from blindpair.gateway.intake import Intake
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
-from blindpair.gateway.stragglers import Stragglers
 from blindpair.gateway.submissions import objection_to_token
 from blindpair.gateway.workers import Post
 from blindpair.ledger import reports
@@ -68,10 +67,8 @@ class Settings(MemberSettings, kw_only=True):
     # with seven it carried 100. They are off because each needs a core. Above 12 a second, run one
     # for each 15. See journal/decisions/a-gateway-of-many-cores.md.
     workers: Annotated[int, msgspec.Meta(ge=0, le=MAX_WORKERS)] = 0  # processes besides the core's
-    # In a model it cuts the p99 from 45 s to 38 s. It is off because colluders, who never own to
-    # being slow, then read up to 1.11 times as many questions. Turn it on only if the groups accept
-    # that. See journal/decisions/overload-at-the-front.md.
-    pass_over_slow_pairs: bool = False
+    # Releases up to 0.7.0 wrote it into every gateway's file. The rule `slow_share` decides now.
+    pass_over_slow_pairs: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 async def run(settings: Settings) -> None:
@@ -80,7 +77,6 @@ async def run(settings: Settings) -> None:
     erase_lasting_keys(member.folder)
     async with Store(settings.store) as store, asyncio.TaskGroup() as tasks:
         gateway = Gateway(member, store, tasks)
-        gateway.core.stragglers = Stragglers() if settings.pass_over_slow_pairs else None
         REGISTRY.register(CoreCollector(gateway.core))
         if settings.workers:
             setup = workers.Setup(settings.dir, settings.config, settings.tls)

@@ -11,7 +11,13 @@ from blindpair.model import catalogue
 from blindpair.model.forms import AnyModel
 from blindpair.model.tokenizer import MOST_PROMPT_BYTES
 from blindpair.mpc.job import ENGINE_VERSION
-from blindpair.protocol.config import PROTOCOLS, TOO_LARGE_TO_CHECK, Rules, with_model
+from blindpair.protocol.config import (
+    MOST_SLOW_SHARE,
+    PROTOCOLS,
+    TOO_LARGE_TO_CHECK,
+    Rules,
+    with_model,
+)
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
 
 MIN_OPERATORS = 100
@@ -24,6 +30,7 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "cover_floor": (0, 1000),
     "heartbeat_s": (0.1, LINK_SILENCE_S / 3),
     "operator_share": (0.001, 1),
+    "slow_share": (0, MOST_SLOW_SHARE),
     "protocol_version": (min(PROTOCOLS), max(PROTOCOLS)),
     "engine_version": (ENGINE_VERSION, ENGINE_VERSION),
     "min_operators": (COMMITTEE_SIZE, 10_000),

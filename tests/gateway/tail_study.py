@@ -28,7 +28,6 @@ from blindpair.gateway import moves, submissions
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Delivery
-from blindpair.gateway.stragglers import Stragglers
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job
 from blindpair.protocol import tickets
@@ -65,7 +64,7 @@ class Scenario:
     dawdling: float = (
         1.0  # a colluder slows a committee by so much, unless they can read its question
     )
-    passes: bool = False  # over slow pairs
+    slow_share: float = 0.0  # the rule
     haste: float = 1.0  # a pair with a colluder in it is so much faster
     faults_per_s: float = 0.0002  # for each attempt
 
@@ -79,7 +78,7 @@ SCENARIOS = {
     "120-harsh": Scenario(120, harshness=2),
     "300": _PEAK,
     "six-exchanges": _SIX,
-    "six-exchanges-passing": replace(_SIX, passes=True),
+    "six-exchanges-passing": replace(_SIX, slow_share=0.1),
     "homes": Scenario(120, wire=2.5, tokens=200),
     "colluders": Scenario(120, colluders=0.1),
     "colluders-fast": Scenario(120, harshness=2, colluders=0.1, haste=1.3),
@@ -106,6 +105,10 @@ class Asker:
     took_s: float = math.inf
 
 
+def _has_passed(asker: Asker) -> bool:
+    return bool(asker.committees) and asker.committees[0] != asker.first
+
+
 @dataclass(eq=False)
 class _Job:
     manifest: Manifest
@@ -122,10 +125,10 @@ class Model:
 
     def __init__(self, scenario: Scenario, seed: int, world: Rehearsal | None = None) -> None:
         self._scenario, self._random = scenario, Random(seed)
-        world = world or Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65)
+        world = world or Rehearsal(
+            2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65, slow_share=scenario.slow_share
+        )
         self._world, self._cores, world.deliver = world, list(world.cores.values()), self._take
-        for core in self._cores:
-            core.stragglers = Stragglers() if scenario.passes else None
         self._token = mint(issuer_key()).token
         self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
         colluders = round(scenario.colluders * len(world.volunteers))
@@ -173,6 +176,7 @@ class Model:
             **{f"p{rank}": float(np.percentile(times_s, rank)) for rank in (50, 99, 99.9)},
             "over 60 s, %": 100 * float(np.mean(times_s > 60)),
             "moved, %": 100 * moves / len(self._askers),
+            "passed over, %": 100 * sum(map(_has_passed, asked)) / len(asked),
             "refused, %": 100 * sum(not each.committees for each in asked) / len(asked),
             "unanswered, %": 100 * sum(each.took_s > 90 for each in asked) / len(asked),
             "read, times the first committees": read / max(1, drawn),
@@ -221,7 +225,8 @@ class Model:
         return asker.core.poll(asker.holder, poll, self._now_s)
 
     def _is_behind(self, job: _Job) -> bool:
-        return moves.is_behind(job.core.attempts[job.name], self._world.rules, self._now_s)
+        attempt, slowest_s = job.core.attempts[job.name], job.core.stragglers.slowest_s
+        return moves.is_behind(attempt, slowest_s, self._world.rules, self._now_s)
 
     def _read(self, asker: Asker, reply: Reply) -> None:
         if reply.stream:
@@ -300,10 +305,12 @@ class Model:
         """With what the other gateways would have sent."""
         return self._loads[hosts] + self._scenario.rate * 50 / _PAIRS * (1 - 1 / _GATEWAYS)
 
-    def _pair_s(self, hosts: tuple[bytes, bytes]) -> float:
-        scenario = self._scenario
+    def _factors(self, hosts: tuple[bytes, bytes]) -> tuple[float, ...]:
         better, worse = sorted(map(self._stolen, hosts))
-        factors = (scenario.wire, self._batch(hosts), worse, better, worse**2)
+        return self._scenario.wire, self._batch(hosts), worse, better, worse**2
+
+    def _pair_s(self, hosts: tuple[bytes, bytes]) -> float:
+        scenario, factors = self._scenario, self._factors(hosts)
         pace_s = sum(a * b for a, b in zip(scenario.fit, factors, strict=True))
         own = (hosts[0][0] + hosts[1][0] - 255) / 104  # fixed, with a deviation of 1
         return pace_s * (1 + scenario.noise * (own + self._random.gauss(0, 2)))

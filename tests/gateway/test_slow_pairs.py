@@ -191,3 +191,14 @@ def test_an_answer_that_would_be_in_time_is_not_moved_to_pairs_that_are_too_slow
         member.pace_s = 0.2
     world.finish()
     assert person.is_answered, person.request.error
+
+
+def test_a_slow_spell_at_the_start_moves_no_answer_that_it_would_make_only_a_little_late() -> None:
+    """At that pace it would take 62 s. Each needless move shows a question to four more."""
+    world = busy_world(0.1)
+    world.slow_down(person := world.people[0], 0.195)
+    world.run(16)
+    world.slow_down(person, 0.1)
+    world.finish()
+    assert person.took_s < 60
+    assert not moves(world)

@@ -55,6 +55,7 @@ def test_the_defaults_of_added_rules_never_change() -> None:
         ("reach_tokens", 1024),
         ("longest_prompt", None),
         ("imported", None),
+        ("slow_share", 0.02),
     ]
 
 

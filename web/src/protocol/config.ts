@@ -72,6 +72,7 @@ export const Rules = growing(
     reachTokens: count,
     longestPrompt: optional(within(1, MOST_PROMPT_BYTES)),
     imported: optional(message({ textDigest: id, context: count, memoryMb: count })),
+    slowShare: real,
   },
   {
     isReplayed: true,
@@ -79,6 +80,7 @@ export const Rules = growing(
     reachTokens: CONTEXT_TOKENS,
     longestPrompt: null,
     imported: null,
+    slowShare: 0.02,
   },
 );
 export type Rules = Of<typeof Rules>;
