@@ -1,36 +1,39 @@
-"""Reruns the figures of journal/decisions/every-pair-works.md: `python -m
-tests.gateway.peak_study`.
+"""Reruns the figures of journal/decisions/slow-pairs-against-the-others.md: `python -m
+tests.gateway.peak_study third kind --slow-share 0.02 --slow-share 0.1`.
 
 The target's whole load, with bursts, on a made-up clock. Six gateways' cores and intakes, the
 askers' sessions and a registry's count of the load are real. What pairs and gateways have time for
-is fitted to the second run of journal/runs/where-the-time-goes.md. The rest is as in
-`tail_study.py`.
+is fitted to the runs of journal/runs/where-the-time-goes.md. The rest is as in `tail_study.py`.
 """
 
 import gc
 import math
+from bisect import bisect
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain
+from statistics import NormalDist, fmean, median
 from typing import Annotated
 
 import numpy as np
 import typer
 from msgspec import structs
+from numpy.typing import NDArray
 
 from blindpair.client.session import Session
 from blindpair.client.shortlist import Shortlist
 from blindpair.gateway.core import Core
 from blindpair.gateway.intake import Intake
 from blindpair.protocol.assignment import open_count, places_in_line
+from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.polls import Offer, Poll, Reply
 from blindpair.protocol.roster import Roster
 from blindpair.registry.demand import Demand
 from blindpair.volunteer.pace import MARGIN
-from blindpair_lab.fleet.stand_ins import USUAL_PACE
 from blindpair_lab.workloads.traffic import Traffic, generate
 from tests.gateway.tail_study import Asker, Model, Scenario
 from tests.support.rehearsal import Rehearsal
@@ -41,20 +44,47 @@ _LISTED_FOR_S, _NOTICED_WITHIN_S = 6, 15
 # Of a gateway's main process: its share with no load, for each answer, and seconds for an offer.
 _IDLE_SHARE, _ANSWER_SHARE, _OFFER_S = 0.22, 0.00016, 0.0009
 
-_PEAK = Scenario(
-    300,
-    fit=(USUAL_PACE.fixed_s - 0.004, USUAL_PACE.each_s, 0.04, 0.01, 0.1),
-    colluders=0.1,
-    faults_per_s=0.0018,
-)
+_MACHINES, _LOOK_S, _MOST_STOLEN = 97, 5, 0.6
+_SWING_KEPT = 0.8  # from one look to the next, as measured
+_NEW_PAIRS_AT_S, _PROMISE_MEMORY_S = 200, 15
+_STOLEN_BINS = (0.02, 0.05, 0.1, 0.2, 0.3, 0.4)
+
+
+@dataclass(frozen=True)
+class Fleet(Scenario):
+    """`fit` has a last term, for the batch times the worse host's loss."""
+
+    rate: float = 300
+    fit: tuple[float, ...] = (0.063, 0.0008, 0.07, 0.04, 0.19, 0.008)
+    colluders: float = 0.3  # so many, to make `_read_by_a_few` exact enough
+    faults_per_s: float = 0.002
+    stolen: float = 0.085  # of the median machine's time
+    spread: float = 0.75  # among machines, in logarithms
+    swing: float = 0.45  # likewise, of one machine through the run
+    scale: float = 1.0  # of the volunteers and the rate
+
+
+_THIRD = Fleet()
 SCENARIOS = {
-    "peak": _PEAK,
-    "passing": replace(_PEAK, passes=True),
-    "unstarved": replace(_PEAK, fit=(*USUAL_PACE, 0, 0, 0)),
-    "no-cheaters": replace(_PEAK, faults_per_s=0.0002),
-    "half": replace(_PEAK, rate=150),
-    "twice": replace(_PEAK, rate=600),
+    "third": _THIRD,
+    "kind": replace(_THIRD, stolen=0.018, spread=0.9, swing=0.65),
+    "alike": replace(_THIRD, stolen=0.018, spread=0, swing=0),
+    "dawdling": replace(_THIRD, colluders=0.1, dawdling=2),
+    "no-cheaters": replace(_THIRD, faults_per_s=0.0002),
+    "half": replace(_THIRD, rate=150),
+    "twice": replace(_THIRD, rate=600),
 }
+
+
+def _stolen_time(fleet: Fleet, seed: int) -> NDArray[np.float64]:
+    """By machine, the kindest first, and by look."""
+    ranks = [NormalDist().inv_cdf((at + 1) / (_MACHINES + 1)) for at in range(_MACHINES)]
+    swings = np.random.default_rng(seed).normal(size=(_MACHINES, 100))
+    for at in range(1, swings.shape[1]):
+        fresh = math.sqrt(1 - _SWING_KEPT**2) * swings[:, at]
+        swings[:, at] = _SWING_KEPT * swings[:, at - 1] + fresh
+    logs = fleet.spread * np.array(ranks)[:, None] + fleet.swing * swings
+    return np.asarray(np.minimum(_MOST_STOLEN, fleet.stolen * np.exp(logs)))
 
 
 class _Process:
@@ -81,8 +111,17 @@ class _Process:
 class Peak(Model):
     counted_from_s = _RISE_S
 
-    def __init__(self, scenario: Scenario, seed: int) -> None:
-        super().__init__(scenario, seed, Rehearsal(_VOLUNTEERS, _SEATS, _GATEWAYS))
+    def __init__(self, fleet: Fleet, seed: int) -> None:
+        count, gateways = round(fleet.scale * _VOLUNTEERS), math.ceil(fleet.scale * _GATEWAYS)
+        world = Rehearsal(count, _SEATS, gateways, slow_share=fleet.slow_share)
+        super().__init__(fleet, seed, world)
+        keys, stolen = self._random.sample(list(world.volunteers), count), _stolen_time(fleet, seed)
+        self._losses = {
+            key: stolen[at * _MACHINES // count].tolist() for at, key in enumerate(keys)
+        }
+        self._colluders = set(keys[: len(self._colluders)])  # They have the best machines.
+        self._usual_s: dict[tuple[bytes, bytes], float] = {}  # as each pair remembers its pace
+        self._scale = fleet.scale
         self._seed, self._demand = seed, Demand()
         self._processes = {core: _Process(core) for core in self._cores}
         self._sessions: dict[bytes, Session] = {}
@@ -99,16 +138,44 @@ class Peak(Model):
                 world.at(float(at_s), act)
         rise = Traffic(min(_RISE_RATE, self._scenario.rate), _RISE_S - 2), 2
         for traffic, from_s in (rise, (Traffic(self._scenario.rate, _PEAK_S), _RISE_S)):
-            for event in generate(replace(traffic, lengths=(16, 16)), self._seed).events:
+            traffic = replace(traffic, rate=self._scale * traffic.rate, lengths=(16, 16))
+            for event in generate(traffic, self._seed).events:
                 world.at(from_s + event.at, self._ask)
+        world.at(_NEW_PAIRS_AT_S, self._redraw)
 
     def _figures(self) -> dict[str, float]:
         sizes = [size for (_, at_s), size in self._batches.items() if at_s > _RISE_S]
         return super()._figures() | {
             "linked by guessing, %": 100 * len(sizes) / sum(sizes),
             "most gateways open": self._most_open,
-            "listings": len(self._rosters),
+            "read by a few, times the tables": self._read_by_a_few(),
+            **self._by_stolen_time(),
         }
+
+    def _read_by_a_few(self) -> float:
+        """Counting every committee that saw a question, where the tables count the first drawn.
+
+        A small coalition reads one part in five as both hosts, and the rest as a host and a dealer.
+        Nothing here favours any dealer, so hosts' seats tell all, with far less noise.
+        """
+        asked = [it for it in self._askers.values() if it.asked_at_s > _RISE_S and it.committees]
+        drawn, shown = (
+            [len(self._colluders.intersection(it.hosts)) for it in committees if it]
+            for committees in ((it.first for it in asked), chain(*(it.committees for it in asked)))
+        )
+        return (shown.count(2) / drawn.count(2) + 4 * sum(shown) / sum(drawn)) / 5
+
+    def _by_stolen_time(self) -> dict[str, float]:
+        """To check the fit: answers with one attempt, by what their worse host lost meanwhile."""
+        times_s: list[list[float]] = [[] for _ in range(len(_STOLEN_BINS) + 1)]
+        for it in self._askers.values():
+            if len(it.committees) == 1 and it.took_s < math.inf:
+                first, last = (int(s / _LOOK_S) for s in (it.asked_at_s, it.asked_at_s + it.took_s))
+                hosts = it.committees[0].hosts
+                worse = max(fmean(self._losses[host][first : last + 1]) for host in hosts)
+                times_s[bisect(_STOLEN_BINS, worse)].append(it.took_s)
+        bins = zip((0, *_STOLEN_BINS), times_s, strict=True)
+        return {f"p50 from {least:.0%}": median(each or [math.nan]) for least, each in bins}
 
     # The registries
 
@@ -127,6 +194,10 @@ class Peak(Model):
         self._rosters.append((at_s, world.directory.newest))
         self._most_open = max(self._most_open, open_count(world.directory.newest))
 
+    def _redraw(self) -> None:
+        self._world.listing = self._world.federation.listing(2)
+        self._list(self._now_s)
+
     # Clients
 
     def _ask(self) -> None:
@@ -144,7 +215,7 @@ class Peak(Model):
     def _say(self, asker: Asker, poll: Poll) -> Reply:
         reply = self._processes[asker.core].answer(asker.holder, poll, self._now_s)
         session = self._sessions[asker.holder]
-        session.place(asker.shortlist.roster, asker.core.status.size, reply.is_busy)
+        session.place_question(asker.shortlist.roster, asker.core.status, reply)
         former, asker.core = asker.core, self._world.cores[session.route.gateway.key]
         return reply if asker.core is former else Reply()
 
@@ -160,18 +231,34 @@ class Peak(Model):
         self._hosted[job.core].subtract(job.manifest.terms.committee.hosts)
         super()._stop(job)
 
+    def _factors(self, hosts: tuple[bytes, bytes]) -> tuple[float, ...]:
+        factors = super()._factors(hosts)
+        return *factors, factors[1] * factors[2]
+
     def _batch(self, hosts: tuple[bytes, bytes]) -> float:
         return self._loads[hosts]
 
+    def _stolen(self, host: bytes) -> float:
+        return float(self._losses[host][int(self._now_s / _LOOK_S)])
+
+    def _promised_s(self, hosts: tuple[bytes, bytes]) -> float:
+        """As `Pace` would, besides the batch. An idle pair seems sound, though not at once."""
+        sound_s, each_s = self._scenario.fit[:2]
+        load = self._loads[hosts]
+        seen_s = self._pair_s(hosts) - load * each_s if load else sound_s
+        usual_s = self._usual_s.get(hosts, sound_s)
+        usual_s = self._usual_s[hosts] = usual_s + (seen_s - usual_s) / _PROMISE_MEMORY_S
+        return max(seen_s, usual_s)
+
     def _advertise(self) -> None:
-        """As `Advertiser` shares a host's seats, and as `Pace` would promise. Colluders boast."""
+        """As `Advertiser` shares a host's seats. Colluders boast."""
         roster, each_s = self._world.directory.newest, self._scenario.fit[1]
         places, each_us = places_in_line(roster), int(1e6 * MARGIN * each_s)
         pairs = {host: pair for pair in roster.pairs for host in pair}
+        promises_s = {pair: self._promised_s(pair) for pair in roster.pairs}
         for key in self._machines:
             load = self._loads[pairs[key]] if key in pairs else 0
-            is_timed = key in pairs and key not in self._colluders
-            fixed_s = self._pair_s(pairs[key]) - load * each_s if is_timed else 0
+            fixed_s = promises_s[pairs[key]] if key in pairs and key not in self._colluders else 0
             for gateway, core in self._world.cores.items():
                 ours, sharers = self._hosted[core][key], open_count(roster) + bool(places[gateway])
                 seats = max(0, ours + math.ceil((_SEATS - load) / sharers))
@@ -182,21 +269,28 @@ class Peak(Model):
                 core.hear(key, advert, self._now_s)
 
 
-def play(name: str, seed: int) -> dict[str, float]:
+def play(fleet: Fleet, seed: int) -> dict[str, float]:
     gc.disable()  # It would walk a hundred thousand askers, over and over.
-    return Peak(SCENARIOS[name], seed).run()
+    return Peak(fleet, seed).run()
 
 
 def main(
     names: Annotated[list[str], typer.Argument(help=", ".join(SCENARIOS))],
+    slow_share: Annotated[list[float] | None, typer.Option(help="The rule. Repeat it.")] = None,
+    scale: Annotated[float, typer.Option(help="Of the volunteers and the rate.")] = 1.0,
     runs: int = 3,
     cores: int = 3,
 ) -> None:
-    with ProcessPoolExecutor(cores) as pool:
-        playing = {name: pool.map(partial(play, name), range(runs)) for name in names}
+    fleets = {
+        f"{name}, {share}": replace(SCENARIOS[name], slow_share=share, scale=scale)
+        for name in names
+        for share in slow_share or [Rules("", bytes(32)).slow_share]
+    }
+    with ProcessPoolExecutor(cores, max_tasks_per_child=1) as pool:
+        playing = {name: pool.map(partial(play, it), range(runs)) for name, it in fleets.items()}
         for name, played in playing.items():
             results = list(played)
-            rows = (f"{key} {' '.join(f'{r[key]:.2f}' for r in results)}" for key in results[0])
+            rows = (f"{key} {' '.join(f'{r[key]:.3f}' for r in results)}" for key in results[0])
             typer.echo(f"{name}: {'; '.join(rows)}")
 
 
