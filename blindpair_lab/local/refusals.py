@@ -6,6 +6,7 @@ from collections import Counter
 import msgspec
 
 from blindpair.gateway.core import Core
+from blindpair.gateway.stragglers import Stragglers
 from blindpair.protocol.polls import Reason, Refusal
 from blindpair_lab import clock
 from blindpair_lab.local.notes import Notes
@@ -46,6 +47,10 @@ class _Tally:
         if isinstance(refusal := others[-1], Refusal):
             self.add(_cause(core, refusal))
 
+    def judged(self, *call: object) -> None:
+        if call[-1]:
+            self.add("A slow pair was passed over")
+
 
 def _cause(core: Core, refusal: Refusal) -> str:
     match refusal.reason:
@@ -62,4 +67,5 @@ def count_refusals(notes: Notes) -> None:
     tally = _Tally(notes)
     after(Core, "turn_away", functools.partial(tally.add, "Its own process has no time"))
     after(Core, "_vet", tally.vetted)
+    after(Stragglers, "passes", tally.judged)
     after(Core, "tick", tally.ticked)
