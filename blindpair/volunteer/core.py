@@ -105,7 +105,7 @@ class Volunteer:
         self._dealing = Dealing(context, complaints)
         self._custody = Custody(context, seats, self._hosting.take_tokens, trust)
         self._advertiser = Advertiser(
-            context, capacity, self._nonces, self._requests.values(), self._hosting.promise
+            context, capacity, self._nonces, self._requests.values(), self._hosting
         )
         if equipment.lent:
             held = equipment.models, self._requests.values(), self._disputes.recorded

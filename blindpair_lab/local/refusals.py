@@ -54,6 +54,8 @@ class _Tally:
 
 def _cause(core: Core, refusal: Refusal) -> str:
     match refusal.reason:
+        case Reason.UNAVAILABLE if refusal.retry_after_s and not core.congestion.has_room:
+            return "The hosts' windows are full"
         case Reason.UNAVAILABLE:
             return "The committee has no room" if refusal.retry_after_s else "A member is away"
         case Reason.STALE if core.writer.lacks_ledger or core.writer.is_overdue:

@@ -1,19 +1,22 @@
 """Rehearsals whose hosts promise only what the real meter has seen, and so learn of load late."""
 
 import functools
+import math
+from collections.abc import Collection
+from statistics import fmean
 
 from blindpair.gateway.core import Core
 from blindpair.protocol.dispatch import FromGateway, Run
 from blindpair.volunteer.pace import ENGINES_SHARE, OVERHEAD_S, Pace, Promise
 from tests.support.rehearsal import STEP_S, Rehearsal
-from tests.support.stand_ins import Volunteer
-
-_EACH_S = 0.0016  # as `tiny` is timed
+from tests.support.stand_ins import Volunteer, round_trip_ms_for
 
 
 class Metered(Rehearsal):
     waiting_s = 0.0
     """So much of each token's time is spent waiting for the line, and the rest at work."""
+    each_s = 0.0016  # as `tiny` is timed
+    boasters: Collection[bytes] = ()  # They always say that all is well.
 
     @functools.cached_property
     def _paces(self) -> dict[Volunteer, tuple[Pace, float | None]]:
@@ -28,7 +31,8 @@ class Metered(Rehearsal):
     def _time_exchanges(self, host: Volunteer) -> None:
         (pace, done), per_token = self._paces[host], self.rules.exchanges_per_token
         works = (work for each in self.work.values() for work in each.values())
-        hosted = sum(host in work.committee[:2] for work in works)
+        answers = [(work.sent, work.length) for work in works if host in work.committee[:2]]
+        hosted = len(answers)
         if done is not None:
             pace.worked_s += ENGINES_SHARE * STEP_S * max(0.0, 1 - self.waiting_s / host.pace_s)
             ended, done = divmod(done + host.is_awake * per_token * STEP_S / host.pace_s, 1)
@@ -37,8 +41,12 @@ class Metered(Rehearsal):
         if hosted:
             pace.note_sent(hosted, self.now_s)
         self._paces[host] = pace, (done or 0.0) if hosted else None
-        undisturbed = Promise(per_token * host.round_trip_ms / 2000 + OVERHEAD_S, _EACH_S)
+        undisturbed = Promise(per_token * host.round_trip_ms / 2000 + OVERHEAD_S, self.each_s)
+        if host.key in self.boasters:
+            host.promise, host.room = undisturbed._replace(each_s=0), None
+            return
         host.promise = pace.promise(undisturbed, per_token, hosted, self.now_s)
+        host.room = round(pace.window(undisturbed, per_token, hosted, self.now_s).room(answers))
 
 
 class SharedProcessor(Metered):
@@ -55,4 +63,34 @@ class SharedProcessor(Metered):
         at_work = sum(len(work) for work in self.work.values())
         for volunteer in self.volunteers.values():
             volunteer.pace_s = max(0.01, at_work / self.tokens_per_s)
+        super()._step()
+
+
+class SharedCores(Metered):
+    """Hosts 20 ms apart, who spend all their lost time waiting for cores that all of them share."""
+
+    ANSWERS_PER_S = 2
+    _LINE_S, _PROMPT_TOKENS = 0.075, 25
+    waiting_s, each_s = math.inf, 0.001
+    tokens_per_s = ANSWERS_PER_S * (300.0 + _PROMPT_TOKENS)
+
+    @functools.cached_property
+    def _busy(self) -> dict[float, float]:
+        """The share of the cores, by the time of each step."""
+        return {}
+
+    def busy_share(self, from_s: float, until_s: float) -> float:
+        return fmean(share for at_s, share in self._busy.items() if from_s <= at_s < until_s)
+
+    def _deliver(self, core: Core, message: FromGateway) -> None:
+        super()._deliver(core, message)
+        if isinstance(message, Run):
+            self.work[core][message.part.manifest.id()].unread = self._PROMPT_TOKENS
+
+    def _step(self) -> None:
+        needed_s = sum(len(work) for work in self.work.values()) / self.tokens_per_s
+        for volunteer in self.volunteers.values():
+            volunteer.round_trip_ms = round_trip_ms_for(self._LINE_S)
+            volunteer.pace_s = max(self._LINE_S, needed_s)
+        self._busy[self.now_s] = min(1.0, needed_s / self._LINE_S)
         super()._step()
