@@ -7,6 +7,8 @@ import asyncio
 import contextlib
 import itertools
 import mmap
+import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
@@ -15,6 +17,7 @@ from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavai
 from blindpair.gateway import messages
 from blindpair.gateway.messages import verified
 from blindpair.net import http
+from blindpair.net.bursts import busy_s
 from blindpair.net.links import Link, RateLimit
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Rules
@@ -30,6 +33,9 @@ _MALFORMED = encode(Reply(None, Refusal(Reason.MALFORMED)))
 # Pings are counted, not timed, so that a pause of our own is not held against the core. With more
 # than so many unanswered it is full, gets no further reports, and is as good as frozen.
 _PINGS_FULL, _PINGS_BEHIND, _PINGS_LOST = 2, 4, 20
+# Idle sessions cost only a server, and open no further gateway. So one that has worked for this
+# share of the last pings says that it is full, and new sessions go elsewhere.
+_FULL_SHARE, _PINGS_WEIGHED = 0.9, 12
 _VOLUNTEER_FRAME_BYTES = MAX_TRANSCRIPT_BYTES + 16_384
 _VOLUNTEER_SILENCE_S = 30.0
 _REPLAY_PLACES = 2**20
@@ -85,6 +91,7 @@ class Server:
         self._visits: dict[int, _Visit] = {}
         self._status = GatewayStatus()
         self._unanswered_pings = self._pings_in_silence = 0
+        self._lacks_time = False
         self._core_keeps_up = asyncio.Event()
         self._core_keeps_up.set()
 
@@ -113,7 +120,12 @@ class Server:
             self._tell(messages.Unlinked(number))
 
     async def keep_pinging(self) -> None:
+        spells = deque[tuple[float, float]](maxlen=_PINGS_WEIGHED)
         while True:
+            spells.append((now_s := time.monotonic(), worked_s := busy_s()))
+            since_s, before_s = spells[0]
+            is_busy = worked_s - before_s > _FULL_SHARE * (now_s - since_s)
+            self._lacks_time = is_busy and len(spells) == _PINGS_WEIGHED
             self._pings_in_silence += 1
             self._count_pings(+1)
             self._tell(messages.Ping())
@@ -185,7 +197,7 @@ class Server:
             await is_due.wait()
         finally:
             replies = list(map(self._replies.pop, numbers))
-        is_full = self._unanswered_pings > _PINGS_FULL  # Then the core itself cannot say so.
+        is_full = self._lacks_time or self._unanswered_pings > _PINGS_FULL
         status = replace(self._status, is_full=True) if is_full else self._status
         packed = {it: polls.pack_encoded_reply(self._rules, it, status) for it in {*replies}}
         return [

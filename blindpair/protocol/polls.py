@@ -335,7 +335,7 @@ class GatewayStatus:
     lacks_ledger: bool = False
     epoch: int = 0
     lacks_pairs: bool = False  # It hears too few of those at work, or is about to stop.
-    is_full: bool = False  # It has just turned newcomers away, for want of time of its own.
+    is_full: bool = False  # It is short of time of its own, so new sessions should go elsewhere.
 
     def can_serve(self, epoch: int) -> bool:
         """For a client whose roster is of that epoch. One behind it has lost the registries."""

@@ -109,6 +109,21 @@ async def test_a_core_that_works_off_a_rush_keeps_its_clients_for_a_while_but_is
         await counter.poll(None)
 
 
+@pytest.mark.parametrize(("share", "is_full"), [(0.8, False), (0.95, True)])
+async def test_a_server_with_no_time_of_its_own_is_full(share: float, is_full: bool) -> None:
+    counter, clock = Counter(), mock.Mock()
+    clock.monotonic.side_effect = range(20)
+    with (
+        mock.patch("blindpair.gateway.server.time", clock),
+        mock.patch("blindpair.gateway.server.busy_s", side_effect=[share * at for at in range(20)]),
+        mock.patch("asyncio.sleep", side_effect=[*[None] * 19, TimeoutError]),
+        pytest.raises(TimeoutError),
+    ):
+        await counter.server.keep_pinging()
+    counter.answer_all()
+    assert polls.unpack_status(await counter.poll(None)).is_full == is_full
+
+
 @pytest.mark.parametrize("frames", [0, 2])
 async def test_a_volunteer_that_hangs_up_at_once_does_not_replace_its_own_link(frames: int) -> None:
     """It meant to call the gateway that had this address before a disk was lost."""
