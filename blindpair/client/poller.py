@@ -16,7 +16,7 @@ from blindpair.client.session import Route, Session
 from blindpair.net import clock
 from blindpair.net.calls import Caller
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.polls import GatewayStatus
+from blindpair.protocol.polls import GatewayStatus, Reply
 
 # A poll is made this far ahead, so that the time it leaves says nothing of what it holds.
 _PREPARE_S = 0.02
@@ -208,9 +208,7 @@ class Poller:
             request.hear(sent, reply, clock.now_s())
             on_change()
 
-    async def _post(
-        self, route: Route, poll: polls.SignedPoll | None, at_s: float
-    ) -> polls.Reply | None:
+    async def _post(self, route: Route, poll: polls.SignedPoll | None, at_s: float) -> Reply | None:
         """The session hears only of what an idle poll would also have met."""
         if self._session.skips(route, at_s):
             return None
@@ -224,7 +222,7 @@ class Poller:
             self._session.failed(route)
             return None
         else:
-            self._hear(route, status, poll, reply)
+            self._hear(route, status, poll is not None, reply)
             return None if reply and reply.is_busy and route.gateway.key != self.gateway else reply
         finally:
             pace_s = self._caller.paces_s.get(route.url, 0)
@@ -233,11 +231,7 @@ class Poller:
                 self._session.slowed(self._mirror.roster, route)
 
     def _hear(
-        self,
-        route: Route,
-        status: GatewayStatus,
-        poll: polls.SignedPoll | None = None,
-        reply: polls.Reply | None = None,
+        self, route: Route, status: GatewayStatus, asked: bool = False, reply: Reply | None = None
     ) -> None:
         self.statuses[route.gateway.key] = status
         self.presence.note_reply()
@@ -245,7 +239,7 @@ class Poller:
             self._session.answered(route)
         if route.gateway.key == self.gateway:
             self._gateway_epoch, self._heard_at_s = status.epoch, clock.now_s()
-            if poll:
+            if asked:
                 self._session.place_question(self._mirror.roster, status, reply)
             else:
                 self._session.place(self._mirror.roster, status.size, status.is_full)

@@ -22,7 +22,9 @@ health.py       volunteers' heartbeats, seats and circuit breakers
 disputes.py     the proof that a gateway passes on when someone has lied
 messages.py     what a server and the core say to each other
 
-server.py       HTTP, volunteers' links and the cryptography
+server.py       HTTP, and the polls' cryptography
+visits.py       volunteers' links, at a server
+pulse.py        whether a server and its core keep up
 workers.py      servers in processes of their own, for a busy gateway
 node.py         the process: it joins the core to its servers, the ledger and the clock
 metrics.py      the totals that may be published

@@ -4,7 +4,7 @@ A server does the checks that need no state, so that they can be spread over sev
 It numbers its own polls and links.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from blindpair.base.codec import Bytes32, Count, Message, encode
 from blindpair.mpc.transcript import Transcript
@@ -127,4 +127,5 @@ class Dismiss(Message, tag="dismiss"):
 
 
 ToCore = Ping | Polled | Dialled | Linked | Heard | Unlinked
+TellCore = Callable[[ToCore], None]
 ToServer = Pong | Behind | Answer | Admit | Post | Dismiss

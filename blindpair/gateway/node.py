@@ -109,9 +109,9 @@ async def _own_server(
     server = Server(member.config.rules, member.signer.public, ohttp.GatewayKey(*held), tell)
     tls = http.server_tls(settings.tls)
     async with (
-        member.links.serve(settings.listen, server.serve_volunteer),
+        member.links.serve(settings.listen, server.visits.serve),
         http.serve(*split_address(settings.http_listen), server.routes(), tls),
-        background(server.keep_pinging()),
+        background(server.pulse.keep_pinging()),
     ):
         yield
 

@@ -23,7 +23,8 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import Unavailable
 from blindpair.gateway import messages
-from blindpair.gateway.server import PING_S, REPLAY_TABLE_BYTES, REPLY_AFTER_S, Replays, Server
+from blindpair.gateway.pulse import PING_S
+from blindpair.gateway.server import REPLAY_TABLE_BYTES, REPLY_AFTER_S, Replays, Server
 from blindpair.net import http
 from blindpair.net.bursts import BURST_EVERY_S, collect_seldom, work_in_bursts
 from blindpair.net.folder import Folder, read_file
@@ -224,9 +225,9 @@ async def _serve(setup: Setup, end: socket.socket) -> None:
     del pong, key  # or our first keys would stay in memory for good
     for_polls, for_links = (socket.socket(fileno=each) for each in setup.listeners)
     async with (
-        Links(signer).serve(for_links, server.serve_volunteer),
+        Links(signer).serve(for_links, server.visits.serve),
         http.serve_on(for_polls, server.routes(), http.server_tls(setup.tls)),
-        background(server.keep_pinging(), work_in_bursts()),
+        background(server.pulse.keep_pinging(), work_in_bursts()),
     ):
         while True:
             _, batch = await pipe.receive()

@@ -20,7 +20,8 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder
 from blindpair.gateway import messages, workers
-from blindpair.gateway.server import PING_S, REPLY_AFTER_S
+from blindpair.gateway.pulse import PING_S
+from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.model.model import KEY_BYTES
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, LONG_LOT_TOKENS, Job, masked_input_bytes
 from blindpair.mpc.kernel.script import ROUND_HASH_BYTES

@@ -10,7 +10,8 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.gateway import messages
-from blindpair.gateway.server import PING_S, REPLY_AFTER_S, Server
+from blindpair.gateway.pulse import PING_S
+from blindpair.gateway.server import REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
@@ -78,7 +79,7 @@ async def test_a_reply_does_not_wait_for_a_late_core() -> None:
 
 async def test_without_a_core_all_polls_fail_alike_until_it_is_back() -> None:
     counter = Counter()
-    async with background(counter.server.keep_pinging()):
+    async with background(counter.server.pulse.keep_pinging()):
         await eventually(lambda: len(counter.told) > 1 / PING_S)
         for poll in (None, SIGNED, FOR_ANOTHER):
             with pytest.raises(Unavailable):
@@ -99,7 +100,7 @@ async def test_a_core_that_works_off_a_rush_keeps_its_clients_for_a_while_but_is
                 raise TimeoutError
 
         with mock.patch("asyncio.sleep", hear_of_it), pytest.raises(TimeoutError):
-            await counter.server.keep_pinging()
+            await counter.server.pulse.keep_pinging()
 
     for pings, is_full in ((1, False), (12, True)):
         await fall_behind(pings)
@@ -114,12 +115,12 @@ async def test_a_server_with_no_time_of_its_own_is_full(share: float, is_full: b
     counter, clock = Counter(), mock.Mock()
     clock.monotonic.side_effect = range(20)
     with (
-        mock.patch("blindpair.gateway.server.time", clock),
-        mock.patch("blindpair.gateway.server.busy_s", side_effect=[share * at for at in range(20)]),
+        mock.patch("blindpair.gateway.pulse.time", clock),
+        mock.patch("blindpair.gateway.pulse.busy_s", side_effect=[share * at for at in range(20)]),
         mock.patch("asyncio.sleep", side_effect=[*[None] * 19, TimeoutError]),
         pytest.raises(TimeoutError),
     ):
-        await counter.server.keep_pinging()
+        await counter.server.pulse.keep_pinging()
     counter.answer_all()
     assert polls.unpack_status(await counter.poll(None)).is_full == is_full
 
@@ -132,5 +133,5 @@ async def test_a_volunteer_that_hangs_up_at_once_does_not_replace_its_own_link(f
     link = mock.Mock(peer=b"v" * 32, receive=receive)
     asyncio.get_running_loop().call_soon(counter.server.obey, messages.Admit(0))
     with pytest.raises(Unavailable):
-        await counter.server.serve_volunteer(link)
+        await counter.server.visits.serve(link)
     assert counter.told.count(messages.Linked(0, link.peer)) == min(frames, 1)

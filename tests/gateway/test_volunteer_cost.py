@@ -58,6 +58,6 @@ async def test_a_flood_of_small_outputs_takes_a_small_share_of_the_server(
     )
     used_s = time.thread_time()
     with contextlib.suppress(BlindpairError):
-        await server._listen(0, SimpleNamespace(peer=signer.public, receive=receive))  # type: ignore[arg-type]
+        await server.visits._listen(0, SimpleNamespace(peer=signer.public, receive=receive))  # type: ignore[arg-type]
     cores = (time.thread_time() - used_s) / 2  # a second of burst, and a second at the limit
     assert cores < 0.2, f"the limit lets one volunteer ask for {cores:.1f} cores"

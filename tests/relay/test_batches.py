@@ -112,7 +112,7 @@ async def test_a_batch_waits_as_a_poll_does_and_fails_unread_without_a_core(
     assert len((await server._serve_batch(request)).body) == 2 * RULES.poll_response_bytes
     assert loop.time() - started_s > 0.99 * REPLY_AFTER_S
     assert not server._replies
-    server._count_pings(100)
+    server.pulse._count(100)
     with pytest.raises(Unavailable):
         await server._serve_batch(request)
 

@@ -1,0 +1,61 @@
+"""How a server tells whether its core keeps up, and whether it has time itself.
+
+Pings are counted, not timed, so that a pause of our own is not held against the core.
+"""
+
+import asyncio
+import time
+from collections import deque
+
+from blindpair.gateway import messages
+from blindpair.net.bursts import busy_s
+
+PING_S = 0.25
+
+# With more than so many unanswered, the core is full, gets no further reports, and is lost.
+_PINGS_FULL, _PINGS_BEHIND, _PINGS_LOST = 2, 4, 20
+# Idle sessions cost only a server, and open no further gateway. So one that has worked for this
+# share of the last pings says that it is full, and new sessions go elsewhere.
+_FULL_SHARE, _PINGS_WEIGHED = 0.9, 12
+
+
+class Pulse:
+    def __init__(self, tell: messages.TellCore) -> None:
+        self._tell = tell
+        self._unanswered = self._in_silence = 0
+        self._lacks_time = False
+        self.keeps_up = asyncio.Event()
+        self.keeps_up.set()
+
+    @property
+    def is_full(self) -> bool:
+        return self._lacks_time or self._unanswered > _PINGS_FULL
+
+    @property
+    def is_lost(self) -> bool:
+        """A core that is working off a rush is not, or its clients would take that to the next."""
+        return self._in_silence > _PINGS_BEHIND or self._unanswered > _PINGS_LOST
+
+    async def keep_pinging(self) -> None:
+        spells = deque[tuple[float, float]](maxlen=_PINGS_WEIGHED)
+        while True:
+            spells.append((now_s := time.monotonic(), worked_s := busy_s()))
+            since_s, before_s = spells[0]
+            is_busy = worked_s - before_s > _FULL_SHARE * (now_s - since_s)
+            self._lacks_time = is_busy and len(spells) == _PINGS_WEIGHED
+            self._in_silence += 1
+            self._count(+1)
+            self._tell(messages.Ping())
+            await asyncio.sleep(PING_S)
+
+    def hear(self, message: messages.ToServer) -> None:
+        self._in_silence = 0
+        if isinstance(message, messages.Pong):
+            self._count(-1)
+
+    def _count(self, change: int) -> None:
+        self._unanswered += change
+        if self._unanswered > _PINGS_BEHIND:
+            self.keeps_up.clear()
+        else:
+            self.keeps_up.set()
