@@ -33,7 +33,8 @@ GROUP_IN_FLIGHT_MAX = 1024
 _HELD_FOR_EACH_FREE = 8
 _BUSY_RETRY_S = 2.0
 # A block costs every seat as much as fifty draws do. So once a few have come within a second, they
-# go to the ledger together with the other issuers', at multiples of this in Unix time.
+# go to the ledger together with the other issuers', midway between multiples of this in Unix time.
+# Gateways' boundaries fall on the multiples, and their starts wait for a reading.
 _ROUND_S, _FEW_DRAWS = 0.5, 4
 
 _UNKNOWN_CODE = Reply.error(
@@ -198,7 +199,8 @@ class Issuer:
         self._came_at_s.append(now_s := time.monotonic())
         if now_s - self._came_at_s[0] < 2 * _ROUND_S:
             if not self._round or self._round.done():
-                self._round = asyncio.create_task(asyncio.sleep(-time.time() % _ROUND_S))
+                wait_s = (_ROUND_S / 2 - time.time()) % _ROUND_S
+                self._round = asyncio.create_task(asyncio.sleep(wait_s))
             await asyncio.shield(self._round)
 
     def _group_of(self, code: str) -> str | None:

@@ -14,12 +14,14 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger import records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.books import draws
+from blindpair.ledger.calls import Draw
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.records import Group, Mandate, NoConsent, Totals, Transfer
 from blindpair.ledger.restoring import Restore
 from blindpair.ledger.store import Store
 from blindpair.ops.accounts import Treasurer
-from blindpair.protocol import config, drawing, privacy_pass
+from blindpair.protocol import config, drawing, privacy_pass, receipts
 from blindpair_lab.bench.books import Book
 from tests.ledger.test_gate import is_allowed, step
 from tests.support.backups import add_up
@@ -140,6 +142,14 @@ async def test_a_group_goes_from_short_codes_to_signed_draws(issuers, ledger, tm
         for _ in range(2):
             await Accounts(its).draw(GROUP, 1, ID, 0, signature)
     assert (await issuers.paid(), await signed_draws()) == (5, 3)
+
+
+async def test_the_seats_vouch_for_a_draw_and_for_its_repeat(issuers, ledger):
+    draw = Draw(records.draw_key(GROUP, ID, 0), Transfer(GROUP, 2))
+    for _ in range(2):
+        ((_, voucher),) = await issuers.store.draw([draw])
+        leaf = draws._stamp(draw.key, draw.transfer, voucher.record)
+        assert len(receipts.signers(voucher, leaf, set(ledger.succession.keys))) >= 5
 
 
 async def test_only_a_new_group_is_taken_to_have_no_short_codes(issuers, ledger, tmp_path):
