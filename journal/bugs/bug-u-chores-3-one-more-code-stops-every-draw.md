@@ -6,10 +6,14 @@
 
 **How it showed.** With no fault, one `office codes` made every draw fail for the remaining 150 s of the run.
 
-**Cause.** The fix of [T-ledger-12](bug-t-ledger-12-a-new-code-holds-up-draws.md). An issuer asks for the codes that have changed, and etcd loads them all to filter them, at the gate and at each witness. After a second the call went to further replicas too. After five it failed, and the issuer repeated it for ever.
+**Cause.** The fix of [T-ledger-12](bug-t-ledger-12-a-new-code-holds-up-draws.md). An issuer asks for the codes that have changed, and the ledger loads them all to filter them. That call timed out, and was repeated for ever. And every draw waited for the copy, in case the change was a revocation.
 
-**Fix.** The issuer cuts the range at every 4,000th hash that it knows, so no call's work grows with the number of codes. Each has 5 s before another replica is tried.
+**The first fix** bounded each call's work, so the copy ends. With 120,000 codes on starved cores, draws still failed for 20 s.
 
-**Test.** `test_after_a_change_no_call_has_etcd_load_all_of_very_many_codes`.
+**The second.** A [draw](../decisions/a-draw-is-one-call.md) names the version of the codes that its issuer has. The books send it back only if the office has since revoked or moved a code, or the draw's own group has revoked or capped one. New codes, and other groups' lists, hold up no draw.
 
-**Cost.** One more call for each 4,000 codes, after a change. Draws still wait for all of them. In one rerun with 120,000 codes on starved cores, the 3 draws of the first 20 s failed, and none of the next 15 did.
+**Tests.** `test_a_draw_waits_for_no_copy_but_of_a_revocation_that_may_be_its_own`, in `tests/issuer/test_overload.py`, holds the copy up for good. `test_after_a_change_no_call_has_a_seat_load_all_of_very_many_codes` is the first fix's. The run with 120,000 codes was not repeated.
+
+**The gap.** A copy still looks through every code. After the office's revocation all draws wait for it, and after a group's, that group's. So does a new code's own first draw.
+
+**Cost.** If a code draws in the moment between its revocation and its issuer's copy, the seats see that group's draw sent back, and not repeated.
