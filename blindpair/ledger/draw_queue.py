@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.calls import MAX_DRAWS, Denied, Draw, Reason, Verdict
+from blindpair.ledger.calls import MAX_DRAWS, PATIENCE_S, Denied, Draw, Reason, Verdict
 from blindpair.ledger.store import Store
 from blindpair.protocol.receipts import Voucher
 
@@ -58,7 +58,8 @@ class DrawQueue:
                 _fail(leaving, error)
 
     def _timely(self, leaving: Sequence[_Waiting]) -> list[_Waiting]:
-        since_s = time.monotonic() + self._took_s - _PAID_WITHIN_S
+        """A longer call than the line allows was our own pause. So a new draw is never late."""
+        since_s = time.monotonic() + min(self._took_s, PATIENCE_S) - _PAID_WITHIN_S
         late = [each for each in leaving if each.since_s < since_s]
         _fail(late, Unavailable("the ledger is too busy for this draw"))
         return [each for each in leaving if not each.reply.done()]

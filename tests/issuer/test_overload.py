@@ -96,6 +96,15 @@ async def test_a_draw_with_too_little_time_left_is_not_sent(paced):
     await paced.end_call(0.1)
 
 
+async def test_a_pause_in_the_middle_of_a_call_stops_no_later_draw(paced):
+    """X-money-1. Only a call can show that the ledger is quick again."""
+    await paced.offer(1)
+    await paced.end_call(60.0)
+    (later,) = await paced.offer(1)
+    await paced.end_call(0.1)
+    assert await later
+
+
 async def test_an_outage_leaves_one_call_in_doubt_and_counts_no_other_draw(paced):
     paced.is_down, first = True, await paced.offer(2)
     await paced.end_call(5.0)
