@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 ACCOUNTS = "accounts/"
-_UNJUDGED = ("accounts/batch", "accounts/grant/")
+_UNJUDGED = ("accounts/batch", "accounts/grant/", "accounts/overdrawn")
 _WRITES_ID_BYTES = 8
 _LOG_HEADER_BYTES = 32  # SQLite changes these whenever it starts its log afresh.
 _ROWS = """

@@ -94,6 +94,9 @@ class Ticket(NamedTuple):
     committee: tuple[str, ...]
 
 
+RIVAL = "rival"
+
+
 class Book(NamedTuple):
     """A token's record, as docs/protocol/ledger.md lays it out."""
 
@@ -103,7 +106,7 @@ class Book(NamedTuple):
 
     @classmethod
     def of(cls, stored: Any) -> "Book":
-        _token, _holder, charged_at, entries = stored
+        *_, charged_at, entries = stored
         return cls(
             charged_at,
             [Ticket(number, length, (*of,)) for (number, length, of, *_), *_ in entries],
@@ -126,8 +129,18 @@ class Book(NamedTuple):
 
 def books_in(reading: Line) -> dict[str, Book]:
     """By token, those that it found new or changed."""
-    records = (each for each in reading["changed"].items() if each[0].startswith("token/"))
-    return {key.split("/")[-1]: Book.of(stored) for key, stored in records if stored}
+    records = _under("token/", reading["changed"]).items()
+    return {key.split("/")[-1]: Book.of(it) for key, it in records if it and it[0] != RIVAL}
+
+
+def _with_rivals(stored: Any, rows: dict[str, Any]) -> Book:
+    """A restore lost those tickets, whose numbers were then used again."""
+    rivals = (it for it in rows.values() if it and it[:3] == [RIVAL, *stored[:2]])
+    return Book.of([*stored[:-1], [entry for it in (*rivals, stored) for entry in it[-1]]])
+
+
+def _rivals_in(rows: dict[str, Any]) -> dict[str, Any]:
+    return {key: it for key, it in _under("token/", rows).items() if it and it[0] == RIVAL}
 
 
 class Ask:
@@ -191,6 +204,7 @@ class Record:
             for token, book in books_in(line).items():
                 for ticket in book.tickets:
                     self.saved[token].setdefault(ticket, line["at"])
+        self._add_rivals()
         self.attempts = {line["manifest"]: line for line in self.of["attempt"]}
         self.models: dict[str, set[str]] = defaultdict(set)  # by prompt, since tries continue
         self.models_read: dict[str, set[str]] = defaultdict(set)  # by ask
@@ -209,6 +223,15 @@ class Record:
         for ask in self.asks:
             for token in ask.tokens or [""]:
                 self.asks_by_token[token].append(ask)
+
+    def _add_rivals(self) -> None:
+        rivals = _rivals_in(self.ledger)
+        for key, stored in _under("token/", self.ledger).items() if rivals else ():
+            if key not in rivals:
+                token = key.split("/")[-1]
+                self.books[token] = _with_rivals(stored, rivals)
+                for ticket in self.books[token].tickets:
+                    self.saved[token].setdefault(ticket, self.of["restored"][-1]["until"])
 
     def paid_by(self, ask: Ask) -> set[str]:
         """The tokens with a ticket of this ask's in the ledger, whatever its client heard."""
@@ -679,7 +702,7 @@ def _balance(account: list[int]) -> int:
 
 
 def refunds(record: Record) -> Iterator[str]:
-    """What was drawn under a folded key and never charged goes back, in proportion to the draws."""
+    """What was drawn under a folded key and bought nothing goes back, in proportion."""
     state: dict[str, Any] = {}
     for line in record.of["ledger"]:
         state = {key: value for key, value in (state | line["changed"]).items() if value}
@@ -691,7 +714,8 @@ def refunds(record: Record) -> Iterator[str]:
     draws: dict[int, Counter[str]] = defaultdict(Counter)
     for key, (group, count, *_) in _under("draw/", record.ledger).items():
         draws[_key_epoch(key)][group] += count
-    charges = Counter(map(_key_epoch, _under("token/", record.ledger)))
+    books = _under("token/", record.ledger).items()
+    charges = Counter(_key_epoch(key) for key, it in books if any(Book.of(it).dues))
     folded = [at for at in draws if at < record.ledger.get("totals", [0])[0]]
     unspent = {at: max(0, draws[at].total() - charges[at]) for at in folded}
     got = {key: sum(account[2:]) for key, account in _under("group/", record.ledger).items()}
@@ -750,12 +774,12 @@ def backups(record: Record) -> Iterator[str]:
         readings, at = record.of["ledger"], restored["at"]
         saved = _last_values(line for line in readings if line["at"] < at - BACKUP_AGE_S)
         after = _last_values(line for line in reversed(readings) if line["at"] > at)  # the first
-        owed: Counter[str] = Counter()
+        owed, rivals = Counter[str](), _rivals_in(record.ledger)
         for key, old in saved.items():
             if key.startswith("group/") and after.get(key, old)[1] < old[1]:
                 yield f"restore: {key} got back credit that it had drawn"
             if key.startswith("token/"):
-                owed += _recounted(Book.of(old), Book.of(record.ledger[key])).pay
+                owed += _recounted(Book.of(old), _with_rivals(record.ledger[key], rivals)).pay
         unfolded = _unfolded_pay(record)
         for machine, due in owed.items():
             if (paid := record.ledger.get(f"payout/{machine}", 0) + unfolded[machine]) < due:
@@ -764,7 +788,7 @@ def backups(record: Record) -> Iterator[str]:
 
 def _unfolded_pay(record: Record) -> Counter[str]:
     rows = {key: value for line in record.of["ledger"] for key, value in line["changed"].items()}
-    books = books_in({"changed": rows}).values()
+    books = (Book.of(each) for each in _under("token/", rows).values() if each)
     return sum((book.pay for book in books), Counter[str]())
 
 
@@ -794,9 +818,12 @@ def _lost_tickets(record: Record, restored: Line, before: dict[str, Any]) -> Ite
     count = 1 + sum(line["began"] <= restored["until"] for line in readings)
     first = {key: value for line in readings[:count] for key, value in line["changed"].items()}
     kept = first | _last_values(readings[count:])
+    rivals = _rivals_in(kept)
     for key, old in before.items():
-        had, has = (Book.of(each).tickets if each else [] for each in (old, kept[key]))
-        if has[: len(had)] != had and _key_epoch(key) >= (first.get("floor") or 0):
+        had = Book.of(old).tickets if old else []
+        has = _with_rivals(kept[key], rivals).tickets if kept[key] else []
+        is_lost = Counter(had) - Counter(has) if rivals else has[: len(had)] != had
+        if is_lost and _key_epoch(key) >= (first.get("floor") or 0):
             yield f"restore: {key} lost a ticket"
 
 

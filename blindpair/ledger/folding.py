@@ -28,7 +28,7 @@ from blindpair.protocol.tickets import MARK_BYTES, TICKETS, Stub, decode_record
 CROWDED_SHARE = 0.5  # of the quota. The rest is for the writes that come while records are folded.
 # An answer in parts ends within ten minutes. Until then its pay may still go to another committee.
 SETTLED_AFTER_S = 1800
-_COUNTED_AFTER_S = 600
+COUNTED_AFTER_S = 600
 
 _SPENT = Stub(TICKETS, bytes(MARK_BYTES), 0)
 
@@ -43,7 +43,7 @@ def charged_at_s(key: str, value: bytes) -> int:
 def is_settled(record: bytes, written_at_s: int, now_s: int) -> bool:
     """Whether it may leave a stub. A later ticket's final counts must still find its entry."""
     stub = _stub_of(record)
-    is_counted = stub.number == 1 or now_s - written_at_s >= _COUNTED_AFTER_S
+    is_counted = stub.number == 1 or now_s - written_at_s >= COUNTED_AFTER_S
     return is_counted and now_s - stub.charged_at_s >= SETTLED_AFTER_S
 
 

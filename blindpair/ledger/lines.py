@@ -10,7 +10,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import outvoting, records, reentry, stubs
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.copies import Contents, only
+from blindpair.ledger.copies import Contents, in_either, only
 from blindpair.ledger.pile import Pile, Row
 from blindpair.ledger.returning import MOST_KEYS_ALIVE, epoch_of
 from blindpair.protocol import counts
@@ -53,6 +53,12 @@ class Line:
         with contextlib.suppress(PeerFault):
             return records.number(self.values.get(key))
         return 0
+
+    def take_notes_of(self, other: "Line") -> None:
+        """Once all its rows have been joined to ours."""
+        self.values[records.EXCESS] = encode(max(it.number(records.EXCESS) for it in (self, other)))
+        self.whole_keys |= other.whole_keys
+        self.reach = in_either(self.reach, other.reach)
 
     def allow_for(self, charges: int) -> None:
         """That no draw in this ledger may stand behind."""

@@ -17,9 +17,9 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.ledger import records, returning, rivals, stubs, traces
+from blindpair.ledger import absorbing, records, returning, rivals, stubs, traces
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.copies import NAME_BYTES, Contents, Copy, in_both, in_either
+from blindpair.ledger.copies import NAME_BYTES, Contents, Copy, in_both
 from blindpair.ledger.lines import Line, best, record_at
 from blindpair.ledger.pile import Pile, Row, in_parts
 from blindpair.ledger.records import Pool, Transfer
@@ -87,18 +87,32 @@ def joined(lines: Sequence[Line], starts: Sequence[Copy], copies: Sequence[Conte
         # With no grant in common, they are of two federations, or parted before any was drawn.
         is_kin = any(it.shares_grants_with(theirs.furthest) for it in taken)
         tries = (*filter(None, [common_start(theirs)]), None, *undated)
-        for start in tries if is_kin or not theirs.furthest.grants else (Contents({}),):
-            with contextlib.suppress(_Inexact):
-                join = _Join(ours, theirs, Line(start) if start else None)
-                break
-        else:
-            raise refusal(ours.furthest, theirs.furthest)
+        tries = tries if is_kin or not theirs.furthest.grants else (Contents({}),)
         try:
-            join.carry_out()
+            ours = _one_of(ours, theirs, tries, common_start(theirs))
         except _Inexact:
             raise refusal(ours.furthest, theirs.furthest) from None
         taken.append(theirs.furthest)
     return ours
+
+
+def _one_of(
+    ours: Line, theirs: Line, tries: Iterable[Contents | None], common: Contents | None
+) -> Line:
+    """Either of the two, which now has all of both."""
+    for start in tries:
+        try:
+            join = _Join(ours, theirs, Line(start) if start else None)
+        except _Inexact:
+            continue
+        join.carry_out()
+        return ours
+    if began := common and Line(common):
+        for one, other in permutations((ours, theirs)):
+            if absorbing.can_absorb(one, other, began):
+                absorbing.absorb(one, other, began)
+                return one
+    raise _Inexact
 
 
 def _parted_at(start: Contents, one: Line, other: Line, turns: Mapping[bytes, int]) -> bool:
@@ -241,13 +255,10 @@ class _Join:
                 join = stubs.joined if key.startswith(records.STUBS) else traces.joined
                 ours.rows.put(key, join(ours.rows.get(key), sheet))
         rivals.place(ours.rows, displaced.under(records.TOKENS))
-        excess = max(each.number(records.EXCESS) for each in (ours, theirs))
-        ours.values[records.EXCESS] = encode(excess)
+        ours.take_notes_of(theirs)
         ours.allow_for(returned + self._more[_CHARGED] - charges.total())
         if any(self._more.values()):
             _add_to_totals(ours, self._more, charges)
-        ours.whole_keys |= theirs.whole_keys
-        ours.reach = in_either(ours.reach, theirs.reach)
 
     def _join_by_name(self, displaced: Pile) -> int:
         """Returns how many tokens only they know as spent, whose credit we may have given back.

@@ -3,7 +3,7 @@
 import contextlib
 import sqlite3
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 
 from blindpair.base.errors import Unavailable
@@ -61,3 +61,17 @@ def _room() -> Iterator[None]:
             f"cannot keep the ledger's rows in a temporary file: {error}. "
             "Set TMPDIR to a folder with room for three copies of the ledger"
         ) from None
+
+
+class AsValues:
+    """For the rules that are written for the books' rows."""
+
+    def __init__(self, rows: Pile) -> None:
+        self._rows = rows
+
+    def value(self, key: str) -> bytes | None:
+        return self._rows.get(key)
+
+    def put(self, values: Mapping[str, bytes | None]) -> None:
+        for key, value in values.items():
+            self._rows.put(key, value)

@@ -5,13 +5,13 @@ ledger may have either entry in the token's record, or beside it as a `Rival`. S
 """
 
 import contextlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records, reentry, stubs
 from blindpair.ledger.lines import Line, record_at
-from blindpair.ledger.pile import Pile, Row
+from blindpair.ledger.pile import AsValues, Pile, Row
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.returning import epoch_of
 from blindpair.protocol.tickets import Record, Rival, Stub
@@ -40,10 +40,10 @@ def place(rows: Pile, displaced: Iterable[Row]) -> None:
             held = record_at(own, rows.get(own))
             if held and rival.uncounted.entries[0] in held.uncounted.entries:
                 rows.put(key, None)
-                reentry.enter(_own(key, rival).epoch, rival, _Values(rows))  # for its counts
+                reentry.enter(_own(key, rival).epoch, rival, AsValues(rows))  # for its counts
     for key, value in displaced:
         if record := record_at(key, value):
-            reentry.enter(_own(key, record).epoch, record, _Values(rows))
+            reentry.enter(_own(key, record).epoch, record, AsValues(rows))
 
 
 def is_in_doubt(key: str, value: bytes, other: Counted, start: Line | None) -> bool:
@@ -101,15 +101,3 @@ def _stub(token: TokenId, line: Line | None) -> Stub | None:
 
 def _own(key: str, record: Record) -> TokenId:
     return TokenId(epoch_of(key) or 0, record.token.id)
-
-
-class _Values:
-    def __init__(self, rows: Pile) -> None:
-        self._rows = rows
-
-    def value(self, key: str) -> bytes | None:
-        return self._rows.get(key)
-
-    def put(self, values: Mapping[str, bytes | None]) -> None:
-        for key, value in values.items():
-            self._rows.put(key, value)

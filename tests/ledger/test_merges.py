@@ -7,13 +7,13 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
-from blindpair.ledger import records, traces
+from blindpair.ledger import layout, records, traces
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import contradictions_in, read_audit
 from blindpair.ledger.copies import DESCENT
 from blindpair.ledger.records import Group, Transfer
 from blindpair.ledger.restoring import Restore
-from blindpair_lab.bench.books import LENGTH, Book
+from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from tests.ledger.test_returns import GRANT, GROUPS, used
 from tests.support.backups import copy_of, rows_of
 from tests.support.folds import fold_settled_records
@@ -58,6 +58,26 @@ async def test_credit_that_was_drawn_in_both_ledgers_is_owed():
     assert read_audit(0, rows).violations() == ["a group is overdrawn"]
 
 
+@pytest.mark.parametrize("later_charges", [0, 1, 5])
+async def test_stubs_that_both_have_made_count_once_if_one_has_all_the_others(later_charges):
+    """U-restores-1. The new ledger was sent all but a draw and the last charge."""
+    lost, later, start = await parted()
+    books = [Book.made_up() for _ in range(3)]
+    uses = [each.use() for each in books]
+    for book, use in zip(books, uses, strict=True):
+        await put(lost, book, use)
+    await fold_settled_records(lost, 2**32)
+    await put(await used(lost, 0, (6,), 1), books[0], books[0].use(1, 70))
+    await put(await used(later, 0, (), later_charges), books[0], uses[0])
+    await fold_settled_records(later, 2**32)
+    for book, use in zip(books[1:], uses[1:], strict=True):
+        await put(later, book, use)
+    for copies in itertools.permutations([await copy_of(lost), await copy_of(later)]):
+        audit = read_audit(0, rows_of(Restore(copies, last_start=start)))
+        charged = 6 + later_charges
+        assert (audit.drawn, audit.charged, audit.paid) == (46, charged, charged * LENGTH + 70)
+
+
 async def test_a_ticket_that_both_have_in_their_totals_is_refused_by_name():
     (lost, later, start), book = await parted(), Book.made_up()
     for store, charges in ((lost, 1), (later, 2)):
@@ -65,6 +85,35 @@ async def test_a_ticket_that_both_have_in_their_totals_is_refused_by_name():
         await fold_settled_records(store, 2**32)
     with pytest.raises(BadInput, match=r"5 charged\) and .* 4 charged\).*cannot be merged"):
         Restore([await copy_of(lost), await copy_of(later)], last_start=start)
+
+
+async def test_no_merge_could_tell_whom_the_ticket_that_both_have_paid():
+    """U-restores-1. Two histories leave the same files, and owe the committees different sums."""
+    (lost, later, _), (shared, first, second) = await parted(), (Book.made_up() for _ in range(3))
+
+    async def files(one, other):
+        for ledger, own in ((lost, first), (later, second)):
+            await put(store := PaperStore(ledger.values()), shared, shared.use(members=one))
+            await put(store, own, own.use(members=other))
+            await fold_settled_records(store, 2**32)
+            yield await copy_of(store)
+
+    committees = MEMBERS, tuple(bytes([at]) * 32 for at in range(4))
+    assert [it async for it in files(*committees)] == [it async for it in files(*committees[::-1])]
+
+
+async def test_nor_whether_a_ledger_whose_start_is_lost_had_an_old_disks_record():
+    """W-restore-1. It had that record, or else it has charged another token since."""
+    backup = await copy_of(lost := await used(PaperStore(), 0, (30,), 1))
+    salvage = await copy_of(await used(lost, 0, (), 1))
+
+    async def folded(copy, charges):
+        start = rows_of(Restore([copy])) | {layout.RESTORED_FROM: bytes(32)}  # a hash of lost files
+        del start[DESCENT], start[records.TRACED_BELOW]
+        await retire(store := await used(PaperStore(start), 0, (), charges), 1)
+        return await copy_of(store)
+
+    assert await folded(salvage, 0) == await folded(backup, 1)
 
 
 async def test_so_is_one_that_a_full_sheet_of_traces_may_lack(monkeypatch):

@@ -16,6 +16,7 @@ from blindpair.ledger.audit import take_audit
 from blindpair.ledger.calls import Batch, Proved, Reenter, Refusal
 from blindpair.ledger.charging import Void, write_batch
 from blindpair.ledger.copybook import _first_needed
+from blindpair.ledger.folding import COUNTED_AFTER_S
 from blindpair.protocol.counts import sign_count
 from blindpair.protocol.dispatch import Counted, Filed
 from blindpair.protocol.tickets import Rival, decode_record
@@ -190,21 +191,49 @@ def test_a_copybook_keeps_the_keys_that_an_amendment_has_just_retired():
     assert [_first_needed(roster_with(7, age_s)) for age_s in (0, 14, 15)] == [0, 0, 6]
 
 
+async def restore_crowded(world, copy):
+    world.terms = {"quota_bytes": 1 << 20}
+    await world.restore(copy | {"codes/ballast": bytes(1 << 19)})
+
+
+async def records_left(world, after_s):
+    for seconds in (after_s, 0, 0):  # The sweep may stand anywhere, and must go round.
+        world.ledger.wait(seconds)
+    return list((await take_audit(world.ledger.office.store)).tokens)
+
+
+async def test_an_old_record_that_has_just_come_back_waits_for_its_counts(world):
+    saved, book = world.copy(), issued()
+    await world.enter(world.gateway(), book)
+    await restore_crowded(world, saved)
+    world.ledger.wait(3600)
+    await resend(*all_copybooks(world))
+    assert await records_left(world, COUNTED_AFTER_S - 1) == [book.id]
+    assert await records_left(world, 1) == []
+
+
+async def test_both_committees_are_paid_though_the_second_charge_has_left_a_stub(world):
+    saved, book = world.copy(), issued()
+    await world.enter(world.gateway(), book)
+    await restore_crowded(world, saved)
+    await world.enter(world.gateway("two"), book, book.use(members=OTHERS))
+    assert await records_left(world, 3600) == []
+    await resend(*all_copybooks(world))
+    assert await world.accounts() == (0, 1, dict.fromkeys(MEMBERS + OTHERS, 300))
+
+
 @pytest.mark.parametrize("goes_on", [False, True])
 async def test_a_charge_that_bought_no_output_comes_back(world, goes_on):
     """V-ledger-8. The ledger is crowded, and a stub could not say what the token has bought."""
     await Accounts(world.store("issuer")).draw(GROUP, 5, b"", 0)
-    world.terms = {"quota_bytes": 1 << 20}
-    await world.restore(world.copy() | {"codes/ballast": bytes(1 << 19)})
+    await restore_crowded(world, world.copy())
     gateway, book = world.gateway(), issued()
     await world.enter(gateway, issued())
     nonce = (await world.enter(gateway, book)).entries[0].nonce
     await world.enter(
         gateway, book, counts=[sign_count(SIGNERS[it], it, nonce, 0) for it in (0, 1)]
     )
-    for seconds in (3600, 0, 0):  # The sweep may stand anywhere, and must go round.
-        world.ledger.wait(seconds)
-    assert list((await take_audit(world.ledger.office.store)).tokens) == [book.id]
+    assert await records_left(world, 3600) == [book.id]
     if goes_on:
         await write_batch(gateway._store, {book.id: book.use(1)}, world.ledger.now_s)
     await world.ledger.publish(1, 2)

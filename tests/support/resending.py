@@ -5,10 +5,13 @@ again, and attempts stop short. Once the copybooks are through, no fact may be l
 """
 
 import contextlib
+import dataclasses
 from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 from random import Random
+
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
@@ -16,6 +19,7 @@ from blindpair.ledger import calls, records, reentry, stubs
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.books import draws
+from blindpair.ops.backups import Backup, writing
 from blindpair.protocol import drawing
 from blindpair.protocol.counts import filed, sign_count
 from blindpair.protocol.tickets import (
@@ -45,6 +49,14 @@ class Resending(Model):
     def __init__(self, world, seed: int) -> None:
         super().__init__(world, seed)
         self._gateways: defaultdict[Book, set[str]] = defaultdict(set)  # that have seen each
+
+    async def check(self) -> None:
+        await super().check()
+        audit = await take_audit(self.world.store)
+        for name, group in audit.groups.items() if isinstance(self.world, OnBooks) else ():
+            planted = {name: replace(group, drawn=group.drawn + max(0, group.balance) + 1)}
+            found = dataclasses.replace(audit, groups=planted, excess=2**62).contradictions()
+            assert "a group is overdrawn" in found, "the audit excuses a debt that nobody has"
 
     async def charge(self) -> None:
         await self._try(self.world.new_book(self.floor + self.random.randrange(2)))
@@ -158,6 +170,15 @@ class OnBooks(Paper):
 
     async def fold(self, _: Random) -> None:
         self._world.ledger.wait(self._world.ledger.config.rules.token_key_s)
+
+    async def give_up(self, random: Random) -> list[Path]:
+        """With a second salvage, in which two payouts cannot be read."""
+        (sound,) = await super().give_up(random)
+        rows = dict(Backup(sound).items())
+        paid = sorted(key for key in rows if key.startswith(records.PAYOUTS))
+        with writing(spoilt := sound.with_suffix(".spoilt")) as draft:
+            draft.update(rows | dict.fromkeys(paid[:2], b"\xc1"))
+        return [sound, spoilt]
 
     async def restore(self, files: list[Path], floor: int, random: Random) -> None:
         await super().restore(files, floor, random)

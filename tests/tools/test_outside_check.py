@@ -755,3 +755,20 @@ def test_an_undecided_ask_is_always_named(
     found = judged(lines | {"sent 2": {"at": 94}, "end 2": FAILED | {"at": 139}})
     (finding,) = (each for each in found if each.startswith("admission"))
     assert finding.endswith("neither accepted nor refused")
+
+
+@pytest.mark.parametrize("has_rival", [True, False])
+def test_a_ticket_that_a_restore_lost_may_come_back_as_a_rival(has_rival: bool) -> None:
+    again = {"again": ATTEMPT | {"at": 189, "committee": OTHERS[0], "manifest": "n"}}
+    rows = {"token/0/t1": PAID_2} | ({"token/0/r": ["rival", *PAID]} if has_rival else {})
+    found = judged(RESTORED | again | {"third": THIRD_READING | {"changed": rows}})
+    assert [each.split(":")[0] for each in found] == ([] if has_rival else ["wage", "restore"])
+
+
+@pytest.mark.parametrize("back", [1, 2])
+def test_a_charge_that_bought_nothing_must_come_back(back: int) -> None:
+    changes = returned([9, 3, back], totals=[1, 3, 2, 16, [{}, 0, 0, back - 1]])
+    unpaid = book((0, 16, OTHERS[0], 0, 0))
+    changes["read"]["changed"] |= {"draw/0/d": ["g", 3, None], "token/0/t9": unpaid}
+    changes["reread"]["changed"] |= {"token/0/t9": None}
+    assert any("came back" in each for each in judged(changes)) == (back == 1)

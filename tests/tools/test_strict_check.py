@@ -360,3 +360,11 @@ def test_it_takes_only_the_reference_from_the_rest_of_the_project() -> None:
     ours = {it for it in modules if it.startswith(("blindpair", "tools", "tests"))}
     others = {it for it in ours if not it.startswith("tools.strict_check")}
     assert others == {"blindpair.model", "blindpair.model.reference"}
+
+
+def test_a_rival_keeps_its_pay_and_is_no_second_charge() -> None:
+    again = {"restored": line("restored", 200, until=230)}
+    rows = {"token/0/t": book(TICKET, nonce="another"), "token/0/r": ["rival", *book(TICKET)]}
+    assert broken(again | later(rows)) == set()
+    rows["token/0/r"] = ["rival", *book(TICKET, nonce="a third")]
+    assert broken(again | later(rows)) >= {"charged_once", "restored"}

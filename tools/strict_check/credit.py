@@ -85,7 +85,8 @@ def drawn(run: Run) -> Cases:
     yield len(run.key_of) > total, "more tokens were charged than drawn"
     if not run.of["restored"]:  # A backup may lack a charge, which then counts as unspent.
         returned = sum(sum(each[2:]) for each in accounts.values())
-        yield returned > max(0, total - len(run.key_of)), "credit came back that was spent"
+        spent = {charge.token for charge, book in run.books.items() if any(book.values())}
+        yield returned > max(0, total - len(spent)), "credit came back that was spent"
 
 
 @rule("D3", "each ticket pays its committee for all that was read from it")

@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import Any
 
 from tools.strict_check.rule import Cases, rule
-from tools.strict_check.run import Line, Run, Try, paid_on
+from tools.strict_check.run import RIVAL, Line, Run, Try, paid_on
 
 _MISSED_S = 3  # By two boundaries after its loss, a gateway has missed the ledger.
 _LONGEST_SILENCE_S = 10  # The recorder reads every second.
@@ -85,11 +85,14 @@ def restored(run: Run) -> Cases:
         next_at = next((it["at"] for it in readings if it["began"] > due_at), math.inf)
         before = _rows(it for it in readings if run.life(it["at"]) <= life)
         after = _rows(it for it in readings if it["at"] <= next_at)
+        records = (it for key, it in after.items() if key.startswith("token/"))
+        rivals = [it[-1][0][:2] for it in records if it[0] == RIVAL]
         for key in (it for it in before if it.startswith("token/")):
             old, new = (
-                [it[:2] for it in rows[key][3]] if key in rows else [] for rows in (before, after)
+                [it[:2] for it in rows[key][-1]] if key in rows else [] for rows in (before, after)
             )
-            is_lost = new[: len(old)] != old and not _is_folded(key, after.get("floor", 0))
+            is_kept = new[: len(old)] == old or (rivals and all(it in rivals + new for it in old))
+            is_lost = not (is_kept or _is_folded(key, after.get("floor", 0)))
             yield is_lost, f"{key[:16]} lost a ticket in the restore at {restore['at']:.0f} s"
 
 
@@ -106,8 +109,8 @@ def _is_folded(key: str, floor: int) -> bool:
 def _follows(key: str, old: Any, new: Any) -> bool:
     match key.split("/")[0]:
         case "token":
-            kept = list(map(_entry_follows, old[3], new[3]))
-            return new[:3] == old[:3] and len(kept) == len(old[3]) and all(kept)
+            kept = list(map(_entry_follows, old[-1], new[-1]))
+            return new[:-1] == old[:-1] and len(kept) == len(old[-1]) and all(kept)
         case "draw":
             return bool(old == new)
         case "share":

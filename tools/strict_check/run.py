@@ -9,6 +9,8 @@ from typing import Any, NamedTuple, Self
 
 Line = dict[str, Any]
 
+RIVAL = "rival"  # the tag of an entry that a restore lost, and whose number was used again
+_NO_LIFE = -1
 _DESTROYED_WITHIN_S = 3  # the old ledger, once a restore has begun
 
 
@@ -115,17 +117,23 @@ class Run:
 
     def _read_books(self) -> None:
         lives: dict[tuple[str, str], int] = {}  # A restore carries a charge over, with any date.
+        tokens: dict[str, str] = {}  # by holder
         for line in self.of["ledger"]:
-            for key, value in line["changed"].items():
-                if not (key.startswith("token/") and value):
-                    continue
+            rows = (it for it in line["changed"].items() if it[0].startswith("token/") and it[1])
+            for key, value in sorted(rows, key=lambda row: row[1][0] == RIVAL):
                 _, number, token = key.split("/")
-                _token, _holder, _dated, entries = value
-                life = lives.setdefault((token, entries[0][1]), self.life(line["at"]))
+                *_, holder, _dated, entries = value
                 book = {Ticket(it[0][0], it[0][1], tuple(it[0][2])): paid_on(it) for it in entries}
-                self.key_of[token] = int(number)
-                self.books[Charge(token, life)] = book
-                self.charged_at.setdefault(Charge(token, life), line["at"])
+                if value[0] == RIVAL:  # It keeps its pay, but is no charge any more.
+                    token = tokens[holder]
+                    if (token, entries[0][1]) in lives:
+                        self.books.pop(Charge(token, lives[token, entries[0][1]]), None)
+                    self.books.setdefault(Charge(token, _NO_LIFE), {}).update(book)
+                else:
+                    life = lives.setdefault((token, entries[0][1]), self.life(line["at"]))
+                    tokens[holder], self.key_of[token] = token, int(number)
+                    self.books[Charge(token, life)] = book
+                    self.charged_at.setdefault(Charge(token, life), line["at"])
                 for ticket in book:
                     self.seen.setdefault((token, ticket), line["at"])
 

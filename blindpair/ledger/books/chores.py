@@ -79,12 +79,15 @@ def make_room(most: int, draft: Draft) -> None:
     keys = draft.keys(first + "\0", records.TOKENS + _END, most)
     draft.put({_SWEPT: keys[-1].encode() if keys else None})
 
+    restored_at_s = records.number(draft.value(_RESTORED_AT))
+
     def is_settled(key: str) -> bool:
-        row = draft.row(key)
-        is_known = layout.kind_of(key) is not None
-        return bool(
-            row and is_known and folding.is_settled(payload(row.stored), row.at_s, draft.now_s)
-        )
+        if not (row := draft.row(key)) or layout.kind_of(key) is None:
+            return False
+        # However old its charge, the counts of one that has just come back may be on their way.
+        if restored_at_s and draft.now_s - max(row.at_s, restored_at_s) < folding.COUNTED_AFTER_S:
+            return False
+        return folding.is_settled(payload(row.stored), row.at_s, draft.now_s)
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
         folding.leave_stubs(epoch, list(some), draft, cancels=_has_present_rules(draft))
