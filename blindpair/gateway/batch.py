@@ -24,6 +24,10 @@ leaves of the promised 2 s. The rest is for our own process being late."""
 _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
 _MOST_UNDER_WAY = 2  # batches, which last a ledger until it counts as lost
+_SAVING_S = 2.0  # what a batch should take at most. With less, the ledger would idle between two.
+_BURST_S = 3.0  # what a sudden one may take. Two in a row then end before we would give up.
+_LEAST_ROOM = 128  # Such a batch hides its askers, so slow seats gain nothing by shrinking ours.
+_FEW_TICKETS = 64  # A batch of fewer takes about as long.
 _POLL_JITTER_S = 0.05
 POLLS_BETWEEN_PARTS = 15  # to fetch, ask and submit, if each is held for as long as a client bears
 _DEADLINES_ALIKE_S = 10  # Any finer, and their order would show who had asked first in a batch.
@@ -38,6 +42,7 @@ class Save:
     uses: dict[TokenId, Use]
     at_s: int  # the boundary, in Unix time
     counts: dict[TokenId, Mapping[FinalCount, tuple[bytes, int]]] = field(default_factory=dict)
+    left_at_s: float = 0.0  # by the steady clock
 
 
 class Queue:
@@ -58,6 +63,7 @@ class Queue:
         self._ready: list[Submitted] = []
         self._held_back: list[Submitted] = []
         self._restarting: list[Submitted] = []
+        self.arrived = 0  # since the last boundary
         self._started = 0  # since the last boundary
         self._batch_sizes: list[int] = []
         self.is_jammed = False  # Restarts are waiting, and most places for them are taken.
@@ -66,6 +72,7 @@ class Queue:
 
     def add(self, attempt: Submitted, *, is_restart: bool) -> None:
         self._arrivals.append((attempt, is_restart))
+        self.arrived += 1
 
     def add_next_part(self, attempt: Submitted, earlier: Attempt) -> None:
         """It leaves a fixed time after the part before, which no deadline counts.
@@ -103,7 +110,7 @@ class Queue:
             if not self.was_frozen:
                 self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.due_at_s)
         self._count(self._started)
-        self._started = 0
+        self._started = self.arrived = 0
 
     def count_start(self) -> None:
         """Only an attempt whose ticket is saved is company. A spent token can queue too."""
@@ -145,6 +152,9 @@ class Writer:
     A batch does not wait for the answer to the one before, or a slow ledger would cost each attempt
     a second boundary. A token is in one of them at most. To write a ticket again changes nothing,
     so one that is still undecided after its batch just goes in the next.
+
+    A batch that the ledger cannot finish before we give up on it would only be sent again, for
+    ever. So a batch has room for as many tickets as the last one's pace allows.
     """
 
     def __init__(self) -> None:
@@ -153,6 +163,9 @@ class Writer:
         self._unread = deque[Save](maxlen=2)  # the newest, since the ledger last read one
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = self._next_s = 0.0
+        self._room: float = _LEAST_ROOM
+        self._was_full = False  # the newest batch, or nearly
+        self._has_backlog = False  # of tickets whose batch failed
         self._passings = 0  # empty batches in a row that were answered while a ticket was not
 
     @property
@@ -164,10 +177,14 @@ class Writer:
         """The ledger may be lost. That is no cause to move clients, but none to accept more."""
         return self._unanswered_s >= _NO_LEDGER_AFTER_S / 2
 
+    def has_room(self, queued: int) -> bool:
+        """For a newcomer, beside so many that have yet to be added."""
+        return queued + len(self.waiting) < self._room
+
     def add(self, attempt: Submitted) -> None:
         self.waiting.append(attempt)
 
-    def next_batch(self, batch_s: float, at_s: int) -> Save | None:
+    def next_batch(self, batch_s: float, at_s: int, now_s: float) -> Save | None:
         """On every boundary. An empty batch leaves too, or a quiet network's questions would show.
 
         It also tells whether the ledger is there.
@@ -178,8 +195,12 @@ class Writer:
             return None
         busy = {token for save in self._under_way for token in save.uses}
         leaving = [each for each in self.waiting if each.token not in busy]
-        self.waiting = [each for each in self.waiting if each.token in busy]
-        save = Save({each.token: each.use for each in leaving}, at_s)
+        self._was_full = len(leaving) >= self._room / 2
+        self._has_backlog &= len(leaving) > self._room
+        if self._has_backlog:
+            del leaving[int(self._room) :]
+        save = Save({each.token: each.use for each in leaving}, at_s, left_at_s=now_s)
+        self.waiting = [each for each in self.waiting if each.token not in save.uses]
         self._under_way[save] = leaving
         self._unread.append(save)
         return save
@@ -193,8 +214,10 @@ class Writer:
         batch = self._under_way.get(self._unread[0], []) if len(self._unread) == 1 else []
         return [each for each in batch if each.state is State.WRITING]
 
-    def take_back(self, save: Save, *, is_answered: bool) -> list[Submitted]:
+    def take_back(self, save: Save, now_s: float, *, is_answered: bool) -> list[Submitted]:
         """Those of its attempts that are still to be decided."""
+        self._has_backlog |= not is_answered
+        self._weigh(len(save.uses), now_s - save.left_at_s if is_answered else math.inf)
         if is_answered:
             self.note_reading(save)
             # Seats refuse a wrong clock's charges, and take its empty batches. One empty batch may
@@ -205,6 +228,11 @@ class Writer:
             if self._passings <= 1:
                 self._unanswered_s = self._next_s = 0.0
         return [each for each in self._under_way.pop(save) if each.state is State.WRITING]
+
+    def _weigh(self, tickets: int, took_s: float) -> None:
+        """While we have room to spare, the ledger has time to make up for a burst."""
+        goal_s = _SAVING_S if self._was_full or took_s > _SAVING_S else _BURST_S
+        self._room = max(_LEAST_ROOM, max(tickets, _FEW_TICKETS) * goal_s / max(took_s, 1e-3))
 
 
 def _awaits_output(attempt: Submitted) -> bool:

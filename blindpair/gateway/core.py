@@ -540,6 +540,8 @@ class Core:
             return refusal
         if self.queue.is_jammed:  # A newcomer needs no place, so it would pass those that wait.
             return self._refusal(Reason.BUSY)
+        if not self.writer.has_room(self.queue.arrived):
+            return self._refusal(Reason.BUSY)
         must_wait = now_s < self._retries_first_until_s or self.writer.is_overdue
         must_wait = must_wait or self._keeps_room_for_lost_attempts()
         return self._refusal(Reason.STALE) if must_wait or self.is_draining else None
@@ -654,7 +656,7 @@ class Core:
         for attempt in self.queue.release(len(self.health.volunteers)):
             attempt.leave(now_s)
             self.writer.add(attempt)
-        if save := self.writer.next_batch(self._rules.batch_s, boundary_s):
+        if save := self.writer.next_batch(self._rules.batch_s, boundary_s, now_s):
             save.counts.update({} if self.writer.lacks_ledger else self.postbag.take(save.uses))
             self._effects.append(save)
         if self.writer.lacks_ledger or self.queue.was_frozen:
@@ -742,7 +744,7 @@ class Core:
         """The ledger's answer to a `Save`, or `None`."""
         self._rests.update(now_s)
         self._effects += (Send(*each) for each in self.postbag.take_back(save.counts, found))
-        for attempt in self.writer.take_back(save, is_answered=found is not None):
+        for attempt in self.writer.take_back(save, now_s, is_answered=found is not None):
             if found is None:
                 self.writer.add(attempt)
                 continue

@@ -168,7 +168,7 @@ class _Gateways:
                 self._charge(random.choice(writers), at_s)
 
     def _charge(self, writer: Writer, at_s: float) -> None:
-        if writer.is_overdue:
+        if writer.is_overdue or not writer.has_room(0):
             self.outcomes.append(Outcome("charges_refused", at_s, at_s))
         else:
             token, use = self._uses.pop()
@@ -178,7 +178,7 @@ class _Gateways:
     async def _keep_saving(self, calls: asyncio.TaskGroup, store: Store, writer: Writer) -> None:
         while True:
             await asyncio.sleep(-time.time() % self._batch_s)
-            if save := writer.next_batch(self._batch_s, int(time.time())):
+            if save := writer.next_batch(self._batch_s, int(time.time()), time.monotonic()):
                 calls.create_task(self._save(store, writer, save))
             await asyncio.sleep(self._batch_s / 2)
 
@@ -191,7 +191,7 @@ class _Gateways:
         with store.lane() as lane, contextlib.suppress(BlindpairError):
             found = await write_batch(lane, save.uses, save.at_s, lambda _: note("reading"))
             note("batch")
-        for attempt in writer.take_back(save, is_answered=found is not None):
+        for attempt in writer.take_back(save, time.monotonic(), is_answered=found is not None):
             if found and found[attempt.token]:
                 attempt.state = State.ENDED
                 note("charged", attempt.due_at_s, records.token_key(attempt.token))

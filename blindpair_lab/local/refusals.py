@@ -62,6 +62,8 @@ def _cause(core: Core, refusal: Refusal) -> str:
             return "The ledger is overdue"
         case Reason.BUSY if core.queue.is_jammed:
             return "Retries are waiting"
+        case Reason.BUSY if not core.writer.has_room(core.queue.arrived):
+            return "The ledger has no time"
     return refusal.reason.name.capitalize().replace("_", " ")
 
 

@@ -356,7 +356,7 @@ class Town:
         for attempt in core.queue.release(len(core.health.volunteers)):
             attempt.leave(self._now_s)
             core.writer.add(attempt)
-        if save := core.writer.next_batch(0, int(self._now_s)):
+        if save := core.writer.next_batch(0, int(self._now_s), self._now_s):
             core._effects.append(save)
 
     def _idle(self, caller: _Caller, until_s: float) -> None:
