@@ -125,5 +125,11 @@ def owner_of(key: str) -> str:
     return next(found[1] for pattern, _ in _PATTERNS if (found := pattern.fullmatch(key)))
 
 
+def most_call_bytes(role: str) -> int:
+    """A batch of small writes, or one that replaces the role's largest value and shows the old."""
+    largest = max((kind.most_bytes for kind in KINDS if role in kind.writers), default=0)
+    return max(_MB, 2 * largest) + 128 * _KB
+
+
 def most_bytes(keys: Iterable[str]) -> int:
     return sum(kind.most_bytes if (kind := kind_of(key)) else _OTHER_BYTES for key in keys)

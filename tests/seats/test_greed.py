@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.ledger import layout, wire
+from blindpair.ledger import layout, records, wire
 from blindpair.ledger.calls import Batch, Call, Denied, Part
 from blindpair.ledger.seat.guests import Guest
 from blindpair.ledger.store import Store
@@ -78,20 +78,28 @@ async def test_a_link_is_welcomed_once_and_only_when_its_holder_has_paid():
     assert [link.welcome.call_count for link in links] == [1, 0]
 
 
+def comparison(key):
+    return Part({key: 1}, {key: bytes(5_000_000)})
+
+
 @pytest.mark.parametrize(
-    "part",
+    ("role", "part"),
     [
-        Part(writes={"large": bytes(5_000_000)}),
+        ("issuer", Part(writes={"large": bytes(5_000_000)})),
+        ("registry", Part(writes={"large": bytes(5_000_000)})),
+        ("issuer", comparison(layout.COVER_DREW_AT)),
+        ("gateway", comparison(records.FLOOR)),
         pytest.param(
-            Part({layout.COVER_DREW_AT: 1}, {layout.COVER_DREW_AT: bytes(5_000_000)}),
+            "registry",
+            comparison(layout.AGENDAS + "registry:1"),
             marks=known_bug("S-1", "it took a block"),
         ),
     ],
-    ids=["forbidden", "allowed"],
+    ids=["issuer-forbidden", "registry-forbidden", "issuer", "gateway", "registry"],
 )
-async def test_an_issuers_call_of_5_mb_gets_no_block(ledger, part):
+async def test_a_call_of_5_mb_gets_no_block(ledger, role, part):
     """S-1. Such a block holds up every write on a narrow line."""
-    async with ledger.line(ledger.settings_of("issuer")) as line:
+    async with ledger.line(ledger.settings_of(role)) as line:
         with contextlib.suppress(Denied):
             await line.call(Batch([part]), PATIENCE_S)
         assert not line._confirmed, "it took a block"

@@ -156,7 +156,7 @@ class Books:
                 return _refusal(error)
 
     def foresee(self, call: Call, now_s: int) -> Refusal | None:
-        """A refusal that a block of that time is sure to give, or `PeerFault` if it is unsigned."""
+        """Why it should get no block of that time, or `PeerFault` if it is unsigned."""
         with self._reading() as draft:
             name = call.name(self._ledger)
             caller = members.signer(draft, call.certificate, call.signature, name)
@@ -164,6 +164,9 @@ class Books:
                 return Refusal(Reason.SHARE_USED)
             if len(call.request) <= _CHECKED_ONCE_BYTES:
                 return None
+            is_large = len(call.request) > layout.most_call_bytes(caller.holder.role)
+            if is_large and _has_share(draft, caller):
+                return Refusal(Reason.NO_RIGHT, "it is too large for this role")
             try:
                 if isinstance(request := calls.decode_request(call.request), Batch):
                     _check_rights(draft, caller, request, None)
