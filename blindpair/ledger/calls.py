@@ -74,11 +74,11 @@ class Batch(Message, tag="batch"):
 
 
 class Glance(Batch, tag="glance"):
-    """A reading that waits for no vote. A quorum must answer, which shows that a write can follow,
-    but only so many need agree that one of them is honest.
+    """A reading from the books as they stand. A quorum must answer, which shows that a write can
+    follow, but only so many need agree that one of them is honest.
 
-    Liars can make it a block or two old, and it brings no receipts. So it serves only to prepare a
-    write that compares what it has read.
+    Liars can make it stale, and it brings no receipts. So it serves only to prepare a write that
+    compares what it has read.
     """
 
 

@@ -117,7 +117,7 @@ async def test_chores_wait_for_the_slowest_books_but_not_for_a_seat_that_is_away
 ):
     """V-limits-1."""
     pool, place = (
-        Pool(SimpleNamespace(height=9, due_seats=None, is_folding=True), peers),
+        Pool(SimpleNamespace(height=9, due_seats=None, is_folding=True, bytes_per_s=0), peers),
         pool_at(9, 9)[1],
     )
     pool.stand_at(9, bytes(32), seats(1))

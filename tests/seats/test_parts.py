@@ -195,7 +195,7 @@ async def test_a_guest_that_gives_up_on_its_jobs_still_has_one_at_a_time():
 
 
 def pool_at(height, applied, due=1, away=0):
-    keeper = SimpleNamespace(height=applied, due_seats=seats(due), is_folding=False)
+    keeper = SimpleNamespace(height=applied, due_seats=seats(due), is_folding=False, bytes_per_s=0)
     voters = set(keys_of(seats(1))[: 7 - away])
     pool = Pool(keeper, SimpleNamespace(clock_s=lambda: 1000.0, voters=lambda: voters))
     pool.stand_at(height, bytes(32), seats(1))

@@ -7,6 +7,7 @@ show to it alone and that matter: a quorum's prevotes and a quorum's precommits,
 The paper's 2f + 1 is `quorum`, which depends on the number of seats alone, never on who is silent.
 """
 
+import math
 from collections import defaultdict
 
 from msgspec.structs import replace
@@ -49,7 +50,8 @@ from blindpair.protocol.receipts import quorum
 
 # In round 0. They grow with the round's square, soon to outlast a large block on a narrow link.
 TIMEOUTS_S = {Step.PROPOSE: 0.25, Step.PREVOTE: 0.1, Step.PRECOMMIT: 0.1}
-RESEND_S = 0.2
+RESEND_S = 0.2  # of its own silence
+HOLD_S = 0.04  # for news with no vote in it. Statuses are most of a block's cost.
 
 
 def _prevotes_of(certified: Certified | None) -> Certificate | None:
@@ -89,7 +91,8 @@ class Agreement:
         self._stood: dict[bytes, tuple[int, int]] = {}  # see `_catch_up`
         self._confirmed = (0, b"")
         self._told: object = None
-        self._is_resending = self._must_save = self._is_caught_up = self._is_forked = False
+        self._speaks_in_s = math.inf  # what the timer with no step is set to
+        self._must_save = self._is_caught_up = self._is_forked = False
         self._saving: tuple[Saved, Progress] | None = None
         self._begin_height(head)
         # A disk that remembers a later height than its blocks reach has lost some.
@@ -138,8 +141,11 @@ class Agreement:
 
     def timeout(self, timer: Timer) -> list[Effect]:
         if timer.step is None:
-            self._is_resending = False
-            self._resend()
+            self._speaks_in_s = math.inf
+            if self._told == self._news():
+                self._resend()
+            elif not self._is_forked:
+                self._send(self.head.seats)
         elif (timer.height, timer.round) == (self._height, self._round):
             if timer.step == Step.PRECOMMIT:  # lines 65-67
                 self._start_round(self._round + 1)
@@ -241,12 +247,19 @@ class Agreement:
         self._set_timers()
 
     def _join_round(self) -> None:
-        """Lines 55-56. Work, or a proposal, begins round 0."""
+        """Lines 55-56. Work, or a proposal, begins round 0.
+
+        A seat with no room stays out of that round, as if its messages were slow, unless it is
+        awaited as the proposer. So blocks are decided no faster than a quorum can apply them.
+        """
         rounds = sorted((it.round for it in self._peers.values()), reverse=True)
         faulty = len(self.head.seats) - self._quorum
         latest = max([_round_of(self._valid), *rounds[faulty : faulty + 1]])
-        if latest == self._round == NO_ROUND and (self._application.has_work() or self._offer(0)):
-            latest = 0
+        if latest <= 0 and self._round == NO_ROUND:
+            if not self._application.has_room():
+                latest = latest if self._proposer(0) == self._me else NO_ROUND
+            elif self._application.has_work() or self._offer(0):
+                latest = 0
         if latest > self._round:
             self._start_round(latest)
 
@@ -533,13 +546,25 @@ class Agreement:
         return self._height, self._progress, self._is_whole
 
     def _tell(self, reply_to: bytes | None) -> None:
-        if self._told != self._news():
+        if self._told != self._news() and not self._may_hold_news():
             self._send(self.head.seats, wants_reply=not self._is_caught_up)
         elif reply_to:
             self._send((reply_to,))
-        if not self._is_resending and self._is_busy():
-            self._is_resending = True
-            self._effects.append(Timer(None, self._height, self._round, RESEND_S))
+        wait_s = RESEND_S if self._told == self._news() else HOLD_S
+        if wait_s < self._speaks_in_s and (wait_s == HOLD_S or self._is_busy()):
+            self._speaks_in_s = wait_s
+            self._effects.append(Timer(None, self._height, self._round, wait_s))
+
+    def _may_hold_news(self) -> bool:
+        """That a height has begun matters only if no proposal comes. A prevote will say it too.
+
+        But the proposer must show that it is there, and a round that lacks one must not wait.
+        """
+        is_early = (self._progress.round, self._progress.step) <= (0, Step.PROPOSE)
+        is_urgent = self._proposer(0) == self._me or (
+            not self._round and self._is_vain(Step.PROPOSE)
+        )
+        return is_early and self._is_caught_up and not is_urgent
 
     def _is_busy(self) -> bool:
         """Whether it has cause to speak unasked. Liars alone are too few to give it one."""
@@ -567,7 +592,7 @@ class Agreement:
         self, to: tuple[bytes, ...], wants_reply: bool = False, block: bytes | None = None
     ) -> None:
         if to == self.head.seats:
-            self._told = self._news()
+            self._told, self._speaks_in_s = self._news(), math.inf
         self._number += 1
         if block is not None:
             self._sent_block |= dict.fromkeys(to, self._number)

@@ -28,6 +28,9 @@ class Application(Protocol):
     def has_work(self) -> bool:
         """Whether anything waits for a block. Call `Agreement.wake` when that becomes true."""
 
+    def has_room(self) -> bool:
+        """Whether it keeps up with the decided blocks. Call `Agreement.wake` when it does again."""
+
     def propose(self, head: Head) -> bytes:
         """The paper's getValue: a valid block to follow `head`, even if nothing waits."""
 

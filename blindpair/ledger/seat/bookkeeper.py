@@ -20,6 +20,7 @@ from blindpair.protocol.receipts import Tree, sign_reply
 
 _KEPT_BYTES, _WORD_BYTES = 32 << 20, 2048  # of replies, for calls that reach us after their block
 _MOST_UNREAD = 4  # Further blocks are read back from the journal.
+_KEPT_SHARE = 0.9  # with each block, of what earlier ones tell of our pace
 
 
 class CallRefused(Event):
@@ -43,10 +44,16 @@ class Bookkeeper:
         self.words: OrderedDict[bytes, Word] = OrderedDict()  # by each call's name
         self._words_bytes = 0
         self._unread: dict[int, bytes] = {}
+        self._applied_bytes, self._applying_s = 0.0, 0.0  # of late
 
     @property
     def height(self) -> int:
         return self.head.height if self.head else -1
+
+    @property
+    def bytes_per_s(self) -> float:
+        """Of blocks that we apply. It is by the time of day, so it falls on a crowded machine."""
+        return self._applied_bytes / self._applying_s if self._applying_s else 0.0
 
     def take(self, height: int, block: bytes) -> None:
         """One that was just decided, and that the journal may not have yet."""
@@ -63,7 +70,10 @@ class Bookkeeper:
             await self.progress.until(lambda: self.height < holdings.height)
             if blocks := await self._next_blocks():
                 for block in blocks:
+                    began_s = time.monotonic()
                     self._note(*await self.worker.begin(self._apply, block))
+                    self._applied_bytes = _KEPT_SHARE * self._applied_bytes + len(block)
+                    self._applying_s = _KEPT_SHARE * self._applying_s + time.monotonic() - began_s
                     self.progress.beat()
             else:
                 await self._load()

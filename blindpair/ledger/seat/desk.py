@@ -128,7 +128,7 @@ class Desk:
         async with asyncio.timeout(PATIENCE_S):
             await self._progress.until(lambda: agreement.is_caught_up)
             is_glance = isinstance(read.request, calls.Glance)
-            due = agreement.head.height if is_glance else agreement.read_height or 0
+            due = 0 if is_glance else agreement.read_height or 0
             await self._progress.until(
                 lambda: keeper.head and keeper.height >= due and keeper.head.revision >= revision
             )

@@ -1,9 +1,14 @@
-"""The calls that wait for a block, and what a block must be to have our vote."""
+"""The calls that wait for a block, and what a block must be to have our vote.
+
+Under overload the queue stays here, where holders can take turns and a call can expire. Nothing
+can be done about one in a decided block. So blocks are short, and few wait for the books.
+"""
 
 import contextlib
-import itertools
-from collections import OrderedDict
+import time
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -13,6 +18,7 @@ from blindpair.ledger.agreement.messages import MAX_SEATS
 from blindpair.ledger.calls import (
     MAX_BLOCK_BYTES,
     MAX_BLOCK_CALLS,
+    PATIENCE_S,
     Block,
     Seats,
     block_name,
@@ -25,10 +31,20 @@ from blindpair.ledger.succession import keys_of
 from blindpair.protocol.receipts import quorum
 
 CLOCK_SLACK_S = 10
-_MOST_UNAPPLIED = 2  # blocks. Beyond that we begin no round, so a flood cannot outrun the books.
-_HOLDERS_BYTES, _HOLDERS_CALLS = 1 << 20, 32  # in one block, unless its first call is larger
+_MOST_UNAPPLIED = 1  # blocks, while the next is agreed on
+_BLOCK_S = 0.25  # A block takes no further call once it would take our books so long.
+_FEWEST_BYTES, _MOST_BYTES = 128 << 10, 1 << 20  # at which it is full, whatever their pace
+_FRESH_S = PATIENCE_S * 0.6  # The caller of an older call may be gone before it has the reply.
+_KEPT_SHARE = 0.9  # with each block, of the bytes that a holder has had in earlier ones
+_HOLDERS_CALLS = 32  # in one block
+_ORDERED_BLOCKS = 64  # for which we know a call that our books have yet to reach
 _CALLS_BYTES = MAX_BLOCK_BYTES - (32 << 10)
 _REMEMBERED = 4096
+
+
+class _Waiting(NamedTuple):
+    call: bytes
+    since_s: float
 
 
 class Pool:
@@ -36,7 +52,8 @@ class Pool:
 
     def __init__(self, keeper: Bookkeeper, peers: Peers) -> None:
         self._keeper, self._peers = keeper, peers
-        self._waiting: dict[Holder, dict[bytes, bytes]] = {}  # by their hashes, oldest first
+        self._waiting: dict[Holder, dict[bytes, _Waiting]] = {}  # by their hashes, oldest first
+        self._served = defaultdict[Holder, float](float)  # bytes, of late
         self._ordered: dict[bytes, int] = {}  # the heights of those in unapplied blocks
         self._places: OrderedDict[int, Place] = OrderedDict()
         self.height, self._name, self._seats = 0, b"", Seats(0, ())
@@ -54,7 +71,7 @@ class Pool:
         """A call waits here only for as long as its caller does."""
         key, waiting = digest("ledger pool", call), self._waiting.setdefault(holder, {})
         if self._ordered.get(key, 0) <= self._keeper.height:
-            waiting[key] = call
+            waiting.setdefault(key, _Waiting(call, time.monotonic()))
         try:
             yield
         finally:
@@ -67,11 +84,13 @@ class Pool:
         return self._places.get(height)
 
     def has_work(self) -> bool:
-        unapplied = self.height - self._keeper.height
         if self._seats_to_propose():  # Only books that are up to date can vouch for them.
-            return unapplied <= 0
+            return self._keeper.height >= self.height
         has_chores = self._keeper.is_folding and not self._must_spare_books()
-        return has_chores or (any(self._waiting.values()) and unapplied <= _MOST_UNAPPLIED)
+        return has_chores or any(self._waiting.values())
+
+    def has_room(self) -> bool:
+        return self.height - self._keeper.height <= _MOST_UNAPPLIED
 
     def propose(self, head: Place) -> bytes:
         seats = self._seats_to_propose() if self._keeper.height == self.height else None
@@ -104,12 +123,15 @@ class Pool:
         it = decode_block(block)
         self.stand_at(it.height, block_name(block), it.seats)
         applied = self._keeper.height
-        recent = max(applied, it.height - 4 * _MOST_UNAPPLIED)
+        recent = max(applied, it.height - _ORDERED_BLOCKS)
         self._ordered = {key: at for key, at in self._ordered.items() if at > recent}
-        for key in (digest("ledger pool", call) for call in it.calls):
-            self._ordered[key] = it.height
-            for waiting in self._waiting.values():
-                waiting.pop(key, None)
+        for holder in self._served:
+            self._served[holder] *= _KEPT_SHARE
+        for call in it.calls:
+            self._ordered[key := digest("ledger pool", call)] = it.height
+            for holder, waiting in self._waiting.items():
+                if waiting.pop(key, None):
+                    self._served[holder] += len(call)
 
     def _must_spare_books(self) -> bool:
         """A liar can only slow chores to the pace of light blocks, which grows with their calls."""
@@ -133,18 +155,20 @@ class Pool:
         return due if len(staying & self._peers.voters()) >= enough else None
 
     def _fair_calls(self) -> list[bytes]:
-        """Holders take turns, and those whose next call is small go first."""
-        shares = [_share(each) for each in self._waiting.values() if each]
-        calls, room = list[bytes](), _CALLS_BYTES
-        for turn in itertools.zip_longest(*shares):
-            for call in sorted(filter(None, turn), key=len):
-                if len(call) <= room and len(calls) < MAX_BLOCK_CALLS:
-                    calls.append(call)
-                    room -= len(call)
+        """Each time, from the holder that has had least. Stale calls get only what is left."""
+        fresh_s, turns = time.monotonic() - _FRESH_S, list[tuple[bool, float, int, bytes]]()
+        for holder, waiting in self._waiting.items():
+            served = self._served[holder]
+            in_order = sorted(waiting.values(), key=lambda each: each.since_s < fresh_s)
+            for call, since_s in in_order[:_HOLDERS_CALLS]:
+                turns.append((since_s < fresh_s, served, len(call), call))
+                served += len(call)
+        full_bytes = min(max(_BLOCK_S * self._keeper.bytes_per_s, _FEWEST_BYTES), _MOST_BYTES)
+        calls, size_bytes = list[bytes](), 0
+        for *_, call in sorted(turns, key=lambda turn: turn[:3]):
+            if size_bytes >= full_bytes or len(calls) == MAX_BLOCK_CALLS:
+                break
+            if size_bytes + len(call) <= _CALLS_BYTES:
+                calls.append(call)
+                size_bytes += len(call)
         return calls
-
-
-def _share(waiting: dict[bytes, bytes]) -> list[bytes]:
-    calls = list(itertools.islice(waiting.values(), _HOLDERS_CALLS))
-    sizes = itertools.accumulate(map(len, calls))
-    return calls[: max(1, sum(size <= _HOLDERS_BYTES for size in sizes))]

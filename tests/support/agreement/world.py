@@ -96,6 +96,9 @@ class Seat:
     def has_work(self):
         return bool(self.calls) or self._seats_due(self.agreement.head) != self.agreement.head.seats
 
+    def has_room(self):
+        return True
+
     def propose(self, head):
         salt = self.world.draws.randbytes(4)
         return encode(Block(head.name, self._seats_due(head), tuple(sorted(self.calls)), salt))
