@@ -163,7 +163,7 @@ class Writer:
         self._unread = deque[Save](maxlen=2)  # the newest, since the ledger last read one
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = self._next_s = 0.0
-        self._room: float = _LEAST_ROOM
+        self._room = math.inf
         self._was_full = False  # the newest batch, or nearly
         self._has_backlog = False  # of tickets whose batch failed
         self._passings = 0  # empty batches in a row that were answered while a ticket was not
