@@ -8,17 +8,19 @@
 
 **Cause.** Only the seats kept them.
 
-**Fix.** Each gateway and issuer syncs what it saw confirmed to [a copybook](../decisions/a-copybook-at-each-writer.md), before it lets output or a signature go. It sends all of that to any ledger of another name, whose ordinary rules check it. A gateway settles a token's old record before it reads that token for a new ticket, so it never takes one of its own spent tokens for unspent.
+**Fix.** Each gateway and issuer syncs what it saw confirmed to [a copybook](../decisions/a-copybook-at-each-writer.md), before it lets output or a signature go. It sends all of that to any ledger of another name. A gateway settles a token's old record before it reads that token for a new ticket, so it never takes one of its own spent tokens for unspent.
 
-**Cost.** One sync for each batch that has a ticket, after the committees have started: 0.4 ms for one charge and 10 ms for 150, at the median. A charge takes 943 bytes of the disk, and four million are kept at most. A charge that is sent again is dated anew, so its fifth and later tickets open later.
+The ordinary rules could not take a record whose token had reached *another* gateway first, so its committee stayed unpaid. Now [a receipt carries it in](../decisions/receipts-carry-rows-into-the-next-ledger.md), as a *rival*: it pays, and charges nobody. A merge keeps rivals too, where it used to drop one of the two entries.
+
+**Cost.** One sync for each batch that has a ticket, after the committees have started. The decisions have the figures.
 
 **The gap.**
 
-- A token can reach *another* gateway before its own has sent the record again. It is charged once, but buys a new answer, and its first committee stays unpaid: a record has one entry for each ticket's number.
-- What only a lost or full disk knew is lost. So is a charge under a key that was retired between the backup and the restore, since no ledger takes one.
-- A machine that was seated only between the backup and the restore has no payout row, so its shares count as unlisted.
+- Until its gateway is back, a spent token buys a second answer at another. The ledger cannot tell that gateway from one that is lost for good, and a spent token from an unspent one, so it could only refuse every token meanwhile. It takes a changed client or a copied wallet. The token is charged once, and both committees are paid.
+- What only a lost or full disk knew is lost.
+- A stub shows that two charges differ, but not two later tickets. So if a crowded ledger makes a stub before a rival to a *later* ticket arrives, that rival is unpaid. So is any rival that only a late salvage has, once its key is folded.
 
-**Tests.** `tests/ledger/test_copybook.py`, in which `test_and_both_of_its_committees_are_paid` is expected to fail. The earlier expected failure wrote a charge with no gateway at all, so nothing could have kept it. `python -m tests.support.restore_drill FOLDER --alone` plays it under load, on real processes. There 22 answers had 22 charges and exactly their pay, and all 84 drawn tokens were debited.
+**Tests.** `tests/ledger/test_copybook.py`, `tests/ledger/test_reentry.py` and the model. `python -m tests.support.restore_drill FOLDER --alone` plays it under load, on real processes. There 27 answers had 27 charges, each with exactly its pay, and all 84 drawn tokens were debited.
 
 **W-gate-1.** An independent test of this fix flipped one bit in an issuer's file. A draw was debited twice under its changed key, or held back the sound ones in its batch, or stopped the issuer at every start. SQLite has no checksums. Each row now has one, over its key too, and a row that fails is left out. `test_a_damaged_row_is_left_out_and_costs_no_other` shows it.
 

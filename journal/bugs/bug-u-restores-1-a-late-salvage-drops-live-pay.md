@@ -34,4 +34,10 @@ A token that was spent in both ledgers counts twice, and so does a draw that was
 
 **Stubs under a live key are now merged too,** and a disk that was merged before adds nothing: see [merging by descent](../decisions/merging-by-descent.md). `test_so_is_one_that_has_made_stubs_under_a_live_key` passes.
 
-**What remains.** Without the start, the two histories above leave the same files, so no merge is exact. Nor is it if both ledgers have folded a ticket that their start lacked, since nothing says whom each paid. Both are refused, with the files' names.
+**Stubs that both ledgers have made** are the usual case in a crowded ledger, since gateways send the new one all that the old one had. If either has every ticket of the other's new stubs, it needs none of the other's totals, and takes the rest by name (`ledger/absorbing.py`, `test_stubs_that_both_have_made_count_once_if_one_has_all_the_others`).
+
+**A lost start** can be put back: each replica's group was sent it, as `new-ledger/restored`.
+
+**What remains has a proof.** If no copy of the start is left, the two histories above leave the same files. So do two in which both ledgers have folded one ticket, and each also another: nothing says whom the shared one paid (`test_no_merge_could_tell_whom_the_ticket_that_both_have_paid`). That takes a lost gateway as well, or two folds of a whole key. Both are refused, with the files' names.
+
+Only a fuller stub could tell, at 128 more bytes for its committee. A running sum of the pay that came back by receipt was weighed too. But an answer that goes on after the restore adds a new ticket to such a record, so the sum would not be the old ledger's.

@@ -12,8 +12,8 @@
 
 **Cost.** 9 bytes a name, for good, and at most 48 MiB for each restore. A ledger that was never restored keeps none, so earlier blocks replay as they ran.
 
-**The gap.** A ledger that 0.7.0 restored has no traces, so a token that both ledgers took still counts twice once it is folded. And a final count that only the late disk has cannot lower pay that is folded.
+**The gap.** A ledger that 0.7.0 restored leaves traces from its upgrade on. A token that both ledgers took counts twice if 0.7.0 itself has folded it, since its name is gone. And a final count that only the late disk has cannot lower pay that is folded.
 
-**Tests.** `test_what_both_ledgers_took_counts_once_though_it_is_folded`, and the model.
+**Tests.** `test_what_both_ledgers_took_counts_once_though_it_is_folded`, `test_a_ledger_that_an_earlier_release_restored_leaves_traces_from_now_on`, and the model.
 
 **The first script** can no longer tell. It needs a draw that only the late disk has, but the issuer now sends that draw to the restored ledger by itself, so the script stops before the merge. Up to there the question had cost one credit. The merge by traces has therefore been shown with the fold's own code on paper, and not on real seats.

@@ -1,6 +1,6 @@
 # V-ledger-8: an outage charged askers who had left
 
-**Status: partly fixed.**
+**Status: fixed.**
 
 **Found by** an independent test of f22a852b.
 
@@ -12,8 +12,14 @@
 
 **Test.** `test_a_call_that_a_hung_disk_has_outlasted_is_never_saved`, in `tests/ledger/agreement/test_slow_seats.py`.
 
-**The gap.** If the outage begins between a block's prevotes and its precommits, the block is locked, and is decided however late. That moment is one sync and one round trip long in each block. `test_a_call_that_was_locked_as_a_disk_hung_is_never_saved` is expected to fail.
+**A locked block.** If the outage begins between a block's prevotes and its precommits, the block is locked, and is decided however late. That moment is one sync and one round trip long in each block.
 
-No rule of voting can close it. The four sound seats cannot tell that case from one in which the fifth precommitted and the writer was told "saved", so they must decide the block. Nor can the books void it by the next block's time: a charge that was confirmed just before an outage looks the same there, and its committee has worked. What is left to try is a refund in the accounts, for a token whose every ticket has counts of 0.
+No rule of voting can close it. The four sound seats cannot tell that case from one in which the fifth precommitted and the writer was told "saved", so they must decide the block. Nor can the books void it by the next block's time: a charge that was confirmed just before an outage looks the same there, and its committee has worked.
+
+So the accounts undo it. Such a committee gets no receipt in time, gives nothing, and signs counts of 0. **The fold cancels a charge whose every ticket pays nothing,** and its credit returns with the key's unspent credit. That is just what would have become of a token that was never charged, since its asker does not use it again. The rule covers any other charge that bought no output.
+
+**Cost.** The charge shows until its key is folded, and its record leaves no stub before then, since it may yet buy an answer. Two members who sign 0 falsely could already void their own pay; now that credit also returns, to all groups by their draws. A charge is cancelled even if [a rival](bug-u-record-5-a-backup-alone-lacks-the-last-charges.md) of it gave output. If the counts are lost, as in [U-pay-1](bug-u-pay-1-a-lost-count-overpays.md), it stands.
+
+**Tests.** `test_a_charge_that_bought_no_output_comes_back`, and the model, which failed in all 12 histories before. `test_a_call_that_was_locked_as_a_disk_hung_is_decided_however_late` was the expected failure, and now states what the voting must do.
 
 **The first script** now passes, and so does its control: there were 7 answers, and 7 charges both before and after the disk went on.

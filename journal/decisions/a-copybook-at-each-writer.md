@@ -16,7 +16,7 @@
 | The file | SQLite | A log to append to. The look-up would need an index of millions in memory |
 | A draw that the group cannot pay for yet | It is sent again, each minute, until the grant is back | Dropping it. Its tokens are out |
 
-**Not built.** Two records of one token cannot be joined, as when a second gateway charges it before the first has sent its record. The books would have to take a ticket out of turn. Without proof, a gateway could then be paid for every ticket that a client signed in vain. The old ledger's receipt is such a proof, but it would change the stored record. Nor can a new ledger wait for all gateways: their groups accept a restore hours apart.
+**Since changed.** Rows now go back [with their receipts](receipts-carry-rows-into-the-next-ledger.md), and by the ordinary writes only without one. The figures below are from before that. A new ledger cannot wait for all gateways instead: their groups accept a restore hours apart.
 
 **Measured,** on a crowded machine, with 100,000 rows in the file and 100 batches of each size.
 
