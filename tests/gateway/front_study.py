@@ -21,7 +21,7 @@ import numpy as np
 import typer
 from msgspec import structs
 
-from blindpair.client.session import Session
+from blindpair.client.session import BUSY_DAY_BATCH, Session
 from blindpair.gateway.core import Core
 from blindpair.gateway.intake import Intake
 from blindpair.protocol.assignment import draw_committee, in_order, open_count
@@ -43,6 +43,8 @@ _OFFERED = Reply(None, Offer((bytes(8),) * 4, bytes(8)))
 class Scenario:
     speeds: tuple[float, ...]  # of the gateways in their order, and the last of any further ones
     answer_s: float  # the median
+    online_s: float = 0  # Each session begins up to so long before its question.
+    counted_from_s: float = _RISE_S
     seats_per_gateway: int = 5000
     waits: bool = True  # out a "busy"
     looks_on: bool = True  # after an empty reply
@@ -52,6 +54,10 @@ MACHINES = {
     "starved": Scenario((1.0, 1.0, 0.55, 0.9), 32),  # as in the third run
     "sound": Scenario((1.3,), 25),
     "all-starved": Scenario((0.7,), 32),
+    "starved, placed earlier": Scenario((1.0, 1.0, 0.55, 0.9), 32, 90),
+    "sound, placed earlier": Scenario((1.3,), 25, 90),
+    "starved, placed earlier, after the rise": Scenario((1.0, 1.0, 0.55, 0.9), 32, 90, 160),
+    "sound, placed earlier, after the rise": Scenario((1.3,), 25, 90, 160),
 }
 RULES: dict[str, Callable[[Scenario], Scenario]] = {
     "0.8.0": partial(replace, waits=False, looks_on=False),
@@ -118,7 +124,8 @@ class _Day:
         rise, peak = Traffic(_RISE_RATE, _RISE_S), Traffic(_RATE, _PEAK_S)
         for traffic, from_s in ((rise, 0), (peak, _RISE_S)):
             for event in generate(replace(traffic, lengths=(16, 16)), self._seed).events:
-                self._at(from_s + event.at, self._arrive)
+                early_s = self._random.uniform(0, self._scenario.online_s)
+                self._at(from_s + event.at - early_s, partial(self._arrive, early_s))
         while self._due:
             self._now_s, _, act = heapq.heappop(self._due)
             act()
@@ -148,10 +155,14 @@ class _Day:
                 (self._now_s, Roster(newest.config, world.federation.sign(listing)))
             )
 
-    def _arrive(self) -> None:
+    def _arrive(self, early_s: float) -> None:
         since_s = self._now_s - self._random.uniform(0, _NOTICED_WITHIN_S)
         roster = next(roster for at_s, roster in reversed(self._rosters) if at_s <= since_s)
-        self._ask(Session(roster, self._random, self._now_s), roster, self._now_s)
+        session, at_s = Session(roster, self._random, self._now_s), self._now_s + early_s
+        for _ in self._gateways if early_s else ():
+            status = self._gateways[session.route.gateway.key].status
+            session.place(roster, BUSY_DAY_BATCH, status.is_full)
+        self._at(at_s, partial(self._ask, session, roster, at_s))
 
     def _ask(self, session: Session, roster: Roster, began_s: float) -> None:
         key, scenario = session.route.gateway.key, self._scenario
@@ -168,7 +179,7 @@ class _Day:
         elif next_s < began_s + _PATIENCE_S and (scenario.waits or not decision):
             self._at(next_s, partial(self._ask, session, roster, began_s))
         else:
-            self._refused += began_s > _RISE_S
+            self._refused += began_s > self._scenario.counted_from_s
 
     def _start(self, key: bytes, began_s: float) -> None:
         def end() -> None:
@@ -178,7 +189,7 @@ class _Day:
         gateway.answers += 1
         gateway.started += 1
         self._at(self._now_s + self._scenario.answer_s * self._random.lognormvariate(0, 0.2), end)
-        if began_s > _RISE_S:
+        if began_s > self._scenario.counted_from_s:
             self._batches[key, int(self._now_s / 1.5)] += 1
             self._waits_s.append(self._now_s - began_s)
 
@@ -189,14 +200,15 @@ def play(scenario: Scenario, seed: int) -> dict[str, float]:
 
 def main(
     names: Annotated[list[str], typer.Argument(help=", ".join(RULES))],
+    kind: Annotated[list[str] | None, typer.Option(help="; ".join(MACHINES))] = None,
     runs: int = 3,
     cores: int = 3,
 ) -> None:
     with ProcessPoolExecutor(cores) as pool:
-        for (kind, machines), name in itertools.product(MACHINES.items(), names):
-            results = list(pool.map(partial(play, RULES[name](machines)), range(runs)))
+        for its, name in itertools.product(kind or MACHINES, names):
+            results = list(pool.map(partial(play, RULES[name](MACHINES[its])), range(runs)))
             rows = (f"{key} {' '.join(f'{r[key]:.2f}' for r in results)}" for key in results[0])
-            typer.echo(f"{kind}, {name}: {'; '.join(rows)}")
+            typer.echo(f"{its}, {name}: {'; '.join(rows)}")
 
 
 if __name__ == "__main__":
