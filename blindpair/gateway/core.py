@@ -155,6 +155,7 @@ class Core:
         self._hears_no_pair = True
         self._turned_away = self._last_turned_away = 0  # since the last boundary, and before it
         self._served_s = 0.0  # in all, since we started
+        self.is_strained = False  # Set it, and it tells new sessions that it is full.
         self.is_draining = False  # Set it, and it accepts no more questions.
         self._retries_first_until_s = self._ledger_full_until_s = 0.0
         self.status = GatewayStatus()
@@ -697,7 +698,7 @@ class Core:
         if not lacks_pairs and health.is_time_to_shed(self._next_boundary_s):
             lacks_pairs = self.health.is_partly_cut_off(self._directory.newest)
         self._last_turned_away, self._turned_away = self._turned_away, 0
-        is_full = self._last_turned_away > 0
+        is_full = self.is_strained or self._last_turned_away > 0
         self.status = GatewayStatus(
             self.queue.usual_size, is_busy, self.writer.lacks_ledger, epoch, lacks_pairs, is_full
         )

@@ -139,6 +139,7 @@ class Gateway:
             due_s = loop.time() + (pause_s := until_next(batch_s))
             await asyncio.sleep(pause_s)
             boundary_s = round(self._store.line.clock_s() / batch_s) * batch_s
+            self._intake.tick()
             self.core.tick(time.monotonic(), int(boundary_s))
             self._fragments.forget(time.monotonic())
             self._carry_out()

@@ -19,6 +19,20 @@ _PINGS_FULL, _PINGS_BEHIND, _PINGS_LOST = 2, 4, 20
 _FULL_SHARE, _PINGS_WEIGHED = 0.9, 12
 
 
+class Strain:
+    """The share of its time that a process has worked, over the last so many `spells`."""
+
+    def __init__(self, spells: int) -> None:
+        self._readings = deque[tuple[float, float]](maxlen=spells + 1)
+
+    def weigh(self, now_s: float, worked_s: float) -> float:
+        """A spell ends. It is 0 until there have been enough."""
+        self._readings.append((now_s, worked_s))
+        since_s, before_s = self._readings[0]
+        is_known = len(self._readings) == self._readings.maxlen and now_s > since_s
+        return (worked_s - before_s) / (now_s - since_s) if is_known else 0.0
+
+
 class Pulse:
     def __init__(self, tell: messages.TellCore) -> None:
         self._tell = tell
@@ -37,12 +51,9 @@ class Pulse:
         return self._in_silence > _PINGS_BEHIND or self._unanswered > _PINGS_LOST
 
     async def keep_pinging(self) -> None:
-        spells = deque[tuple[float, float]](maxlen=_PINGS_WEIGHED)
+        strain = Strain(_PINGS_WEIGHED)
         while True:
-            spells.append((now_s := time.monotonic(), worked_s := busy_s()))
-            since_s, before_s = spells[0]
-            is_busy = worked_s - before_s > _FULL_SHARE * (now_s - since_s)
-            self._lacks_time = is_busy and len(spells) == _PINGS_WEIGHED
+            self._lacks_time = strain.weigh(time.monotonic(), busy_s()) > _FULL_SHARE
             self._in_silence += 1
             self._count(+1)
             self._tell(messages.Ping())

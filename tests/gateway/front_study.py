@@ -48,6 +48,7 @@ class Scenario:
     seats_per_gateway: int = 5000
     waits: bool = True  # out a "busy"
     looks_on: bool = True  # after an empty reply
+    warns: bool = True  # that it is full, before it refuses
 
 
 MACHINES = {
@@ -60,16 +61,17 @@ MACHINES = {
     "sound, placed earlier, after the rise": Scenario((1.3,), 25, 90, 160),
 }
 RULES: dict[str, Callable[[Scenario], Scenario]] = {
-    "0.8.0": partial(replace, waits=False, looks_on=False),
-    "waits": partial(replace, looks_on=False),
-    "looks-on": partial(replace, waits=False),
-    "both": replace,
-    **{f"both-{it}": partial(replace, seats_per_gateway=it) for it in (4000, 6000, 7000, 9000)},
+    "0.8.0": partial(replace, waits=False, looks_on=False, warns=False),
+    "waits": partial(replace, looks_on=False, warns=False),
+    "looks-on": partial(replace, waits=False, warns=False),
+    "warns": partial(replace, waits=False, looks_on=False),
+    **{str(it): partial(replace, seats_per_gateway=it) for it in (5000, 5500, 6000, 7000, 9000)},
 }
 
 
 class _Gateway:
-    def __init__(self, core: Core, speed: float) -> None:
+    def __init__(self, core: Core, speed: float, warns: bool) -> None:
+        self._warns = warns
         self.core, self._speed, self.answers, self.started = core, speed, 0, 0
         self._now_s = self._busy_s = 0.0
         self._intake = Intake(core, lambda: self._now_s, lambda: self._busy_s)
@@ -85,12 +87,18 @@ class _Gateway:
             self._busy_s += _OFFER_S / self._speed
             return _OFFERED
 
+        self._work_until(now_s)
+        return self._intake.answer(b"", poll, say)
+
+    def _work_until(self, now_s: float) -> None:
         if (passed_s := now_s - self._now_s) > 0:
             self._now_s, self._busy_s = now_s, self._busy_s + min(1, self.share) * passed_s
         self.core.bookings.seated = self.answers
-        return self._intake.answer(b"", poll, say)
 
     def tick(self, now_s: float) -> None:
+        self._work_until(now_s)
+        if self._warns:
+            self._intake.tick()
         self.core.tick(now_s, int(now_s))
         self.core.take_effects()
         self.status = GatewayStatus(self.started, is_full=self.core.status.is_full)
@@ -103,7 +111,7 @@ class _Day:
         world = self._world = Rehearsal(gateways=8, seats_per_gateway=scenario.seats_per_gateway)
         speeds = itertools.chain(scenario.speeds, itertools.repeat(scenario.speeds[-1]))
         self._gateways = {
-            it.key: _Gateway(world.cores[it.key], speed)
+            it.key: _Gateway(world.cores[it.key], speed, scenario.warns)
             for it, speed in zip(in_order(world.roster), speeds, strict=False)
         }
         committee = draw_committee(world.roster, bytes(32))

@@ -88,3 +88,15 @@ def test_the_more_are_turned_away_the_longer_they_are_told_to_wait(desk: Desk) -
         longest_s.append(max(it.retry_after_s for it in refusals if isinstance(it, Refusal)))
     assert longest_s[0] == longest_s[2] == 1
     assert 10 < longest_s[1] <= 30
+
+
+@pytest.mark.parametrize(("busy_share", "is_full"), [(0.65, False), (0.75, True)])
+def test_new_sessions_are_sent_away_before_those_that_it_has_are_refused(
+    desk: Desk, busy_share: float, is_full: bool
+) -> None:
+    """J-48."""
+    for _ in range(3):
+        desk.spend(1.5, busy_share)
+        desk.intake.tick()
+        desk.core.tick(3, 3)
+    assert (desk.core.status.is_full, desk.count_offers(100)) == (is_full, 100)
