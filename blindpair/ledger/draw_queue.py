@@ -15,7 +15,7 @@ from blindpair.ledger.store import Store
 from blindpair.protocol.receipts import Voucher
 
 _CALL_S = 1.5  # what one should take at most
-_FEWEST_PLACES = 64  # With fewer, a call would hardly be quicker: it waits for a block anyway.
+_FEWEST_PLACES = 256  # They cost a seat as much as 64 charges, so fewer would gain little time.
 _PAID_WITHIN_S = 6.5  # A wallet waits for 8, and its tokens must still be signed.
 
 
@@ -75,17 +75,17 @@ class DrawQueue:
             raise
         finally:
             self._took_s, self.under_way = time.monotonic() - began_s, 0
-        self._learn(len(leaving))
+        self._learn()
         for each, (verdict, voucher) in zip(leaving, replies, strict=True):
             if verdict is Verdict.PAID:
                 each.on_new()
             if not each.reply.done():
                 each.reply.set_result((verdict, voucher))
 
-    def _learn(self, count: int) -> None:
-        """A quick call says nothing against the places that it left empty."""
-        known = count if self._took_s > _CALL_S else self.places
-        fitting = known * _CALL_S / max(self._took_s, _CALL_S / 4)
+    def _learn(self) -> None:
+        """From the places, and not from the draws that came: if those were few, a slow call was
+        not their doing, and one such must not have the usual load refused."""
+        fitting = self.places * _CALL_S / max(self._took_s, _CALL_S / 4)
         self.places = min(max(round(fitting), _FEWEST_PLACES), MAX_DRAWS)
 
 

@@ -76,14 +76,21 @@ def refused(tasks, kind=Refused):
 
 
 async def test_a_slow_ledger_gets_less_the_rest_are_refused_at_once_and_it_recovers(paced):
-    await paced.offer(400)
-    await paced.end_call(3.0)
+    await paced.offer(900)
+    await paced.end_call(4.0)
     flood, other = await paced.offer(1000), await paced.offer(1, "b")
     assert (refused(flood), refused(other)) == (1000 - paced.calls[-1], 0)
-    assert 150 < paced.calls[-1] <= 200
+    assert 300 < paced.calls[-1] <= 384
     for _ in range(2):
         await paced.end_call(0.1)
     assert paced.accounts.queue.places == MAX_DRAWS
+
+
+async def test_one_slow_call_of_a_few_draws_has_none_of_the_peak_refused(paced):
+    await paced.offer(5)
+    await paced.end_call(3.0)
+    assert not refused(await paced.offer(450))
+    await paced.end_call(0.1)
 
 
 async def test_a_draw_with_too_little_time_left_is_not_sent(paced):
