@@ -34,7 +34,7 @@ from blindpair.protocol.dispatch import Draft, Outcome, Tokens
 from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
 from blindpair.protocol.needs import LEAST_BYTES_PER_S
 from blindpair.protocol.notices import DealersConflict
-from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
+from blindpair.volunteer.channels import ARRIVAL_S, PARTNERS, Channel, Context, Peer, Request
 from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.haste import Haste
@@ -162,31 +162,42 @@ class Hosting:
         self.engines: dict[Channel, Host] = {}  # by partner
         self.paces: dict[Channel, Pace] = {}  # likewise
         self._excused_until_s: dict[Channel, float] = {}  # likewise
+        self._least_ms: dict[Channel, int] = {}  # likewise
         self._hosted: dict[bytes, Hosted] = {}
 
     def promise(self, partner: Channel, each_s: float) -> Promise:
         """`each_s` is what one request's token costs this machine when nothing disturbs it."""
-        return self._pace(partner).promise(*self._conditions(partner, each_s))
+        # Under load, all but the least is queueing, which the exchanges show.
+        usual = min if self._hosted else median
+        round_trip_ms = usual(self._context.watch.round_trips_ms(partner) or [0])
+        return self._pace(partner).promise(*self._conditions(round_trip_ms, each_s))
 
     def room(self, partner: Channel, each_s: float) -> float:
         """Over all partners. A new one has seen nothing yet, but the machine is as full as ever."""
         shares = Counter(hosted.partner for hosted in self._hosted.values()) or {partner: 1}
-        windows = [self._pace(it).window(*self._conditions(it, each_s)) for it in shares]
+        conditions = self._conditions(self._least_round_trip_ms(), each_s)
+        windows = [self._pace(it).window(*conditions) for it in shares]
         window = Window(*(fmean(part, [*shares.values()]) for part in zip(*windows, strict=True)))
         return window.room(
             [(it.tokens_sent, it.request.terms.job.answer_length) for it in self._hosted.values()]
         )
 
-    def _pace(self, partner: Channel) -> Pace:
-        return self.paces.get(partner) or self._context.engine.make_pace(
-            self._context.clock.real_s()
-        )
+    def _least_round_trip_ms(self) -> int:
+        """To any partner that we still have, since overload lengthens all those of late."""
+        watch, known = self._context.watch, self._least_ms
+        self._least_ms = {
+            partner: min(known.get(partner, trips_ms[0]), *trips_ms)
+            for partner in watch.channels(*PARTNERS)
+            if (trips_ms := watch.round_trips_ms(partner))
+        }
+        return min(self._least_ms.values(), default=0)
 
-    def _conditions(self, partner: Channel, each_s: float) -> tuple[Promise, int, int, float]:
+    def _pace(self, partner: Channel) -> Pace:
+        now_s = self._context.clock.real_s()
+        return self.paces.get(partner) or self._context.engine.make_pace(now_s)
+
+    def _conditions(self, round_trip_ms: float, each_s: float) -> tuple[Promise, int, int, float]:
         per_token = self._context.directory.config.rules.exchanges_per_token
-        # Under load, all but the least is queueing, which the exchanges show.
-        usual = min if self._hosted else median
-        round_trip_ms = usual(self._context.watch.round_trips_ms(partner) or [0])
         undisturbed = Promise(per_token * round_trip_ms / 2000 + OVERHEAD_S, each_s)
         return undisturbed, per_token, len(self._hosted), self._context.clock.real_s()
 

@@ -83,7 +83,6 @@ class Pace:
         self._idle_s = _MEMORY_S
         self._usual: Promise | None = None
         self._promised_at_s = now_s
-        self._least_fixed_s = math.inf  # Overload lengthens even the shortest round trips of late.
 
     def note_sent(self, hosted: int, now_s: float) -> None:
         self._count_until(now_s, hosted)
@@ -111,10 +110,7 @@ class Pace:
 
     def window(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Window:
         tokens, load, unseen = self._look_back(per_token, hosted, now_s)
-        if undisturbed.fixed_s > OVERHEAD_S:  # or no round trip has been timed yet
-            self._least_fixed_s = min(self._least_fixed_s, undisturbed.fixed_s)
-        fixed_s = min(self._least_fixed_s, undisturbed.fixed_s)
-        easy_s = max(_EASY_TOKEN_S, fixed_s + load * undisturbed.each_s)
+        easy_s = max(_EASY_TOKEN_S, undisturbed.fixed_s + load * undisturbed.each_s)
         speed = (tokens + unseen) * easy_s / (self._took_s + unseen * easy_s)
         return Window(speed * min(load, hosted), _PROBING_ANSWERS * min(1.0, speed) ** 3)
 

@@ -2,25 +2,24 @@
 
 import pytest
 
+from blindpair.protocol.committee_messages import Pong
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.channels import TICK_S, Channel, Peer
-from blindpair.volunteer.pace import OVERHEAD_S, Pace, Promise
+from blindpair.volunteer.pace import Pace, Promise
 from tests.support.rig import Rig
 from tests.volunteer.test_pace import crawl
 
 NEAR, HOMES = Promise(0.075, 0.001), Promise(0.165, 0.001)
 
 
-def room(token_s: float, lengths: list[int], *lines: Promise) -> float:
-    """In usual answers, after ten seconds at that pace. It has timed each line in turn."""
+def room(token_s: float, lengths: list[int], line: Promise) -> float:
+    """In usual answers, after ten seconds at that pace."""
     pace, now_s = Pace(0), 0.0
-    for line in lines:
-        pace.window(line, 6, 0, now_s)
     while now_s < 10:
         pace.note_sent(len(lengths), now_s)
         pace.note_exchanged(len(lengths), now_s := now_s + token_s / 6)
     halfway = [(length // 2, length) for length in lengths]
-    return pace.window(lines[-1], 6, len(lengths), now_s).room(halfway) / 300
+    return pace.window(line, 6, len(lengths), now_s).room(halfway) / 300
 
 
 @pytest.mark.parametrize("hosted", [1, 8, 50])
@@ -41,11 +40,22 @@ def test_short_answers_count_for_less_and_the_slowest_host_still_takes_one() -> 
 
 
 def test_round_trips_that_overload_has_lengthened_excuse_nothing() -> None:
-    assert room(0.2, [300] * 12, NEAR, HOMES) == 0
+    """Not even those to a new partner, who has never been timed on an idle machine."""
+    rig = Rig()
+    core = rig.member(Seat.HOST_A).core
+    watch, old, new = core._watch, core._advertiser.partner, Channel(Peer.HOST_B, bytes(32))
+    assert old
 
+    def least_ms_after(partner: Channel, round_trip_ms: int) -> int:
+        for _ in range(100):
+            watch.hear(partner, Pong(watch._now_ms() - round_trip_ms))
+        return core._hosting._least_round_trip_ms()
 
-def test_a_line_that_has_yet_to_be_timed_is_not_taken_for_a_short_one() -> None:
-    assert room(0.17, [300] * 8, Promise(OVERHEAD_S, 0.001), HOMES) > 9.9
+    rig.now_s += 1
+    watch.add(new)
+    assert [least_ms_after(old, 20), least_ms_after(old, 45), least_ms_after(new, 50)] == [20] * 3
+    watch.remove(old)
+    assert least_ms_after(new, 60) == 50
 
 
 @pytest.mark.parametrize("is_slow", [False, True])
