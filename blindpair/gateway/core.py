@@ -89,7 +89,8 @@ _RETRIES_FIRST_S = 4.0
 _RETURNING_S = 10.0
 _FEW_ATTEMPTS = 4  # Up to so many, newcomers need not wait for them.
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
-_TURNED_AWAY_PER_HINT_S, _LONGEST_BUSY_HINT_S = 100, 30
+_TURNED_AWAY_PER_HINT_S, _LONGEST_BUSY_HINT_S = 100, 4
+_WAITING_SHARE = 0.2  # of the answers under way, in each batch. So many finish in a few seconds.
 
 
 @dataclass(frozen=True, repr=False)
@@ -436,7 +437,13 @@ class Core:
         return Reply(None, self._busy())
 
     def _busy(self) -> Refusal:
-        """The more are waiting, the less often each may ask, or refusals would take our time."""
+        """A line that would outlast the overload is no help, so beyond that chance refuses them.
+
+        The more are waiting, the less often each may ask.
+        """
+        room = _WAITING_SHARE * (len(self.in_flight) + self.bookings.seated)
+        if self._random.random() * self._last_turned_away > room:
+            return self._refusal(Reason.BUSY)
         longest_s = min(1 + self._last_turned_away // _TURNED_AWAY_PER_HINT_S, _LONGEST_BUSY_HINT_S)
         return Refusal(Reason.BUSY, self._random.randint(1, longest_s), may_pass=True)
 

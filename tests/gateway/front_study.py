@@ -184,7 +184,9 @@ class _Day:
         next_s = self._now_s + (decision.retry_after_s if isinstance(decision, Refusal) else 1)
         if isinstance(decision, Offer):
             self._start(key, began_s)
-        elif next_s < began_s + _PATIENCE_S and (scenario.waits or not decision):
+        elif next_s < began_s + _PATIENCE_S and (
+            not decision or (scenario.waits and decision.may_pass)
+        ):
             self._at(next_s, partial(self._ask, session, roster, began_s))
         else:
             self._refused += began_s > self._scenario.counted_from_s

@@ -78,16 +78,20 @@ def test_a_gateway_with_few_answers_refuses_none_however_busy_its_machine_is() -
     assert Desk().count_offers(1000) == 1000
 
 
-def test_the_more_are_turned_away_the_longer_they_are_told_to_wait(desk: Desk) -> None:
-    longest_s = []
-    for asks in (550, 2000, 0):
-        desk.count_offers(asks)
-        desk.core.tick(3, 3)
-        refusals = [desk.answer(Poll(step=desk.ask)).decision for _ in range(90)]
-        assert all(isinstance(it, Refusal) and it.may_pass for it in refusals)
-        longest_s.append(max(it.retry_after_s for it in refusals if isinstance(it, Refusal)))
-    assert longest_s[0] == longest_s[2] == 1
-    assert 10 < longest_s[1] <= 30
+@pytest.mark.parametrize(
+    ("turned_away", "waiting", "longest_s"), [(50, 1, 1), (500, 1, 4), (3000, 0.2, 4)]
+)
+def test_a_small_crowd_is_told_to_wait_and_of_a_large_one_only_as_many(
+    desk: Desk, turned_away: int, waiting: float, longest_s: int
+) -> None:
+    desk.core.bookings.seated = 3000
+    for _ in range(turned_away):
+        desk.core.turn_away()
+    desk.core.tick(3, 3)
+    refusals = (desk.core.turn_away().decision for _ in range(5000))
+    hints_s = [it.retry_after_s for it in refusals if isinstance(it, Refusal) and it.may_pass]
+    assert len(hints_s) / 5000 == pytest.approx(waiting, abs=0.04)
+    assert (min(hints_s), max(hints_s)) == (1, longest_s)
 
 
 @pytest.mark.parametrize(("busy_share", "is_full"), [(0.65, False), (0.75, True)])
