@@ -72,13 +72,13 @@ class Ending(enum.Enum):
 
 
 class Progress:
-    """Seconds a token of late: the better of the last two spans, since one pause says nothing."""
+    """Seconds a token of late: the best of the last three spans, since a slow start says nothing."""
 
-    __slots__ = ("_latest_s", "_mark", "token_s")
+    __slots__ = ("_earlier_s", "_mark", "token_s")
 
     def __init__(self) -> None:
-        self.token_s = 0.0  # until there have been two
-        self._latest_s = 0.0
+        self.token_s = 0.0  # until there have been three
+        self._earlier_s = 0.0, 0.0
         self._mark: tuple[int, float] | None = None
 
     def note(self, count: int, at_s: float) -> None:
@@ -88,7 +88,8 @@ class Progress:
         latest_s = (at_s - began_at_s) / (count - before)
         self.token_s = min(self.token_s, latest_s)  # A recovery counts at once.
         if at_s - began_at_s >= _SPAN_S:
-            self.token_s, self._latest_s = min(self._latest_s, latest_s), latest_s
+            self.token_s = min(*self._earlier_s, latest_s)
+            self._earlier_s = self._earlier_s[1], latest_s
             self._mark = count, at_s
 
 

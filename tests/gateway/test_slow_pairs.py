@@ -202,3 +202,12 @@ def test_a_slow_spell_at_the_start_moves_no_answer_that_it_would_make_only_a_lit
     world.finish()
     assert person.took_s < 60
     assert not moves(world)
+
+
+def test_two_slow_lots_at_the_start_are_no_slow_pace() -> None:
+    """Between homes a lot of 18 tokens takes 3.1 s, and the first two often take over 4."""
+    pace, paces_s = Progress(), []
+    for lot, at_s in enumerate([0, 4.2, 8.4, 11.5, 14.6, 17.7, 20.8]):
+        pace.note(1 + 18 * lot, at_s)
+        paces_s.append(pace.token_s)
+    assert max(paces_s) == pytest.approx(3.1 / 18)
