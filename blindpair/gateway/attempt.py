@@ -72,7 +72,7 @@ class Ending(enum.Enum):
 
 
 class Progress:
-    """Seconds a token of late: the best of the last three spans, since a slow start says nothing."""
+    """Seconds a token of late: the best of the last three spans, since a slow start is usual."""
 
     __slots__ = ("_earlier_s", "_mark", "token_s")
 
