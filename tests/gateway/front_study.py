@@ -181,12 +181,12 @@ class _Day:
         if not (reply or scenario.looks_on or gateway.status.is_full):
             session.place(roster, gateway.status.size)
         decision = reply.decision if reply and session.route.gateway.key == key else None
-        next_s = self._now_s + (decision.retry_after_s if isinstance(decision, Refusal) else 1)
+        refusal = decision if isinstance(decision, Refusal) else None
+        next_s = self._now_s + (refusal.retry_after_s if refusal else 1)
+        goes_on = not refusal or (scenario.waits and refusal.may_pass)
         if isinstance(decision, Offer):
             self._start(key, began_s)
-        elif next_s < began_s + _PATIENCE_S and (
-            not decision or (scenario.waits and decision.may_pass)
-        ):
+        elif goes_on and next_s < began_s + _PATIENCE_S:
             self._at(next_s, partial(self._ask, session, roster, began_s))
         else:
             self._refused += began_s > self._scenario.counted_from_s
