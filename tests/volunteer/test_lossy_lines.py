@@ -70,7 +70,8 @@ async def test_loss_starts_datagrams_through_routers_of_every_kind(
 async def test_a_clean_line_has_no_socket_for_datagrams(
     world: Internet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("blindpair.net.links.Link.look", lambda _: Sending(retransmitted=1))
+    look = Link.look
+    monkeypatch.setattr(Link, "look", lambda it: look(it)._replace(retransmitted=1, duplicated=0))
     async with (live := HomeCommittee(tmp_path, world, (OPEN,) * 4)).running():
         await answer(live)
         assert len(detours(live)) == 4
