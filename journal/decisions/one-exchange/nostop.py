@@ -1,0 +1,2 @@
+from blindpair.net import slots
+slots.time.sleep = lambda s: None
