@@ -27,7 +27,22 @@ class RunsOn(Rests):
         return key not in self._directory.verdicts
 
 
+class DealersRunOn(Rests):
+    """Whoever is out loses only the attempts that it hosts."""
+
+    def _may_return(self, key: bytes, members: Collection[bytes], now_s: float) -> bool:
+        return key in list(members)[2:] or super()._may_return(key, members, now_s)
+
+
+class ConvictsDealOn(Rests):
+    """A convict stands in for one dealer in a failed check, so its hosts keep their voice."""
+
+    def _may_return(self, key: bytes, members: Collection[bytes], now_s: float) -> bool:
+        is_convict = key in self._directory.verdicts and key in list(members)[2:]
+        return is_convict or super()._may_return(key, members, now_s)
+
+
 if __name__ == "__main__":
-    way = {each.__name__: each for each in (Rests, EndsAtOnce, AlwaysWaits, RunsOn)}[sys.argv[1]]
+    way = {each.__name__: each for each in (Rests, *Rests.__subclasses__())}[sys.argv[1]]
     for seed in map(int, sys.argv[2:]):
         sys.stdout.write(f"{way.__name__} {seed} {Peak(Load(), Random(seed), way).play()}\n")
