@@ -37,12 +37,12 @@ def charged_at_s(key: str, value: bytes) -> int:
     with contextlib.suppress(PeerFault):
         if key.startswith(records.STUBS):
             return stubs.last_charged_at_s(value)
-    return _stub_of(value).charged_at_s
+    return stub_of(value).charged_at_s
 
 
 def is_settled(record: bytes, written_at_s: int, now_s: int) -> bool:
     """Whether it may leave a stub. A later ticket's final counts must still find its entry."""
-    stub = _stub_of(record)
+    stub = stub_of(record)
     is_counted = stub.number == 1 or now_s - written_at_s >= COUNTED_AFTER_S
     return is_counted and now_s - stub.charged_at_s >= SETTLED_AFTER_S
 
@@ -80,7 +80,7 @@ def leave_stubs(epoch: int, keys: list[str], rows: Values, *, cancels: bool = Tr
         if (value := rows.value(key)) is not None and not (
             cancels and read_audit(0, {key: value}).in_vain
         ):
-            sheet = stubs.added(rows.value(place), token, _stub_of(value))
+            sheet = stubs.added(rows.value(place), token, stub_of(value))
             if len(sheet) <= stubs.SHEET_BYTES:
                 rows.put({place: sheet})
                 stubbed.append(key)
@@ -89,7 +89,7 @@ def leave_stubs(epoch: int, keys: list[str], rows: Values, *, cancels: bool = Tr
         rows.put({TOTALS: encode(_added(totals, epoch, part, rows))})
 
 
-def _stub_of(stored: bytes) -> Stub:
+def stub_of(stored: bytes) -> Stub:
     try:
         return decode_record(stored).stub
     except PeerFault:

@@ -38,28 +38,27 @@ def are_rivals(one: Record, other: Record) -> bool:
 
 
 def enter(epoch: int, kept: Record, rows: Values) -> bool:
-    """A repeat changes nothing. False if an entry must wait for the ones before it."""
-    token, is_new = TokenId(epoch, kept.token.id), False
+    """A repeat changes nothing. False if an entry must wait for the ones before it.
+
+    A record takes only the entries of its own charge, which its mark and its date tell from any
+    other. So a stub, which keeps those two, still shows which entries it can stand for.
+    """
+    token = TokenId(epoch, kept.token.id)
     for entry in kept.entries:
-        ticket, rival = entry.ticket, rival_id(token, entry.nonce)
+        number, rival = entry.ticket.number, rival_id(token, entry.nonce)
         own, aside = _held(token, rows), _held(rival, rows)
         if _is_held(token, own, entry, kept, rows) or _is_held(rival, aside, entry, kept, rows):
             continue
         earlier = own.entries if isinstance(own, Record) else ()
-        stub = own.stub if isinstance(own, Record) else own
-        stub = stub or Stub(0, ticket.mark, kept.charged_at_s)
-        is_next = (ticket.number, ticket.mark) == (stub.number, stub.mark)
-        # A stub does not say whose entries it stands for, but its date tells two charges apart.
-        is_new |= ticket.mark != stub.mark
-        is_new |= not (ticket.number or aside) and kept.charged_at_s != stub.charged_at_s
-        if aside or (ticket.number < stub.number - len(earlier) and not is_new):
+        stub = own.stub if isinstance(own, Record) else own or kept.stub._replace(number=0)
+        is_same_charge = stub[1:] == kept.stub[1:]
+        if aside or (is_same_charge and number < stub.number - len(earlier)):
             continue
-        if ticket.number > stub.number and ticket.mark == stub.mark:
+        if is_same_charge and number > stub.number:
             return False
-        if is_next:
-            new = Record(kept.token, kept.holder, stub.charged_at_s, (*earlier, entry.uncounted))
-        else:
-            new = Rival(kept.token, kept.holder, kept.charged_at_s, (entry.uncounted,))
+        is_next = is_same_charge and number == stub.number
+        entries = (*earlier, entry.uncounted) if is_next else (entry.uncounted,)
+        new = (Record if is_next else Rival)(kept.token, kept.holder, kept.charged_at_s, entries)
         key = records.token_key(token if is_next else rival)
         rows.put({key: encode(filed(new, counts_in(kept)))})  # Only signed counts are kept.
     return True

@@ -10,7 +10,7 @@
 
 **Fix.** Each gateway and issuer syncs what it saw confirmed to [a copybook](../decisions/a-copybook-at-each-writer.md), before it lets output or a signature go. It sends all of that to any ledger of another name. A gateway settles a token's old record before it reads that token for a new ticket, so it never takes one of its own spent tokens for unspent.
 
-The ordinary rules could not take a record whose token had reached *another* gateway first, so its committee stayed unpaid. Now [a receipt carries it in](../decisions/receipts-carry-rows-into-the-next-ledger.md), as a *rival*: it pays, and charges nobody. A merge keeps rivals too, where it used to drop one of the two entries.
+The ordinary rules could not take a record whose token had reached *another* gateway first, so its committee stayed unpaid. Now [a receipt carries it in](../decisions/receipts-carry-rows-into-the-next-ledger.md), as a *rival*: it pays, and charges nobody. A stub still tells two charges apart by their dates, and an old charge that has gained a ticket since the restore leaves none. A merge keeps rivals too, where it used to drop one of the two entries.
 
 **Cost.** One sync for each batch that has a ticket, after the committees have started. The decisions have the figures.
 
@@ -18,7 +18,7 @@ The ordinary rules could not take a record whose token had reached *another* gat
 
 - Until its gateway is back, a spent token buys a second answer at another. The ledger cannot tell that gateway from one that is lost for good, and a spent token from an unspent one, so it could only refuse every token meanwhile. It takes a changed client or a copied wallet. The token is charged once, and both committees are paid.
 - What only a lost or full disk knew is lost.
-- A stub shows that two charges differ, but not two later tickets. So if a crowded ledger makes a stub before a rival to a *later* ticket arrives, that rival is unpaid. So is any rival that only a late salvage has, once its key is folded.
+- If that gateway is lost, a late salvage brings its rival only while the key is not folded. A trace does not say which entry it stands for.
 
 **Tests.** `tests/ledger/test_copybook.py`, `tests/ledger/test_reentry.py` and the model. `python -m tests.support.restore_drill FOLDER --alone` plays it under load, on real processes. There 27 answers had 27 charges, each with exactly its pay, and all 84 drawn tokens were debited.
 

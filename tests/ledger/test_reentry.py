@@ -212,14 +212,21 @@ async def test_an_old_record_that_has_just_come_back_waits_for_its_counts(world)
     assert await records_left(world, 1) == []
 
 
-async def test_both_committees_are_paid_though_the_second_charge_has_left_a_stub(world):
-    saved, book = world.copy(), issued()
-    await world.enter(world.gateway(), book)
-    await restore_crowded(world, saved)
-    await world.enter(world.gateway("two"), book, book.use(members=OTHERS))
-    assert await records_left(world, 3600) == []
-    await resend(*all_copybooks(world))
-    assert await world.accounts() == (0, 1, dict.fromkeys(MEMBERS + OTHERS, 300))
+@pytest.mark.parametrize("is_charge_in_the_backup", [False, True])
+async def test_all_committees_are_paid_though_the_ledger_is_crowded(world, is_charge_in_the_backup):
+    """Two gateways have lost a ticket each, and a third has had the answer finished an hour ago."""
+    copies, book = [world.copy()], issued()
+    for number, name in enumerate(("one", "two")):
+        await world.enter(world.gateway(name), book, book.use(number, members=MEMBERS))
+        copies.append(world.copy())
+    await restore_crowded(world, copies[is_charge_in_the_backup])
+    for number in (numbers := range(is_charge_in_the_backup, 2)):
+        await world.enter(world.gateway("three"), book, book.use(number, members=OTHERS))
+    assert await records_left(world, 3600) == [book.id] * is_charge_in_the_backup
+    for each in all_copybooks(world):
+        await resend(each)
+    due = dict.fromkeys(MEMBERS, 600) | dict.fromkeys(OTHERS, 300 * len(numbers))
+    assert await world.accounts() == (0, 1, due)
 
 
 @pytest.mark.parametrize("goes_on", [False, True])

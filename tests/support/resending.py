@@ -26,6 +26,7 @@ from blindpair.protocol.tickets import (
     OPENS_AFTER_S,
     FinalCount,
     Record,
+    Stub,
     Use,
     decode_record,
     propose,
@@ -72,10 +73,11 @@ class Resending(Model):
 
     async def _try(self, book: Book) -> None:
         random, own = self.random, {it for it in self.ever if it[0] is book}
-        number = max((it[1] + 1 for it in own & self.facts), default=0)
+        held = await _held(self.world.store, book)
+        number = (held.stub if isinstance(held, Record) else held).number if held else 0
         has_lost = not own <= self.facts
         gateways = [it for it in GATEWAYS if not (has_lost and it in self._gateways[book])]
-        # A stub tells only charges apart, and no later tickets.
+        # A stub cannot tell two later tickets apart. The books then make none, but paper does.
         is_hidden = "leave_stubs" in self.world.STEPS and any(it[1] == number > 0 for it in own)
         if book.id.epoch < self.floor or number >= _OPEN_AT_ONCE or not gateways or is_hidden:
             return
@@ -124,6 +126,11 @@ class Resending(Model):
         rivals = {it[0] for it, count in Counter(it[:2] for it in tickets).items() if count > 1}
         assert len(served - rivals) <= audit.charged <= len(served), "a charge is wrong"
         assert audit.returned - audit.returns.unpaid == audit.drawn - audit.charged
+
+
+async def _held(store, book: Book) -> Record | Stub | None:
+    record, sheet = await store.get_together([records.token_key(book.id), stubs.sheet_key(book.id)])
+    return decode_record(record.value) if record else stubs.find(sheet and sheet.value, book.id)
 
 
 class OnBooks(Paper):
@@ -198,14 +205,11 @@ class OnPaper(Paper):
         self._draws: dict[str, bytes] = {}
 
     async def enter(self, _: str, book: Book, use: Use, counts: list[FinalCount]) -> None:
-        rows, key = self.store.values(), records.token_key(book.id)
-        stub = stubs.find(rows.get(stubs.sheet_key(book.id)), book.id)
-        old = decode_record(rows[key]) if key in rows else stub
-        new = propose(old, use, now_s=len(self._records))
+        new = propose(await _held(self.store, book), use, now_s=len(self._records))
         assert isinstance(new, Record)
         record = filed(new, counts)
         self._records.append((book.id.epoch, record))
-        await self.store.put(key, encode(record))
+        await self.store.put(records.token_key(book.id), encode(record))
 
     async def draw(self, fact: Draw, signature: bytes) -> None:
         await Accounts(self.store).draw(*fact, signature)

@@ -7,8 +7,9 @@ from blindpair.base.codec import encode
 from blindpair.ledger import folding, layout, records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.books import members
+from blindpair.ledger.books.checkpoint import Kept
 from blindpair.ledger.books.table import OWN, Draft
-from blindpair.ledger.calls import payload
+from blindpair.ledger.calls import ATTEMPT_ID_BYTES, payload
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.returning import MOST_KEYS_ALIVE
 
@@ -84,13 +85,23 @@ def make_room(most: int, draft: Draft) -> None:
     def is_settled(key: str) -> bool:
         if not (row := draft.row(key)) or layout.kind_of(key) is None:
             return False
-        # However old its charge, the counts of one that has just come back may be on their way.
-        if restored_at_s and draft.now_s - max(row.at_s, restored_at_s) < folding.COUNTED_AFTER_S:
+        if restored_at_s and _may_gain_more(row, restored_at_s, draft.now_s):
             return False
         return folding.is_settled(payload(row.stored), row.at_s, draft.now_s)
 
     for epoch, some in groupby(filter(is_settled, keys), lambda key: TokenId.from_key(key).epoch):
         folding.leave_stubs(epoch, list(some), draft, cancels=_has_present_rules(draft))
+
+
+def _may_gain_more(row: Kept, restored_at_s: int, now_s: int) -> bool:
+    """In a restored ledger. The counts of a record that has just come back may be on their way.
+
+    And if a gateway has since added a ticket to an old charge, the lost ledger may have had another
+    of that number, which a stub could not tell from it.
+    """
+    stub, is_gateways = folding.stub_of(payload(row.stored)), any(row.stored[:ATTEMPT_ID_BYTES])
+    has_gone_on = is_gateways and stub.number > 1 and stub.charged_at_s < restored_at_s
+    return has_gone_on or now_s - max(row.at_s, restored_at_s) < folding.COUNTED_AFTER_S
 
 
 def _has_present_rules(draft: Draft) -> bool:
