@@ -96,7 +96,7 @@ class Volunteer:
         signer, engine, watch = equipment.signer, equipment.engine, self._watch
         context = Context(signer, directory, engine, self._clock, outbox, watch, self._end, trust)
         self._requests: dict[bytes, Request] = {}
-        self._tabs = Tabs(context, self._nonces, self._requests)
+        self._tabs = Tabs(context, self._nonces, self._requests, trust)
         capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
         self._complaints = complaints = Complaints(context, equipment.unix_time)
         self._disputes = Disputes(context, seats, complaints)

@@ -54,7 +54,7 @@ class Custody:
         self, context: Context, seats: int, unsent: Callable[[Channel], list[Tokens]], trust: Trust
     ) -> None:
         self._context, self._unsent = context, unsent
-        trust.on_paid = self._note_payment
+        trust.on_paid.append(self._note_payment)
         self._room_bytes = max(_LEAST_BYTES, seats * _BYTES_PER_SEAT)
         self._wards: dict[bytes, _Ward] = {}  # by manifest, oldest first
         self._waiting: dict[bytes, tuple[Channel, Adopt]] = {}  # likewise

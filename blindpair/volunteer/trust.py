@@ -58,7 +58,7 @@ class Trust:
     ) -> None:
         self._directory, self._clock, self._outbox = directory, clock, outbox
         self._start, self._stop = start, stop
-        self.on_paid: Callable[[bytes, Payment], None] = lambda *_: None  # of one that has started
+        self.on_paid: list[Callable[[bytes, Payment], None]] = []  # of one that has started
         self._awaited: dict[Channel, dict[bytes, _Awaited]] = {}  # by gateway, then by manifest
         self._clear_at_s: dict[Channel, float] = {}  # when each debt will have been forgiven
         self._owed: dict[Channel, dict[bytes, _Owed]] = {}  # by gateway in debt, then by manifest
@@ -154,7 +154,8 @@ class Trust:
 
     def _note_paid(self, gateway: Channel, run: Run, receipt: LedgerReceipt) -> None:
         self._owe(gateway, -_LEAST_DEBT_S)
-        self.on_paid(run.part.manifest.id(), Payment(gateway.key, run.voucher.salt, receipt))
+        for tell in self.on_paid:
+            tell(run.part.manifest.id(), Payment(gateway.key, run.voucher.salt, receipt))
 
     def _use(self, receipt: LedgerReceipt, gateway: Channel, run: Run) -> bool:
         """True at most once for an entry."""

@@ -7,7 +7,7 @@
 ## The rule
 
 1. **An entry pays its ticket's whole length,** from the moment that it is saved.
-2. **A member whose part ends sooner signs a final count:** the most output that can have been given. A host counts what it has signed, a dealer what it has dealt for, and one that never began counts 0.
+2. **A member whose part ends sooner signs a final count:** the most output that can have been given. A host counts what it has signed, if it has had the receipt, a dealer what it has dealt for, and one that never began counts 0.
 3. **It hands that to any gateway 120 s after it first heard of the attempt,** and the gateway writes it with its next batch of tickets.
 4. **The entry keeps the two lowest counts of different members, and pays the higher.**
 

@@ -21,10 +21,12 @@ from blindpair.protocol.tickets import Entry, Record, Ticket
 from blindpair.volunteer import tabs, unfiled
 from blindpair.volunteer.channels import TICK_S
 from blindpair.volunteer.node import Node
+from blindpair.volunteer.trust import TRUST_S
 from tests.support.asking import MODEL, paid_run
 from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 from tests.support.waiting import PATIENCE_S, eventually
+from tests.volunteer.test_trust import at_work, on_trust, pay
 
 LENGTH, SOON_S = 300, 10
 
@@ -158,6 +160,35 @@ def test_an_attempt_whose_members_all_lose_power_is_paid_only_for_what_it_gave(r
         rig.restart(key)
     rig.wait(SOON_S + 1)
     assert paid(rig, asking) < LENGTH, "it is paid for its whole ticket"
+
+
+@pytest.mark.parametrize("length", [8, LENGTH])
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_output_that_never_had_its_receipt_counts_for_nothing(rig, length, is_cancelled):
+    """X-money-2. The short answer is whole by then."""
+    asking = on_trust(rig, length=length)
+    rig.wait(2)
+    if is_cancelled:
+        tell_all(rig, Cancel(asking.id))
+    rig.wait(TRUST_S + SOON_S)
+    assert (given(asking), paid(rig, asking, length)) == (0, 0)
+
+
+@pytest.mark.parametrize("seats", [list(Seat), [Seat.HOST_A, Seat.HOST_B]])
+def test_what_a_late_receipt_releases_is_paid_though_the_dealers_get_none(rig, seats):
+    asking = on_trust(rig)
+    rig.until(lambda: not any(at_work(rig)))
+    pay(rig, asking, seats)
+    rig.wait(TRUST_S + SOON_S)
+    assert (given(asking), paid(rig, asking, 8)) == (8, 8)
+
+
+def test_so_is_what_a_receipt_in_a_second_envelope_lets_another_gateway_adopt(rig):
+    asking = on_trust(rig)
+    for seat in Seat:
+        rig.tell(rig.member(seat).key, asking.run(seat))
+    rig.wait(TRUST_S + SOON_S)
+    assert paid(rig, asking, 8) == 8
 
 
 def test_a_part_of_an_answer_is_paid_as_a_part(rig):
