@@ -33,4 +33,4 @@
 - A merge may swap a record with its rival, so a later one could not go by the start. If either has folded that ticket since, it is refused.
 - A count of folded charges was taken for damage if the pay had not risen with it, which is just what [a charge in vain](../bugs/bug-v-ledger-8-an-outage-charges-askers-who-have-left.md) does.
 
-The next 400 histories on paper had no wrong merge, and 4% of the restores were refused. Those histories have about eight restores each. Nor had 60 on the real books, where 2% were refused.
+The code as it stands merged nothing wrongly in 500 histories on paper, with about nine restores each, and refused 4% of those. Nor did it in 40 on the real books.
