@@ -18,6 +18,7 @@ from blindpair.protocol import ohttp, polls
 from blindpair.protocol.polls import GatewayStatus, Reason, Refusal, Reply
 from tests.support import paper_gateway
 from tests.support.fragments import Assembly
+from tests.support.known_bugs import known_bug
 from tests.support.paper import on_paper
 from tests.support.person import ANSWER
 from tests.support.tokens import mint
@@ -30,6 +31,7 @@ def ask_where(
     reply_s: float = 0.2,
     first_replies: Iterable[Reply | None] = (),
     polled: list[tuple[float, bool]] | None = None,
+    online_s: float = 0,
 ) -> tuple[str, list[bytes], int]:
     """After the `first_replies` to its question, the first `full` gateways that it meets refuse it.
     From then on all say that they are full. `polled` gets each poll's time, and whether it asked.
@@ -58,6 +60,9 @@ def ask_where(
         await (wallet := Wallet("code", mock.Mock())).give_back(mint(world.issuer_key))
         replay = mock.AsyncMock(return_value=Replay(ANSWER))
         async with client.Client(mirror, wallet, mock.Mock(paces_s={}), replay_by=replay) as asker:
+            if online_s:
+                asker.idle()
+                await asyncio.sleep(online_s)
             pieces.extend([it.text async for it in asker.ask("why", seed=1, max_tokens=300)])
 
     unsealed = mock.Mock(open_response=lambda response: response)
@@ -108,3 +113,9 @@ def test_it_is_refused_as_soon_as_the_wait_would_outlast_its_time(hint_s, asks):
     with pytest.raises(Refused, match="busy"):
         ask_where(0, 0, first_replies=[_passing(hint_s)] * 30, polled=polled)
     assert sum(has_asked for _, has_asked in polled) == asks
+
+
+@pytest.mark.parametrize("full", [0, pytest.param(1, marks=known_bug("J-48", "busy"))])
+def test_a_session_that_was_placed_earlier_finds_a_gateway_with_room(full):
+    """Its own fills after that."""
+    assert ask_where(full, BUSY_DAY_BATCH, first_replies=[Reply()], online_s=5)[0] == ANSWER[:300]
