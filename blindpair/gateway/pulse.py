@@ -4,11 +4,13 @@ Pings are counted, not timed, so that a pause of our own is not held against the
 """
 
 import asyncio
+import random
 import time
 from collections import deque
 
 from blindpair.gateway import messages
 from blindpair.net.bursts import busy_s
+from blindpair.protocol.polls import Ask, Poll, Reason, Refusal, Reply
 
 PING_S = 0.25
 
@@ -17,6 +19,7 @@ _PINGS_FULL, _PINGS_BEHIND, _PINGS_LOST = 2, 4, 20
 # Idle sessions cost only a server, and open no further gateway. So one that has worked for this
 # share of the last pings says that it is full, and new sessions go elsewhere.
 _FULL_SHARE, _PINGS_WEIGHED = 0.9, 12
+_HINT_S = (2, 8)
 
 
 class Strain:
@@ -37,13 +40,30 @@ class Pulse:
     def __init__(self, tell: messages.TellCore) -> None:
         self._tell = tell
         self._unanswered = self._in_silence = 0
-        self._lacks_time = False
+        self._late_in_a_row = 0  # pings before whose pong some batch was late
+        self._was_late = self._lacks_time = False
         self.keeps_up = asyncio.Event()
         self.keeps_up.set()
 
     @property
     def is_full(self) -> bool:
-        return self._lacks_time or self._unanswered > _PINGS_FULL
+        return self._lacks_time or self._is_core_full
+
+    @property
+    def _is_core_full(self) -> bool:
+        return max(self._unanswered, self._late_in_a_row) > _PINGS_FULL
+
+    def refusal(self, poll: Poll) -> Reply | None:
+        """For a newcomer, if the core is too late to refuse it.
+
+        One that gets no reply asks again with each poll, and merely to drop all of those would keep
+        the core late for good (journal/bugs/bug-j-30-a-late-gateway-stayed-late.md).
+        """
+        ask = poll.step
+        is_new = isinstance(ask, Ask) and not (poll.fetch or ask.number or ask.acceptance)
+        if not (is_new and self._is_core_full) or poll.objection:
+            return None
+        return Reply(None, Refusal(Reason.BUSY, random.randint(*_HINT_S), may_pass=True))
 
     @property
     def is_lost(self) -> bool:
@@ -61,7 +81,11 @@ class Pulse:
 
     def hear(self, message: messages.ToServer) -> None:
         self._in_silence = 0
-        if isinstance(message, messages.Pong):
+        if isinstance(message, messages.Behind):
+            self._was_late = True
+        elif isinstance(message, messages.Pong):
+            self._late_in_a_row = self._late_in_a_row + 1 if self._was_late else 0
+            self._was_late = False
             self._count(-1)
 
     def _count(self, change: int) -> None:

@@ -144,6 +144,9 @@ class Server:
     def _pass_on(self, number: int, plaintext: bytes) -> None:
         try:
             if signed := polls.unpack_poll(plaintext):
-                self._tell(messages.Polled(number, signed.holder, signed.open(self._gateway)))
+                if refusal := self.pulse.refusal(poll := signed.open(self._gateway)):
+                    self._replies[number] = encode(refusal)
+                else:
+                    self._tell(messages.Polled(number, signed.holder, poll))
         except PeerFault:
             self._replies[number] = _MALFORMED

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder
 from blindpair.gateway import messages, workers
-from blindpair.gateway.pulse import PING_S
+from blindpair.gateway.pulse import Pulse
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.model.model import KEY_BYTES
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, LONG_LOT_TOKENS, Job, masked_input_bytes
@@ -126,7 +126,7 @@ class _Worker:
         self._unspent: list[Credit] = []
         self._seats: dict[tuple[int, bytes], Seat] = {}  # of those that await a receipt
         self._orphans = {it.id(): it for each in script.orphans for _, it in each}
-        self._pinged_at_s = deque[float]()
+        self._pulse, self._pinged_at_s = Pulse(self._ping), deque[float]()
         self._tally = Tally()
 
     async def run(self) -> list[Tally]:
@@ -134,7 +134,7 @@ class _Worker:
             self._pipe.post(messages.Linked(link, volunteer))
             self._later(random.random(), self._advertise, link, self._script.means)
         tallies = []
-        async with background(self._listen(), self._ping()):
+        async with background(self._listen(), self._pulse.keep_pinging()):
             await asyncio.sleep(2 * self._rules.batch_s)
             stages = zip(self._script.stages, self._script.orphans, strict=True)
             for (rate, count_from_s, until_s), orphans in stages:
@@ -149,17 +149,16 @@ class _Worker:
                 self._tally, tally.last_refusal_s = Tally(), self._refused_at_s - began_s
         return tallies
 
-    async def _ping(self) -> None:
-        while True:
-            self._pipe.post(messages.Ping())
-            self._pinged_at_s.append(time.monotonic())
-            await asyncio.sleep(PING_S)
+    def _ping(self, ping: messages.ToCore) -> None:
+        self._pipe.post(ping)
+        self._pinged_at_s.append(time.monotonic())
 
     async def _listen(self) -> None:
         while True:
             waited_s, batch = await self._pipe.receive()
             oldest_s = time.monotonic() - waited_s - REPLY_AFTER_S
             for message in batch:
+                self._pulse.hear(message)
                 if isinstance(message, messages.Post):
                     self._work(message.link, dispatch.decode_from_gateway(message.frame))
                 elif isinstance(message, messages.Pong):
@@ -235,7 +234,10 @@ class _Worker:
             return
         self._polls += 1
         self._polled_at_s[self._polls] = time.monotonic()
-        self._pipe.post(messages.Polled(self._polls, holder, poll))
+        if refusal := self._pulse.refusal(poll):
+            self._replies[self._polls] = refusal
+        else:
+            self._pipe.post(messages.Polled(self._polls, holder, poll))
         self._later(self._rules.poll_period_s, self._go_on, holder, asking, self._polls)
 
     def _go_on(self, holder: bytes, asking: _Asking, number: int) -> None:

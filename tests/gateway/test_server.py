@@ -5,6 +5,7 @@ from collections.abc import Callable
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
@@ -15,9 +16,12 @@ from blindpair.gateway.server import REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
+from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import (
+    Acceptance,
+    Ask,
     Fetch,
     GatewayStatus,
     Offer,
@@ -27,6 +31,7 @@ from blindpair.protocol.polls import (
     Reply,
     SignedPoll,
 )
+from tests.support.rehearsal import Rehearsal
 from tests.support.waiting import eventually
 
 RULES, NAME, KEY = Rules("tiny", bytes(32)), b"g" * 32, ohttp.GatewayKey(b"k" * 32)
@@ -123,6 +128,33 @@ async def test_a_server_with_no_time_of_its_own_is_full(share: float, is_full: b
         await counter.server.pulse.keep_pinging()
     counter.answer_all()
     assert polls.unpack_status(await counter.poll(None)).is_full == is_full
+
+
+@pytest.mark.parametrize(("late", "is_refused"), [("yy", False), ("yyy", True), ("yyyn", False)])
+async def test_a_core_that_stays_late_is_spared_the_newcomers_and_nobody_else(
+    late: str, is_refused: bool
+) -> None:
+    """J-30."""
+    counter, holder = Counter(), Signer.generate()
+    for each in late:
+        counter.server.pulse._count(+1)
+        for message in [messages.Behind()] * (each == "y") + [messages.Pong(GatewayStatus())]:
+            counter.server.obey(message)
+    ask = Ask(1, 0, draw_committee(Rehearsal().roster, bytes(32)), 300, 88, 0, 608)
+    accepted = replace(ask, acceptance=Acceptance.signed(holder, holder.public))
+    others = [
+        Poll(step=replace(ask, number=1)),
+        Poll(step=accepted),
+        Poll(Fetch(bytes(32), 0), ask),
+    ]
+    signed = (SignedPoll.signed(holder, NAME, it) for it in (Poll(step=ask), *others))
+    first, *_ = await asyncio.gather(*map(counter.poll, signed))
+    assert [it.poll for it in counter.told if isinstance(it, messages.Polled)] == [
+        *[Poll(step=ask)] * (not is_refused),
+        *others,
+    ]
+    reply = polls.unpack_reply(first)
+    assert bool(reply and reply.is_busy) == polls.unpack_status(first).is_full == is_refused
 
 
 @pytest.mark.parametrize("frames", [0, 2])
