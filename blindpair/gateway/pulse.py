@@ -19,6 +19,7 @@ _PINGS_FULL, _PINGS_BEHIND, _PINGS_LOST = 2, 4, 20
 # Idle sessions cost only a server, and open no further gateway. So one that has worked for this
 # share of the last pings says that it is full, and new sessions go elsewhere.
 _FULL_SHARE, _PINGS_WEIGHED = 0.9, 12
+FEW_NEWCOMERS = 8  # between two pings. So few are never why a core is late.
 _HINT_S = (2, 8)
 
 
@@ -39,7 +40,7 @@ class Strain:
 class Pulse:
     def __init__(self, tell: messages.TellCore) -> None:
         self._tell = tell
-        self._unanswered = self._in_silence = 0
+        self._unanswered = self._in_silence = self._newcomers = 0
         self._late_in_a_row = 0  # pings before whose pong some batch was late
         self._was_late = self._lacks_time = False
         self.keeps_up = asyncio.Event()
@@ -63,6 +64,9 @@ class Pulse:
         is_new = isinstance(ask, Ask) and not (poll.fetch or ask.number or ask.acceptance)
         if not (is_new and self._is_core_full) or poll.objection:
             return None
+        self._newcomers += 1
+        if self._newcomers <= FEW_NEWCOMERS:
+            return None
         return Reply(None, Refusal(Reason.BUSY, random.randint(*_HINT_S), may_pass=True))
 
     @property
@@ -74,7 +78,7 @@ class Pulse:
         strain = Strain(_PINGS_WEIGHED)
         while True:
             self._lacks_time = strain.weigh(time.monotonic(), busy_s()) > _FULL_SHARE
-            self._in_silence += 1
+            self._in_silence, self._newcomers = self._in_silence + 1, 0
             self._count(+1)
             self._tell(messages.Ping())
             await asyncio.sleep(PING_S)

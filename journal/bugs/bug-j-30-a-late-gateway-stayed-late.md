@@ -8,8 +8,8 @@
 
 **Cause.** A core that is late drops polls. A newcomer whose poll was dropped has no refusal, so it asks again every second for 25 s. Then 750 questions a second are 20,000 polls, and merely to decode and drop them keeps the core late.
 
-**Fix.** Once the core has been late for three pings in a row, its workers refuse newcomers themselves, with a wait of 2 to 8 s (`gateway/pulse.py`). Retries, accepted questions and fetches still go to the core.
+**Fix.** Once the core has been late for three pings in a row, its workers refuse newcomers themselves, with a wait of 2 to 8 s (`gateway/pulse.py`). Retries, accepted questions, fetches and 32 newcomers a second from each worker still go to the core.
 
 **Cost.** Those refusals are not in the gateway's totals.
 
-**Test.** `test_a_core_that_stays_late_is_spared_the_newcomers_and_nobody_else`, in `tests/gateway/test_server.py`. The bugs had no scripts.
+**Test.** `test_a_core_that_stays_late_is_spared_a_crowd_of_newcomers_and_nobody_else`, in `tests/gateway/test_server.py`. The bugs had no scripts.

@@ -11,7 +11,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.gateway import messages
-from blindpair.gateway.pulse import PING_S
+from blindpair.gateway.pulse import FEW_NEWCOMERS, PING_S
 from blindpair.gateway.server import REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.member import background
@@ -131,7 +131,7 @@ async def test_a_server_with_no_time_of_its_own_is_full(share: float, is_full: b
 
 
 @pytest.mark.parametrize(("late", "is_refused"), [("yy", False), ("yyy", True), ("yyyn", False)])
-async def test_a_core_that_stays_late_is_spared_the_newcomers_and_nobody_else(
+async def test_a_core_that_stays_late_is_spared_a_crowd_of_newcomers_and_nobody_else(
     late: str, is_refused: bool
 ) -> None:
     """J-30."""
@@ -147,14 +147,15 @@ async def test_a_core_that_stays_late_is_spared_the_newcomers_and_nobody_else(
         Poll(step=accepted),
         Poll(Fetch(bytes(32), 0), ask),
     ]
-    signed = (SignedPoll.signed(holder, NAME, it) for it in (Poll(step=ask), *others))
-    first, *_ = await asyncio.gather(*map(counter.poll, signed))
+    others = [*[Poll(step=ask)] * FEW_NEWCOMERS, *others]
+    signed = (SignedPoll.signed(holder, NAME, it) for it in (*others, Poll(step=ask)))
+    *_, last = await asyncio.gather(*map(counter.poll, signed))
     assert [it.poll for it in counter.told if isinstance(it, messages.Polled)] == [
-        *[Poll(step=ask)] * (not is_refused),
         *others,
+        *[Poll(step=ask)] * (not is_refused),
     ]
-    reply = polls.unpack_reply(first)
-    assert bool(reply and reply.is_busy) == polls.unpack_status(first).is_full == is_refused
+    reply = polls.unpack_reply(last)
+    assert bool(reply and reply.is_busy) == polls.unpack_status(last).is_full == is_refused
 
 
 @pytest.mark.parametrize("frames", [0, 2])
