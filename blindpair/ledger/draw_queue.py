@@ -15,7 +15,9 @@ from blindpair.ledger.store import Store
 from blindpair.protocol.receipts import Voucher
 
 _CALL_S = 1.5  # what one should take at most
-_FEWEST_PLACES = 256  # They cost a seat as much as 64 charges, so fewer would gain little time.
+# Gateways bear a slower ledger than we do, so under overload this is our share. It is about a
+# gateway's least batch, since each token that is drawn becomes a charge.
+_FEWEST_PLACES = 160
 _PAID_WITHIN_S = 6.5  # A wallet waits for 8, and its tokens must still be signed.
 
 

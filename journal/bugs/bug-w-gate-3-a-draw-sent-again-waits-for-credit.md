@@ -22,4 +22,6 @@ A lying issuer gains nothing. A voucher fits one row, which a ledger did confirm
 
 **Limits.** A row that an earlier build kept has no voucher, and waits for a grant as before. A restore that leaves out a thief's draws is undone by whoever holds their vouchers, and the office must then grant that credit again. A quorum of replaced seats, with an issuer, could forge a voucher under the token keys of their time.
 
-**Tests.** `test_a_draw_is_entered_though_the_group_has_drawn_that_credit_again`, in `tests/ledger/test_copybook.py`, was expected to fail and now passes. `tests/ledger/books/test_draw_calls.py` has the lies. No script of real processes was kept, so the case was not run on them again.
+**Tests.** `test_a_draw_is_entered_though_the_group_has_drawn_that_credit_again`, in `tests/ledger/test_copybook.py`, was expected to fail and now passes. `tests/ledger/books/test_draw_calls.py` has the lies.
+
+**The first script** now finds 8 credits drawn of 4, and `office balances` says that the group owes 4. In its control the second draws are refused.

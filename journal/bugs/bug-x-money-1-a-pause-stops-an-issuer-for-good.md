@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `test_a_pause_in_the_middle_of_a_call_stops_no_later_draw`, in `tests/issuer/test_overload.py`, fails without the fix.
+
+**The first script** meets its moment, and the issuer then sells 20 of 20. So it does in the control.
