@@ -41,6 +41,13 @@ def forecast(members: Sequence[Volunteer], needs: Sequence[Need], hosted: Hosted
     return Forecast(max(it.reading_s for it in times), max(it.token_s for it in times))
 
 
+def on_a_shared_line(member: Volunteer, need: Need) -> Need:
+    """It goes as much slower as the member's other jobs make its line take longer."""
+    own_s = max(need.upload_s, need.download_s)
+    times = member.line_s(need) / own_s if own_s else 1.0
+    return need._replace(reading_s=times * need.reading_s, token_s=times * need.token_s)
+
+
 def at_host(host: Volunteer, need: Need, hosted: float) -> Forecast:
     """Each turn of the input shares its pass with a turn of every other attempt."""
     fixed_s, each_s = (us / 1e6 for us in host.heartbeat.token_us)

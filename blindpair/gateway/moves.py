@@ -2,7 +2,7 @@
 
 from blindpair.gateway.admission import FETCH_S, START_S, Members, seats_of
 from blindpair.gateway.attempt import Attempt
-from blindpair.gateway.forecast import Forecast, forecast, needs_of, one_more
+from blindpair.gateway.forecast import Forecast, forecast, needs_of, on_a_shared_line, one_more
 from blindpair.gateway.health import Volunteer, prompt_s
 from blindpair.protocol.assignment import MAX_COMMITTEES
 from blindpair.protocol.config import Rules
@@ -32,10 +32,14 @@ def is_behind(attempt: Attempt, slowest_s: float, rules: Rules, now_s: float) ->
 
 def is_better(members: Members, than: Attempt, rules: Rules, now_s: float) -> bool:
     """For an attempt that has stalled, or is behind. Where all are overloaded, none moves."""
-    other = forecast(members, needs_of(members, than.rest, than.model), one_more)
+    needs = needs_of(members, than.rest, than.model)
     if than.is_stalled:
         # It may be reading its prompt, and a move would read that again: so wait for both.
-        return 2 * max(prompt_s(members), other.reading_s) < than.idle_s
+        reading_s = forecast(members, needs, one_more).reading_s
+        return 2 * max(prompt_s(members), reading_s) < than.idle_s
+    if any(host.heartbeat.room == 0 for host in members[:2]):
+        return False  # Beside a new partner, it promises an idle machine's pace all the same.
+    other = forecast(members, [*map(on_a_shared_line, members, needs)], one_more)
     has_room = all(map(Volunteer.has_room, members, Seat))  # The spare seats are for faults.
     has_time = len(members[0].hosting) < seats_of(members[:2], rules)
     return has_room and has_time and _gains(than, other, rules, now_s)

@@ -8,8 +8,9 @@ import pytest
 from blindpair.gateway.congestion import Congestion
 from blindpair.gateway.health import Volunteer
 from blindpair.protocol.dispatch import AdvertisedCapacity
+from tests.gateway.test_what_a_job_needs import SLOW, lending
 from tests.support.metered import Metered, SharedCores
-from tests.support.rehearsal import Person, Rehearsal
+from tests.support.rehearsal import Person, Rehearsal, midway
 from tests.support.stand_ins import round_trip_ms_for
 
 
@@ -120,3 +121,28 @@ def test_a_full_window_refuses_newcomers_and_no_retry() -> None:
     world.kill(world.committee_of(person)[0])
     world.finish()
     assert (person.is_answered, len(person.attempts), newcomer.is_refused) == (True, 2, True)
+
+
+@pytest.mark.parametrize(("room", "attempts"), [(300, 2), (0, 1)])
+def test_no_answer_is_moved_to_a_host_whose_window_is_full(room: int, attempts: int) -> None:
+    world = Rehearsal()
+    world.set_pace(0.1)
+    person = midway(world)
+    for volunteer in world.volunteers.values():
+        volunteer.room = room
+    world.slow_down(person, 0.25)
+    world.finish()
+    assert (person.is_answered, len(person.attempts)) == (True, attempts)
+
+
+@pytest.mark.parametrize(("owed_s", "attempts"), [(0, 2), (60, 1)])
+def test_nor_to_lines_that_others_would_share_with_it(owed_s: int, attempts: int) -> None:
+    """W-record-4."""
+    world = lending(**SLOW)
+    world.set_pace(0.15)
+    person = midway(world)
+    for volunteer in world.volunteers.values():
+        volunteer.owed_s = owed_s, owed_s
+    world.slow_down(person, 0.25)
+    world.finish()
+    assert (person.is_answered, len(person.attempts)) == (True, attempts)

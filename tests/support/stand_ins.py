@@ -71,6 +71,7 @@ class Volunteer:
     excuse: Outcome | None = None  # given for every question
     means: tuple[Means, ...] = ()
     memory_kb: int = MOST
+    owed_s: tuple[int, int] = (0, 0)
 
     def __post_init__(self) -> None:
         self.spare = max(1, seats_for(self.seats) - self.seats)
@@ -102,6 +103,7 @@ class Volunteer:
             spare=(max(0, most - hosted - hosting), max(0, most - dealt - dealing)),
             token_us=(fixed_us + hosted * each_us, each_us),
             memory_kb=self.memory_kb,
+            owed_s=self.owed_s,
             means=self.means,
             forwarding=self.forwarding,
             room=self.room,
