@@ -11,6 +11,7 @@ batch.py        what leaves on a batch boundary: new attempts, and their tickets
 output.py       the output on which an attempt's hosts agree
 admission.py    whether a committee may have an attempt
 moves.py        when an answer that is under way should leave its committee
+congestion.py   whether the volunteers as a whole have time for a newcomer
 intake.py       whether the gateway's own process has time for a newcomer
 stragglers.py   the slowest pairs, which a newcomer may be made to pass over
 waiting.py      retries that found no room, and the memory that is kept for them

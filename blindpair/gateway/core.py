@@ -11,6 +11,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from itertools import chain
 from random import Random
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from blindpair.gateway.adoptions import Adoption, Adoptions
 from blindpair.gateway.attempt import Attempt, Claimed, Ending, State, Submitted
 from blindpair.gateway.batch import Queue, Save, Writer
 from blindpair.gateway.bookings import Bookings
+from blindpair.gateway.congestion import Congestion
 from blindpair.gateway.counts import Postbag
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.forecast import needs_of
@@ -125,6 +127,7 @@ class Core:
         self.health = Health()
         self._suspects = Suspects(self.health.volunteers)
         self._waiting = Waiting()
+        self.congestion = Congestion()
         self.stragglers: Stragglers | None = None  # Set it, and newcomers pass over slow pairs.
         self._rests = Rests(directory)
         self.queue = Queue(random, self._rules)
@@ -415,6 +418,8 @@ class Core:
         if not submissions.is_retired(self._directory, ask.token):
             self.bookings.hold_seats(holder, members, now_s)
             self._book_streams(ask, members, offer.booking)
+        if self.bookings.standing_offer(holder, ask):
+            self.congestion.note_seats(holder, ask.answer_length)
         return offer
 
     def is_newcomer(self, holder: bytes, poll: Poll) -> bool:
@@ -581,6 +586,8 @@ class Core:
             return admission.NO_ROOM
         if goes_first:
             return admission.objection_to_retry(members, ask, self._rules)
+        if not self.congestion.has_room:
+            return admission.NO_ROOM
         return admission.objection_to_newcomer(members, ask, self._rules, now_s)
 
     def _forwarders(self, committee: Committee, epoch: int) -> dict[int, Volunteer]:
@@ -671,6 +678,9 @@ class Core:
     def _weigh_load(self, now_s: float) -> None:
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
+        booked = (it.ask.answer_length for it in self.bookings.by_holder.values() if it.seats_at)
+        queued = (it.length for it in self._pending.values() if not it.is_sent)
+        self.congestion.weigh(pairs, chain(booked, queued))
         if self.stragglers:
             self.stragglers.weigh(pairs)
         seats = sum(admission.seats_of(pair, self._rules) for pair in pairs)

@@ -25,6 +25,7 @@ from blindpair.protocol.envelopes import (
     Seat,
     TagOpening,
 )
+from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 from blindpair.protocol.needs import MOST, Means
 from blindpair.protocol.receipts import LedgerReceipt, is_paid, nonce_for
 from blindpair.protocol.tickets import SALT_BYTES, FinalCount, Given
@@ -81,10 +82,17 @@ class AdvertisedCapacity(Message, tag="seats"):
     """Those for the model in force come first. They are left out while they stay the same."""
     forwarding: Count | None = None
     """If given, how many dealers' streams it can carry for others. None is spare for retries."""
+    room: Count | None = None
+    """If given, this gateway's part of what the host's window has free, by `weight_in_window`."""
 
     def is_belied_by(self, token_us: tuple[int, int]) -> bool:
         """Whether a host with this promise must not wait for its next advert to say so."""
         return sum(token_us) > 1.5 * sum(self.token_us)
+
+
+def weight_in_window(answer_length: int) -> int:
+    """A short answer has time to spare. A long one slows a pass no more than a usual one."""
+    return min(answer_length, USUAL_MAX_TOKENS)
 
 
 class Draft(NamedTuple):

@@ -104,8 +104,9 @@ class Volunteer:
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context, complaints)
         self._custody = Custody(context, seats, self._hosting.take_tokens, trust)
+        paces = self._hosting.promise, self._hosting.window
         self._advertiser = Advertiser(
-            context, capacity, self._nonces, self._requests.values(), self._hosting.promise
+            context, capacity, self._nonces, self._requests.values(), *paces
         )
         if equipment.lent:
             held = equipment.models, self._requests.values(), self._disputes.recorded

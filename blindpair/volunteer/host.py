@@ -37,7 +37,7 @@ from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Requ
 from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.haste import Haste
-from blindpair.volunteer.pace import OVERHEAD_S, Pace, Promise
+from blindpair.volunteer.pace import OVERHEAD_S, Pace, Promise, Window
 
 # These are for a member that answers pings and does no work; a frozen one is caught far sooner.
 # The dealer's is the shorter, so that the host it starves speaks before that host's partner does.
@@ -165,14 +165,23 @@ class Hosting:
 
     def promise(self, partner: Channel, each_s: float) -> Promise:
         """`each_s` is what one request's token costs this machine when nothing disturbs it."""
+        return self._pace(partner).promise(*self._conditions(partner, each_s))
+
+    def window(self, partner: Channel, each_s: float) -> Window:
+        return self._pace(partner).window(*self._conditions(partner, each_s))
+
+    def _pace(self, partner: Channel) -> Pace:
+        return self.paces.get(partner) or self._context.engine.make_pace(
+            self._context.clock.real_s()
+        )
+
+    def _conditions(self, partner: Channel, each_s: float) -> tuple[Promise, int, int, float]:
         per_token = self._context.directory.config.rules.exchanges_per_token
         # Under load, all but the least is queueing, which the exchanges show.
         usual = min if self._hosted else median
         round_trip_ms = usual(self._context.watch.round_trips_ms(partner) or [0])
         undisturbed = Promise(per_token * round_trip_ms / 2000 + OVERHEAD_S, each_s)
-        now_s = self._context.clock.real_s()
-        pace = self.paces.get(partner) or self._context.engine.make_pace(now_s)
-        return pace.promise(undisturbed, per_token, len(self._hosted), now_s)
+        return undisturbed, per_token, len(self._hosted), self._context.clock.real_s()
 
     def start(self, request: Request, secrets: HostSecrets) -> None:
         engine = self._engine(request.partner)

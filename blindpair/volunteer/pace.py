@@ -4,12 +4,14 @@ A gateway sees only how fast a whole committee is, and cannot tell whose doing t
 It times its exchanges with its partner, and those never wait for a dealer. So a slow dealer, or a
 client that names one, cannot make an honest pair look slow to anyone else.
 
-Only the time that it spends at work grows with its load. The rest is waiting: for a lost packet,
-an uneven line, or its turn on a busy machine. One more request adds nothing to that.
+In its promise, only the time that it spends at work grows with its load. The rest is waiting: for a
+lost packet, an uneven line, or its turn on a busy machine. One more request of its own adds nothing
+to that. But one more at every host may, so it also advertises a window, as in congestion control.
 """
 
 import math
 import time
+from collections.abc import Sequence
 from functools import cache
 from typing import NamedTuple
 
@@ -17,6 +19,8 @@ from blindpair.model.forms import AnyModel
 from blindpair.mpc.engines import engine_for
 from blindpair.mpc.job import masked_input_bytes
 from blindpair.mpc.replay import rerun
+from blindpair.protocol.dispatch import weight_in_window
+from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 
 OVERHEAD_S = 0.015
 """So much of a token's time, besides its round trips, is the same for any number of requests."""
@@ -32,12 +36,32 @@ _IDLE_TOKENS_PER_S = 3.0  # Time without an exchange counts as so many undisturb
 _LONG_MEMORY_S = 15.0
 _WORST_REMEMBERED_S = 0.3  # or one long pause would close a pair for minutes
 
+_EASY_TOKEN_S = 0.1  # No faster pace is a sign of overload, however short the round trips.
+_PROBING_ANSWERS = 12  # that a host may take before it has seen what they do to its pace
+
 
 class Promise(NamedTuple):
     """With `n` requests hosted, a token takes at most `fixed_s + n * each_s`."""
 
     fixed_s: float
     each_s: float = 0.0
+
+
+class Window(NamedTuple):
+    """How many answers a host can hold, by the work that it has just seen done.
+
+    On a sound machine that is always more than it has. On a full one, further answers only slow the
+    others, so `proven` stays the same, and `probing` shrinks until the two meet its load.
+    """
+
+    proven: float  # So many would give its present output, at an undisturbed pace.
+    probing: float
+
+    def room(self, lengths: Sequence[int]) -> float:
+        """The weight that it can take beside answers of these lengths."""
+        held = sum(map(weight_in_window, lengths))
+        most = self.proven * held / max(1, len(lengths)) + self.probing * USUAL_MAX_TOKENS
+        return max(0.0, most - held, USUAL_MAX_TOKENS - held)  # An empty pair would learn nothing.
 
 
 class Pace:
@@ -53,6 +77,7 @@ class Pace:
         self._idle_s = _MEMORY_S
         self._usual: Promise | None = None
         self._promised_at_s = now_s
+        self._least_fixed_s = math.inf  # Overload lengthens even the shortest round trips of late.
 
     def note_sent(self, hosted: int, now_s: float) -> None:
         self._count_until(now_s, hosted)
@@ -66,14 +91,10 @@ class Pace:
 
     def promise(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Promise:
         """`per_token` is how many exchanges a token takes."""
-        self._count_until(now_s, hosted)
-        self._fade(_MEMORY_TOKENS / max(_MEMORY_TOKENS, self._exchanges / per_token))
-        tokens = self._exchanges / per_token
-        load = max(1.0, self._request_s / self._took_s) if self._took_s else 1.0
+        tokens, load, unseen = self._look_back(per_token, hosted, now_s)
         late_s = max(0.0, self._took_s - tokens * undisturbed.fixed_s)
         explained_s = max(self._work_s / ENGINES_SHARE, tokens * load * undisturbed.each_s)
         work_s = min(late_s, explained_s)
-        unseen = _IDLE_TOKENS_PER_S * self._idle_s + 1 / per_token
         each_s = (work_s / load + unseen * undisturbed.each_s) / (tokens + unseen)
         seen = Promise((late_s - work_s) / (tokens + unseen), each_s)
         usual = self._remember(self._usual or Promise(0.0, undisturbed.each_s), seen, now_s)
@@ -81,6 +102,22 @@ class Pace:
         # No line that is merely uneven doubles a token's time. Beyond that, somebody is overloaded.
         waiting_s += (MARGIN - 1) * max(0.0, waiting_s - undisturbed.fixed_s)
         return Promise(undisturbed.fixed_s + waiting_s, MARGIN * each_s)
+
+    def window(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Window:
+        tokens, load, unseen = self._look_back(per_token, hosted, now_s)
+        if undisturbed.fixed_s > OVERHEAD_S:  # or no round trip has been timed yet
+            self._least_fixed_s = min(self._least_fixed_s, undisturbed.fixed_s)
+        fixed_s = min(self._least_fixed_s, undisturbed.fixed_s)
+        easy_s = max(_EASY_TOKEN_S, fixed_s + load * undisturbed.each_s)
+        speed = (tokens + unseen) * easy_s / (self._took_s + unseen * easy_s)
+        return Window(speed * min(load, hosted), _PROBING_ANSWERS * min(1.0, speed) ** 2)
+
+    def _look_back(self, per_token: int, hosted: int, now_s: float) -> tuple[float, float, float]:
+        """The tokens of late, the requests in a pass, and the tokens that idling stands for."""
+        self._count_until(now_s, hosted)
+        self._fade(_MEMORY_TOKENS / max(_MEMORY_TOKENS, self._exchanges / per_token))
+        load = max(1.0, self._request_s / self._took_s) if self._took_s else 1.0
+        return self._exchanges / per_token, load, _IDLE_TOKENS_PER_S * self._idle_s + 1 / per_token
 
     def _remember(self, usual: Promise, seen: Promise, now_s: float) -> Promise:
         kept = math.exp((self._promised_at_s - now_s) / _LONG_MEMORY_S)

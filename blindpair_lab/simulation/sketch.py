@@ -26,7 +26,7 @@ from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript
 from blindpair.volunteer.channels import TICK_S, Engine
-from blindpair.volunteer.pace import MARGIN, Pace, Promise
+from blindpair.volunteer.pace import MARGIN, Pace, Promise, Window
 
 EXCHANGE_S = 0.25
 _TOKENS_PER_CHUNK = 24
@@ -89,6 +89,9 @@ class _Pace(Pace):
 
     def promise(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Promise:
         return self._promised
+
+    def window(self, undisturbed: Promise, per_token: int, hosted: int, now_s: float) -> Window:
+        return Window(hosted, math.inf)
 
 
 class _Frame(Message):

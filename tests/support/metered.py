@@ -28,7 +28,8 @@ class Metered(Rehearsal):
     def _time_exchanges(self, host: Volunteer) -> None:
         (pace, done), per_token = self._paces[host], self.rules.exchanges_per_token
         works = (work for each in self.work.values() for work in each.values())
-        hosted = sum(host in work.committee[:2] for work in works)
+        lengths = [work.length for work in works if host in work.committee[:2]]
+        hosted = len(lengths)
         if done is not None:
             pace.worked_s += ENGINES_SHARE * STEP_S * max(0.0, 1 - self.waiting_s / host.pace_s)
             ended, done = divmod(done + host.is_awake * per_token * STEP_S / host.pace_s, 1)
@@ -39,6 +40,7 @@ class Metered(Rehearsal):
         self._paces[host] = pace, (done or 0.0) if hosted else None
         undisturbed = Promise(per_token * host.round_trip_ms / 2000 + OVERHEAD_S, _EACH_S)
         host.promise = pace.promise(undisturbed, per_token, hosted, self.now_s)
+        host.room = round(pace.window(undisturbed, per_token, hosted, self.now_s).room(lengths))
 
 
 class SharedProcessor(Metered):

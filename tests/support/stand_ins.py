@@ -58,6 +58,7 @@ class Volunteer:
     sealing_secret: bytes = field(default_factory=lambda: os.urandom(32))
     pace_s: float = 0.02
     promise: Promise | None = None  # if it is not the truth about `pace_s`
+    room: int | None = None
     first_token_s: float = 0.0
     round_trip_ms: int = 0
     nonce: bytes = bytes(8)
@@ -103,6 +104,7 @@ class Volunteer:
             memory_kb=self.memory_kb,
             means=self.means,
             forwarding=self.forwarding,
+            room=self.room,
         )
 
 
@@ -147,6 +149,10 @@ class Work:
         if seat.is_host and self.sent:
             whole = self.sealed[seat][: 6 * self.sent]
             yield member.alter(Tokens.signed(member.signer, self.manifest, 0, whole))
+
+    @property
+    def length(self) -> int:
+        return next(iter(self.parts.values())).manifest.terms.job.answer_length
 
     @property
     def is_done(self) -> bool:
