@@ -1,6 +1,7 @@
 """The host's half of a volunteer: an engine for each partner, fed by each request's dealer."""
 
-from statistics import median
+from collections import Counter
+from statistics import fmean, median
 
 from blindpair.base.errors import DealerFault
 from blindpair.model.forms import Imported
@@ -168,7 +169,10 @@ class Hosting:
         return self._pace(partner).promise(*self._conditions(partner, each_s))
 
     def window(self, partner: Channel, each_s: float) -> Window:
-        return self._pace(partner).window(*self._conditions(partner, each_s))
+        """Over all partners. A new one has seen nothing yet, but the machine is as full as ever."""
+        shares = Counter(hosted.partner for hosted in self._hosted.values()) or {partner: 1}
+        windows = [self._pace(it).window(*self._conditions(it, each_s)) for it in shares]
+        return Window(*(fmean(part, [*shares.values()]) for part in zip(*windows, strict=True)))
 
     def _pace(self, partner: Channel) -> Pace:
         return self.paces.get(partner) or self._context.engine.make_pace(
