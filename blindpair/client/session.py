@@ -29,7 +29,7 @@ from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.config import Role
 from blindpair.protocol.ohttp import relay_path
 from blindpair.protocol.polls import GatewayStatus, Reply, next_multiple
-from blindpair.protocol.roster import Machine, Roster
+from blindpair.protocol.roster import UNLIMITED, Machine, Roster
 
 # Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
 _PATIENCE = 2
@@ -70,7 +70,7 @@ class Session:
         self._rules = roster.config.rules
         self._is_early, self._slow_relays = is_early, set[bytes]()
         self._is_quiet_day, self._linger_s = None if is_early else False, 0.0
-        # Those that were full, while it looks for room.
+        # Those that were full or lost, while it looks for room.
         self._full: set[bytes] | None = None if gateway and not is_early else set()
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.
         self._random = random
@@ -111,6 +111,8 @@ class Session:
             else:
                 self._linger_s = self._random.uniform(0, _LINGER_DEADLINES * self._rules.deadline_s)
                 self.ends_at_s += self._linger_s
+        # One that has just opened counts its past batches, which were empty.
+        is_busy_day |= self._rules.seats_per_gateway < roster.listing.load < UNLIMITED
         if following.key == ours.key and is_full and (is_busy_day or self._full):
             self._full.add(ours.key)
             places = places_in_line(roster)
@@ -149,6 +151,8 @@ class Session:
         self._moved_at_s = [at for at in self._moved_at_s if now_s - at < self._rules.deadline_s]
         if len(self._probed) >= patience + len(self._moved_at_s):
             self._moved_at_s.append(now_s)
+            if self._full is not None:  # or a full one would send us back to the one that we left
+                self._full.add(self.route.gateway.key)
             self._settle(Route(self.route.relay, self._probed[-1]))
         probe = self._look_around(roster) if self._unanswered >= patience else None
         self._unanswered += 1

@@ -3,6 +3,7 @@ from collections.abc import Callable
 from random import Random
 
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 
 from blindpair.client.session import BUSY_DAY_BATCH, Route, Session
@@ -218,6 +219,32 @@ def test_a_new_session_takes_a_standby_only_once_every_open_gateway_has_said_tha
         _look_for_room(roster, session, gateways[:full])
         found.add(gateways.index(session.route.gateway))
     assert found == ends
+
+
+@pytest.mark.parametrize(("load", "moves"), [(8, False), (9, True)])
+def test_a_full_gateway_that_has_only_just_opened_is_passed_over(load: int, moves: bool) -> None:
+    """Its own batches have been empty, so only the roster shows that the day is busy."""
+    world = Rehearsal(gateways=5, seats_per_gateway=8)
+    signed = world.federation.sign(structs.replace(world.listing, load=load))
+    session = Session(roster := Roster(world.roster.config, signed), Random(1), 0)
+    first = session.route.gateway
+    session.place(roster, 0, is_full=True)
+    assert (session.route.gateway != first) == moves
+
+
+def test_a_full_gateway_sends_no_new_session_back_to_the_one_that_it_lost() -> None:
+    roster = Rehearsal(gateways=5, seats_per_gateway=8).roster
+    gateways = in_order(roster)
+    for seed in range(20):
+        session = Session(roster, Random(seed), 0)
+        lost, met = session.route.gateway, []
+        for at_s in range(3):
+            for route in filter(None, session.depart(roster, at_s)):
+                (session.failed if route.gateway == lost else session.answered)(route)
+        while (ours := session.route.gateway) != gateways[-1]:
+            met.append(ours)
+            session.place(roster, BUSY_DAY_BATCH, is_full=True)
+        assert (len(met), lost in met) == (3, False)
 
 
 def test_no_later_word_moves_a_session_nor_any_on_a_quiet_day(wide: Roster) -> None:

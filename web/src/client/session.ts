@@ -24,7 +24,7 @@ import { acceptanceS, type Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
 import { alwaysWhole, USUAL_MAX_TOKENS } from "../protocol/lengths.ts";
 import { nextMultiple } from "../protocol/polls.ts";
-import type { Machine, Roster } from "../protocol/roster.ts";
+import { type Machine, type Roster, UNLIMITED } from "../protocol/roster.ts";
 import { shuffled, uniform } from "./chance.ts";
 import { MEMORY_S } from "./shortlist.ts";
 import { leastTried } from "./turns.ts";
@@ -89,7 +89,10 @@ export class Session {
       else this.#lingerS = uniform() * LINGER_DEADLINES * this.#rules.deadlineS;
       this.endsAtS += this.#lingerS;
     }
-    if (following.key === ours.key && isFull && (isBusyDay || this.#full.size)) {
+    // One that has just opened counts its past batches, which were empty.
+    const { load } = roster.listing;
+    const isLoaded = this.#rules.seatsPerGateway < load && load < UNLIMITED;
+    if (following.key === ours.key && isFull && (isBusyDay || isLoaded || this.#full.size)) {
       this.#full.add(ours.key);
       const places = placesInLine(roster);
       const others = roster.serving("gateway").filter(({ key }) => !this.#full.has(key));
@@ -120,6 +123,7 @@ export class Session {
     this.#movedAtS = this.#movedAtS.filter((atS) => nowS - atS < this.#rules.deadlineS);
     if (spare && this.#probed.length >= patience + this.#movedAtS.length) {
       this.#movedAtS.push(nowS);
+      this.#full.add(this.route.gateway.key); // or a full one would send us back to it
       this.#settle({ ...this.route, gateway: spare });
     }
     const probe = this.#unanswered >= patience ? this.#lookAround(roster) : null;

@@ -86,7 +86,7 @@ export const SignedRoster = message({
 });
 
 const MOST_MEDIANS = 4;
-const UNLIMITED = 2 ** 32 - 1;
+export const UNLIMITED = 2 ** 32 - 1;
 const READY_PAIRS = 125; // or a quarter of all, if that is less
 
 function lowerMedian(values: readonly number[]): number {
