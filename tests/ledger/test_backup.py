@@ -140,9 +140,11 @@ def test_every_kind_of_key_is_backed_up_or_listed_as_needless() -> None:
 
 
 async def test_every_kind_that_is_backed_up_comes_back(store: Store) -> None:
-    """Two of each, since a lone account that cannot be read is made anew from the sums."""
-    prefixes = [each for each in backup.RESTORED if each.endswith("/")]
+    """Accounts and payouts are sound, since any that cannot be read are made anew from the sums."""
+    sound = {records.GROUPS: encode(records.Group()), records.PAYOUTS: encode(7)}
+    prefixes = [each for each in backup.RESTORED if each.endswith("/") and each not in sound]
     values = {f"{prefix}0/{name}": b"junk" for prefix in prefixes for name in "ab"}
+    values |= {prefix + name: it for prefix, it in sound.items() for name in ("aa", "bb")}
     await store.commit(Change({}, values))
     await restored(store, await fetched_copy_of(store))
     assert (await read(store, *backup.RESTORED)).items() >= values.items()
