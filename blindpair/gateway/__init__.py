@@ -27,5 +27,6 @@ visits.py       volunteers' links, at a server
 pulse.py        whether a server and its core keep up
 workers.py      servers in processes of their own, for a busy gateway
 node.py         the process: it joins the core to its servers, the ledger and the clock
+collecting.py   when a busy gateway collects garbage
 metrics.py      the totals that may be published
 """

@@ -17,6 +17,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.gateway import messages, workers
 from blindpair.gateway.batch import READING_S, Save
+from blindpair.gateway.collecting import keep_collecting
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute, Publish
 from blindpair.gateway.fragments import Fragments
@@ -84,11 +85,12 @@ async def run(settings: Settings) -> None:
             serving = workers.running(gateway, setup, addresses, settings.workers)
         else:
             serving = _own_server(settings, gateway, member)
+        collecting = [gateway.keep_collecting()] if settings.workers else []
         async with (
             serving,
             belong(member, settings.metrics_listen),
             background(gateway.keep_ticking(), gateway.keep_following(), work_in_bursts()),
-            background(gateway.copybook.run(lambda: member.follower.roster)),
+            background(gateway.copybook.run(lambda: member.follower.roster), *collecting),
         ):
             collect_seldom()
             try:
@@ -147,6 +149,9 @@ class Gateway:
                 await asyncio.sleep(pause_s)
             self.core.start_unread(time.monotonic())
             self._carry_out()
+
+    async def keep_collecting(self) -> None:
+        await keep_collecting(lambda: self._member.config.rules.batch_s)
 
     async def keep_following(self) -> None:
         while True:

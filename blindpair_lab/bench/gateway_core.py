@@ -130,7 +130,8 @@ async def _run(
             attending.append(workers.Supervisor(gateway, workers.Setup("", "", "")).attend(pipe))
         stack.enter_context(set_apart(psutil.Process(), stolen))
         collect_seldom()
-        async with background(gateway.keep_ticking(), work_in_bursts(), *attending):
+        collecting = gateway.keep_collecting()
+        async with background(gateway.keep_ticking(), collecting, work_in_bursts(), *attending):
             costs = [await _meter(gateway, network, *span) for _, *span in scripts[0].stages]
             by_stage = zip(*await asyncio.gather(*jobs), strict=True)
     return [_figures(tallies) | cost for tallies, cost in zip(by_stage, costs, strict=True)]
