@@ -1,5 +1,5 @@
 """Reruns the figures of journal/decisions/slow-pairs-against-the-others.md: `python -m
-tests.gateway.peak_study third kind --slow-share 0.02 --slow-share 0.1`.
+tests.gateway.peak_study third rare --slow-share 0.02 --slow-share 0.1`.
 
 The target's whole load, with bursts, on a made-up clock. Six gateways' cores and intakes, the
 askers' sessions and a registry's count of the load are real. What pairs and gateways have time for
@@ -35,7 +35,7 @@ from blindpair.protocol.roster import Roster
 from blindpair.registry.demand import Demand
 from blindpair.volunteer.pace import MARGIN
 from blindpair_lab.workloads.traffic import Traffic, generate
-from tests.gateway.tail_study import Asker, Model, Scenario
+from tests.gateway.tail_study import STOLEN, Asker, Model, Scenario
 from tests.support.rehearsal import Rehearsal
 
 _VOLUNTEERS, _SEATS, _GATEWAYS = 2500, 54, 6
@@ -44,7 +44,7 @@ _LISTED_FOR_S, _NOTICED_WITHIN_S = 6, 15
 # Of a gateway's main process: its share with no load, for each answer, and seconds for an offer.
 _IDLE_SHARE, _ANSWER_SHARE, _OFFER_S = 0.22, 0.00016, 0.0009
 
-_MACHINES, _LOOK_S, _MOST_STOLEN = 97, 5, 0.6
+_MACHINES, _LOOKS, _LOOK_S, _MOST_STOLEN = 97, 100, 5, 0.6
 _SWING_KEPT = 0.8  # from one look to the next, as measured
 _NEW_PAIRS_AT_S, _PROMISE_MEMORY_S = 200, 15
 _STOLEN_BINS = (0.02, 0.05, 0.1, 0.2, 0.3, 0.4)
@@ -65,9 +65,11 @@ class Fleet(Scenario):
 
 
 _THIRD = Fleet()
+_RARE = "300-rare"  # Its machines lost 3% of their time, but two or three over 40%.
 SCENARIOS = {
     "third": _THIRD,
     "kind": replace(_THIRD, stolen=0.018, spread=0.9, swing=0.65),
+    "rare": replace(_THIRD, fit=(0.063, 0.0008, 0.1, 0.04, 0.04, 0), record=_RARE),
     "alike": replace(_THIRD, stolen=0.018, spread=0, swing=0),
     "dawdling": replace(_THIRD, colluders=0.1, dawdling=2),
     "no-cheaters": replace(_THIRD, faults_per_s=0.0002),
@@ -78,9 +80,12 @@ SCENARIOS = {
 
 def _stolen_time(fleet: Fleet, seed: int) -> NDArray[np.float64]:
     """By machine, the kindest first, and by look."""
+    if fleet.record == _RARE:
+        lost = np.array([[ord(it) - ord("a") for it in each] for each in STOLEN[_RARE]]) / 50
+        return np.pad(lost, ((0, 0), (0, _LOOKS - lost.shape[1])), "edge")
     ranks = [NormalDist().inv_cdf((at + 1) / (_MACHINES + 1)) for at in range(_MACHINES)]
-    swings = np.random.default_rng(seed).normal(size=(_MACHINES, 100))
-    for at in range(1, swings.shape[1]):
+    swings = np.random.default_rng(seed).normal(size=(_MACHINES, _LOOKS))
+    for at in range(1, _LOOKS):
         fresh = math.sqrt(1 - _SWING_KEPT**2) * swings[:, at]
         swings[:, at] = _SWING_KEPT * swings[:, at - 1] + fresh
     logs = fleet.spread * np.array(ranks)[:, None] + fleet.swing * swings

@@ -39,8 +39,8 @@ from blindpair.volunteer.pace import OVERHEAD_S
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
 
-# For each machine of two runs, a letter for each 5 s: "a" lost nothing, "b" 2% of its time, ...
-_STOLEN: dict[str, list[str]] = json.loads(Path(__file__).with_name("stolen_time.json").read_text())
+# For each machine of three runs, a letter for each 5 s: "a" lost nothing, "b" 2% of its time, ...
+STOLEN: dict[str, list[str]] = json.loads(Path(__file__).with_name("stolen_time.json").read_text())
 _PAIRS, _GATEWAYS, _SEATS = 1150, 4, 12
 _WARM_UP_S, _NEW_EPOCH_S, _LAST_ASK_S = 60, 270, 355
 _PREFILL_S, _REPLY_S, _DELIVERY_S = 0.9, 0.23, 2.0
@@ -130,7 +130,7 @@ class Model:
         )
         self._world, self._cores, world.deliver = world, list(world.cores.values()), self._take
         self._token = mint(issuer_key()).token
-        self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
+        self._machines = dict(zip(world.volunteers, itertools.cycle(STOLEN[scenario.record])))
         colluders = round(scenario.colluders * len(world.volunteers))
         self._colluders = set(self._random.sample(list(world.volunteers), colluders))
         self._loads: Counter[tuple[bytes, bytes]] = Counter()
