@@ -8,4 +8,4 @@
 
 **Cause.** 9daf64f4 removed the budget for moves. Each move shows a question to a further committee, though never to more than three.
 
-**Open.** No fix has been run. `test_moves_are_a_small_share_of_the_attempts`, in `tests/gateway/test_slow_pairs.py`, is expected to fail.
+**Open.** A move now needs [more evidence](../decisions/slow-pairs-against-the-others.md#the-rules), which halves the moves in a study of the peak, but nothing bounds their share. `test_moves_are_a_small_share_of_the_attempts`, in `tests/gateway/test_slow_pairs.py`, is expected to fail.

@@ -280,7 +280,7 @@ What an earlier release has folded returns with the next key. If that ledger was
 - In the table of false disputes, the shares read are of first committees. While 250 pairs worked, four groups that gave up half of their seats read 17% in the first epoch, where they now read 7.8%.
 - Colluders can flood honest volunteers off the roster until only `min_groups` groups and `min_operators` operators are left, and further for the seconds before that ends the epoch.
 - Five hosts of two groups can feign a queue, so that a quiet dealer offers one seat for 15 minutes.
-- At a gateway that sets `pass_over_slow_pairs`, colluders get up to 1.11 times their share, since they never own to being slow. In an overload, a pair that never declines gets about twice its share.
+- Colluders never own to being slow, so they [gain by `slow_share`](slow-pairs-against-the-others.md). In an overload, a pair that never declines gets about twice its share.
 - A gateway can draw all of a quiet day's questions by understating its anonymity set, or by bringing down the ledger and then claiming alone to have it.
 - A second judge also sees the honest host's view if no verdict comes in 8 s, which only the table's row on flooding counts.
 - A cheater that floods its own judges, or holds its proof back until its partner has forgotten the attempt, only rests. A busy partner forgets within seconds.

@@ -1,6 +1,6 @@
 # Every pair works
 
-**Status: holds.**
+**Status: holds in part.** See [slow pairs, judged against the others](slow-pairs-against-the-others.md).
 
 **The problem.** At [the peak](../runs/where-the-time-goes.md#what-now-stands-in-the-way), 250 of 1,261 pairs worked until their batches reached 36, which alone takes 40 s.
 [The reserve](fuller-pairs.md) was there only to save processor time. It protected nobody: it gave colluders a smaller sample to be lucky in, and a gateway the choice of ending it.
@@ -34,7 +34,7 @@ If only askers moved, a relay would see who they are. If a random part of all se
 
 ## At full size, on a made-up clock
 
-`python -m tests.gateway.peak_study peak` plays 20 s at 190 asks a second, and then 300 s at 300 with a fifth in bursts, on 2,500 volunteers and six gateways. The old rules ran in the same study, at f061cf8b. These are seeds 0, 1 and 2.
+The study `tests.gateway.peak_study`, since fitted again, played 20 s at 190 asks a second, and then 300 s at 300 with a fifth in bursts, on 2,500 volunteers and six gateways. The old rules ran in the same study, at f061cf8b. These are seeds 0, 1 and 2.
 
 | | Before | Now | Goal |
 |---|---|---|---|

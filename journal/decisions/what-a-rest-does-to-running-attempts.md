@@ -28,6 +28,30 @@ No way is free of late cheaters, since two can lie to one host in the same secon
 - **Running on is four times cheaper, and we looked for a way to keep it.** A second complaint for each resting host would catch nearly all the late ones. But a liar would use it too, so by arithmetic a tenth of the machines would put out 22% by complaints alone, where now it is 11%.
 - Letting only a resting *dealer's* attempts run on needs a failed check to count beside a dealer that is out. [That breaks one for one](one-for-one.md#wrong-guesses).
 
+## Since every pair works
+
+We tried again to make retries rarer, and changed nothing. [A third of the peak](../runs/the-peak-of-0-8-0.md) had 661 in 15,900 asks, and a verdict typically came 1.1 s after its lie.
+
+| Whose attempt had ended | Retries |
+|---|---|
+| The cheater's own, as a host | 272 |
+| The cheater's own, as a dealer | 250 |
+| Its victim's, after an unsigned lie | 70 |
+| That of a machine which a verdict then freed, mostly just as it started | 39 |
+| A machine that had left | 30 |
+
+So four fifths are no bystanders'. This is the bench with answers of 25 s and verdicts after 0.5 to 3 s, for seed 1:
+
+| Way | Retries for an answer | Cheaters at work after 30 s |
+|---|---|---|
+| **As it is** | 0.053 | 0 of 3,028 |
+| A convict goes on dealing, which assumes that it would | 0.045 | 1 of 3,029 |
+| Whoever is out goes on dealing | 0.025 | 4 of 2,941, one for 168 s |
+| All run on but a convict's | 0.020 | 7 of 2,867 |
+
+Each keeps some cheater longer. Nor did we find a cheaper retry. It added 5.0 s: 3.1 from its sealing to its first token, and the rest in hearing of the loss, in [the batch that every client can reach](where-a-loss-spends-its-seconds.md), and in output that had not been sent.
+Retries added only 0.4 s to that run's p99.
+
 ## What an attacker gains by ending attempts
 
 This is argued, and not measured, but for the shares read.
