@@ -18,4 +18,8 @@ Each end decides for what it sends, and no message changed.
 
 **What it costs.** Datagrams start one tick later, 0.25 s. A line that is lossy in one direction only shows its sender no repairs, so that end waits out two retransmissions in every 30 s. A peer that reports no duplicates is judged as before.
 
+A peer's kernel may also answer two duplicates that come together with one report. On crowded cores that happened in 6 of about 900 pauses of two retransmissions, and hung our first test, which waited for both. The other one then counts as a loss, and two such within seven seconds cost a pair 30 s on datagrams.
+
+**At the peak,** with 2,522 volunteers on virtual machines, no pair was on datagrams at the end. TCP had retransmitted about 700 times on each machine, and 80 to 88% of those were reported as duplicates. Nobody had counted them before the fix.
+
 **Tests.** `tests/net/test_losses.py`; in `tests/net/test_tcp.py`, a real pause; in `tests/volunteer/test_lossy_lines.py`, a pair that only pauses, and one that returns to its link.

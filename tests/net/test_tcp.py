@@ -1,7 +1,6 @@
 """What the kernel says of a real connection, on a line whose figures are known."""
 
 import socket
-import time
 
 import psutil
 
@@ -9,6 +8,7 @@ from blindpair.net.tcp import Sending, Tcp
 from blindpair_lab.internet.conditions import Line, Router
 from blindpair_lab.internet.world import internet
 from tests.support.homes import PORT, needs_root
+from tests.support.waiting import eventually
 
 
 @needs_root
@@ -34,7 +34,8 @@ def test_its_figures_are_those_of_the_line_and_the_pace() -> None:
 
 
 @needs_root
-def test_what_a_pause_on_the_way_has_it_send_again_is_reported_as_duplicates() -> None:
+async def test_what_a_pause_on_the_way_has_it_send_again_is_reported_as_a_duplicate() -> None:
+    """Not each one need be: Linux may answer several that come together with one report."""
     with internet() as world:
         before = set(psutil.Process().children())
         near, far = (world.add_home(Router.OPEN, Line(20)) for _ in range(2))
@@ -46,14 +47,15 @@ def test_what_a_pause_on_the_way_has_it_send_again_is_reported_as_duplicates() -
             with listener.accept()[0] as callee:
                 for line in lines:
                     line.suspend()
+                await eventually(lambda: all(it.status() == psutil.STATUS_STOPPED for it in lines))
+                earlier = (tcp := Tcp(caller)).look().retransmitted
                 caller.sendall(bytes(100))
-                while Tcp(caller).look().retransmitted < 2:
-                    time.sleep(0.01)
+                await eventually(lambda: tcp.look().retransmitted > earlier)
                 for line in lines:
                     line.resume()
-                callee.sendall(callee.recv(100, socket.MSG_WAITALL))
-                caller.recv(100, socket.MSG_WAITALL)
-                while (seen := Tcp(caller).look()).duplicated < 2:
-                    time.sleep(0.01)
-    assert seen.duplicated <= seen.retransmitted
-    assert (seen.sent_bytes, seen.acknowledged_bytes) == (100, 101)
+                caller.sendall(bytes(100))  # Its echo cannot overtake the report.
+                callee.sendall(callee.recv(200, socket.MSG_WAITALL))
+                caller.recv(200, socket.MSG_WAITALL)
+                seen = tcp.look()
+    assert 0 < seen.duplicated <= seen.retransmitted
+    assert (seen.sent_bytes, seen.acknowledged_bytes) == (200, 201)
