@@ -1,4 +1,4 @@
-# V-ledger-8, X-money-2: an outage charged askers who had left
+# V-ledger-8, X-money-2, X-money-3: an outage charged askers who had left
 
 **Status: fixed.**
 
@@ -19,6 +19,10 @@ No rule of voting can close it. The four sound seats cannot tell that case from 
 So the accounts undo it. Such a committee gets no receipt in time, gives nothing, and signs counts of 0. **The fold cancels a charge whose every ticket pays nothing,** and its credit returns with the key's unspent credit. That is just what would have become of a token that was never charged, since its asker does not use it again. The rule covers any other charge that bought no output.
 
 **X-money-2.** An independent test showed that this alone changed nothing: 3 credits were paid for 1 answer. The committee starts on trust, and its hosts counted what they had *computed*, though they held it back and then threw it away. Our test had signed the zeros by hand. A host now counts its output only once it has the receipt, and otherwise 0. A dealer still counts all that it dealt for, or a gateway could give only the hosts their receipts, take the answer, and have the dealers void the pay.
+
+Its script now passes: four charges, three with counts of 0, and after the fold 1 credit for 1 answer. So does its control.
+
+**X-money-3** is another way to such a late charge: two paused seats wake as the disk goes on, and find the gateway's last repeats in their sockets. By reading, those pass for as long as their date is within 30 s. Its script showed it when they woke 10 s after the askers had left, and not in two runs with 55 s. It judges before any fold, so it goes on showing; the cancel was not run on that case. Our first guess was that the others' old reports turn a woken seat's time back. `Peers.clock_s` does follow them, but a guard against that changed neither result, and was left out.
 
 **Cost.** Work that a slow ledger makes a committee throw away is no longer paid. The charge shows until its key is folded, and its record leaves no stub before then, since it may yet buy an answer. Two members who sign 0 falsely could already void their own pay; now that credit also returns, to all groups by their draws. A charge is cancelled even if [a rival](bug-u-record-5-a-backup-alone-lacks-the-last-charges.md) of it gave output. If the counts are lost, as in [U-pay-1](bug-u-pay-1-a-lost-count-overpays.md), it stands.
 

@@ -16,4 +16,4 @@
 
 **Tests.** `test_all_the_disks_of_two_restores_by_an_earlier_release_count_once`, and the one after it. Two and three restores were also tried once on paper, with every choice of folds and of earlier disks: 24 merges were exact, 44 were refused, and none was wrong. The seeded model has no ledger of 0.7.0.
 
-**The first script** passes: 4 drawn, 999 left, and 16 for each machine. Its control was not run again.
+**The first script** passes: 4 drawn, 999 left, and 16 for each machine. It does so with the later changes to merges too. Its control was not run again.
