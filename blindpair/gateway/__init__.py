@@ -8,6 +8,7 @@ adoptions.py    attempts that began elsewhere, until their hosts have confirmed 
 bookings.py     what an offer holds for its token, and for how long
 submissions.py  the checks of a token and its ticket, and what the ledger has refused
 batch.py        what leaves on a batch boundary: new attempts, and their tickets for the ledger
+room.py         how many tickets a batch may have, by the pace of the ledger
 output.py       the output on which an attempt's hosts agree
 admission.py    whether a committee may have an attempt
 moves.py        when an answer that is under way should leave its committee

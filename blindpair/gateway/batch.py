@@ -12,6 +12,7 @@ from itertools import chain
 from random import Random
 
 from blindpair.gateway.attempt import Attempt, State, Submitted
+from blindpair.gateway.room import Room
 from blindpair.ledger.records import TokenId
 from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
@@ -24,10 +25,6 @@ leaves of the promised 2 s. The rest is for our own process being late."""
 _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
 _MOST_UNDER_WAY = 2  # batches, which last a ledger until it counts as lost
-_SAVING_S = 2.0  # what a batch should take at most. With less, the ledger would idle between two.
-_BURST_S = 3.0  # what a sudden one may take. Two in a row then end before we would give up.
-_LEAST_ROOM = 128  # Such a batch hides its askers, so slow seats gain nothing by shrinking ours.
-_FEW_TICKETS = 64  # A batch of fewer takes about as long.
 _POLL_JITTER_S = 0.05
 POLLS_BETWEEN_PARTS = 15  # to fetch, ask and submit, if each is held for as long as a client bears
 _DEADLINES_ALIKE_S = 10  # Any finer, and their order would show who had asked first in a batch.
@@ -152,9 +149,6 @@ class Writer:
     A batch does not wait for the answer to the one before, or a slow ledger would cost each attempt
     a second boundary. A token is in one of them at most. To write a ticket again changes nothing,
     so one that is still undecided after its batch just goes in the next.
-
-    A batch that the ledger cannot finish before we give up on it would only be sent again, for
-    ever. So a batch has room for as many tickets as the last one's pace allows.
     """
 
     def __init__(self) -> None:
@@ -163,9 +157,7 @@ class Writer:
         self._unread = deque[Save](maxlen=2)  # the newest, since the ledger last read one
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = self._next_s = 0.0
-        self._room = math.inf
-        self._was_full = False  # the newest batch, or nearly
-        self._has_backlog = False  # of tickets whose batch failed
+        self.room = Room()
         self._passings = 0  # empty batches in a row that were answered while a ticket was not
 
     @property
@@ -179,7 +171,7 @@ class Writer:
 
     def has_room(self, queued: int) -> bool:
         """For a newcomer, beside so many that have yet to be added."""
-        return queued + len(self.waiting) < self._room
+        return queued + len(self.waiting) < self.room.tickets
 
     def add(self, attempt: Submitted) -> None:
         self.waiting.append(attempt)
@@ -195,10 +187,7 @@ class Writer:
             return None
         busy = {token for save in self._under_way for token in save.uses}
         leaving = [each for each in self.waiting if each.token not in busy]
-        self._was_full = len(leaving) >= self._room / 2
-        self._has_backlog &= len(leaving) > self._room
-        if self._has_backlog:
-            del leaving[int(self._room) :]
+        del leaving[self.room.take(len(leaving)) :]
         save = Save({each.token: each.use for each in leaving}, at_s, left_at_s=now_s)
         self.waiting = [each for each in self.waiting if each.token not in save.uses]
         self._under_way[save] = leaving
@@ -216,9 +205,10 @@ class Writer:
 
     def take_back(self, save: Save, now_s: float, *, is_answered: bool) -> list[Submitted]:
         """Those of its attempts that are still to be decided."""
-        self._has_backlog |= not is_answered
-        self._weigh(len(save.uses), now_s - save.left_at_s if is_answered else math.inf)
-        if is_answered:
+        if not is_answered:
+            self.room.note_failure()
+        else:
+            self.room.note_answer(len(save.uses), now_s - save.left_at_s)
             self.note_reading(save)
             # Seats refuse a wrong clock's charges, and take its empty batches. One empty batch may
             # pass the tickets by chance, as when an outage ends.
@@ -228,11 +218,6 @@ class Writer:
             if self._passings <= 1:
                 self._unanswered_s = self._next_s = 0.0
         return [each for each in self._under_way.pop(save) if each.state is State.WRITING]
-
-    def _weigh(self, tickets: int, took_s: float) -> None:
-        """While we have room to spare, the ledger has time to make up for a burst."""
-        goal_s = _SAVING_S if self._was_full or took_s > _SAVING_S else _BURST_S
-        self._room = max(_LEAST_ROOM, max(tickets, _FEW_TICKETS) * goal_s / max(took_s, 1e-3))
 
 
 def _awaits_output(attempt: Submitted) -> bool:

@@ -34,3 +34,15 @@ No work may start before its debit is saved, and whoever reads the ledger sees w
 
 **In 0.7.0,** a committee [starts after the ledger is read](../decisions/working-on-trust.md), so no write holds it up. The expected failure is now that of a reading of 0.75 s.
 That reading now [waits for no vote](../decisions/the-ledger-under-load.md#what-may-hold-a-start-up-g9), so no two seats can delay it.
+
+## A start no longer waits for a slow reading
+
+A batch now [starts 0.25 s after its boundary, read or not](../decisions/starting-unread.md), if the batch before was read. So readings of up to 1.75 s hold no start past 1.75 s.
+
+**Tests.** `test_a_committee_starts_within_2_s_though_a_reading_takes_longer_than_half_a_second` was expected to fail, and passes. The last two in `tests/gateway/test_starting_early.py` hold what a spent token and an outage can waste.
+
+**Still open.**
+
+- Two batches in a row that go unread for 1.75 s cannot be told from an outage, so the second waits. `test_a_committee_starts_within_2_s_though_each_reading_outlasts_a_batch` is expected to fail.
+- A gateway whose own process is over 0.25 s late for a timer.
+- B-3, a wait of 10 s in a trial on crowded cores, would now be a wait for the receipt. With six busy loops on each core, [cheaper blocks](../decisions/the-seats-under-overload.md) took a write from 0.46 s to 0.24 s, and the slowest 1% from 0.79 s to 0.33 s. No wait of 10 s was brought about that way, so its cause is not shown.

@@ -9,6 +9,7 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Send
 from blindpair.protocol.dispatch import Cancel, Dispute, Run
 from blindpair.protocol.envelopes import Seat
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import RECEIPTS, STEP_S, Rehearsal, midway
 
 
@@ -222,6 +223,11 @@ def test_no_write_holds_a_start_up(write_s: float) -> None:
 
 def test_a_committee_starts_within_2_s_though_a_reading_takes_longer_than_half_a_second() -> None:
     assert longest_wait_for_a_start_s(with_a_slow_ledger(0.75)) <= 2
+
+
+@known_bug("G9", r"assert 4\.25 <= 2")
+def test_a_committee_starts_within_2_s_though_each_reading_outlasts_a_batch() -> None:
+    assert longest_wait_for_a_start_s(with_a_slow_ledger(2.75)) <= 2
 
 
 @pytest.mark.parametrize("steps", range(6))

@@ -86,7 +86,7 @@ def test_more_retries_than_one_batch_can_save_are_all_saved():
 def test_a_newcomer_for_whom_the_ledger_has_no_time_is_told_to_come_back():
     world = Rehearsal(seats=20)
     world.run(0.5)
-    world.core.writer._room = 2
+    world.core.writer.room.tickets = 2
     world._save = world.read
     world.ask(16), world.ask(16)
     world.run_until(lambda: len(world.core.in_flight) == 2)

@@ -52,7 +52,7 @@ def play(folder: Path, lines: Iterable[Line], *options: str) -> Trial:
 
 
 def but_for_long_waits(violations: Iterable[str]) -> list[str]:
-    """A reading of over 0.5 s makes a start late (G9), and the suite shares its cores.
+    """A starved gateway or ledger makes a start or a receipt late (G9), and the suite shares cores.
 
     The simulator and `tests/gateway/test_batching.py` hold the waits, on a clock of their own.
     """
