@@ -723,12 +723,11 @@ class Core:
             if attempt is None or attempt.use != use or attempt.state is not State.WRITING:
                 continue
             is_good = not submissions.ledger_refusal(found[token], use, save.at_s)
-            if is_good:
-                attempt.note_write()
             if is_good and attempt not in self.in_flight:  # We had expected a refusal.
                 self._seat(attempt)
-            if is_good and not attempt.is_sent and self._is_whole(attempt):
-                self._send(attempt, None, now_s)
+            if is_good:
+                attempt.note_write()
+                self._start_on_trust(attempt, now_s)
 
     def start_unread(self, now_s: float) -> None:
         """Call it `READING_S` after each boundary. A slow reading then holds no start up either.
@@ -738,9 +737,13 @@ class Core:
         """
         self._rests.update(now_s)
         for attempt in self.writer.may_start_unread():
-            if attempt in self.in_flight and not attempt.is_sent and self._is_whole(attempt):
+            if attempt in self.in_flight and self._is_whole(attempt):
                 attempt.note_write()
-                self._send(attempt, None, now_s)
+                self._start_on_trust(attempt, now_s)
+
+    def _start_on_trust(self, attempt: Submitted, now_s: float) -> None:
+        if attempt.may_be_saved and not attempt.is_sent and self._is_whole(attempt):
+            self._send(attempt, None, now_s)
 
     def saved(
         self,
@@ -852,11 +855,16 @@ class Core:
                 self._fail(attempt, Ending.CUT_OFF if may_run else Ending.MEMBER_LOST, now_s)
 
     def read_directory(self, now_s: float) -> None:
-        """A rest does not wait for the boundary: until then, a host would have no voice."""
+        """A rest does not wait for the boundary: until then, a host would have no voice.
+
+        Nor does a start that one has held back wait for its receipt, once a verdict has ended it.
+        """
         if self._rests.update(now_s):
             for attempt in [each for each in self.in_flight if each.state is State.RUNNING]:
                 if self._rests.end(attempt.seats, now_s):
                     self._fail(attempt, Ending.MEMBER_LOST, now_s)
+        for waiting in self._pending.values():
+            self._start_on_trust(waiting, now_s)
 
     def _take_output(self, attempt: Attempt, seat: Seat, delivery: Delivery, now_s: float) -> None:
         """Even after the attempt has failed: a liar may quit before its partner's word has come."""

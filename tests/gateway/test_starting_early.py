@@ -5,6 +5,7 @@ import pytest
 from blindpair.gateway.attempt import Ending
 from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Paid, Run
 from blindpair.protocol.receipts import nonce_for
+from tests.gateway.test_rests import fail_a_check_elsewhere
 from tests.support.mishaps import record_of, restart, send, submission
 from tests.support.rehearsal import RECEIPTS, STEP_S, Rehearsal, issuer_key
 from tests.support.tokens import mint
@@ -150,3 +151,21 @@ def test_an_outage_starts_one_batch_for_nothing_and_its_askers_are_answered(step
         world.core.saved(batch, None, RECEIPTS, world.now_s)
     world.finish()
     assert all(person.is_answered for person in world.people)
+
+
+def test_a_start_that_a_rest_held_back_leaves_with_the_verdict_and_waits_for_no_write():
+    world = Slow(volunteers=40)
+    person = world.ask(16)
+    world.run_until(lambda: world.core.in_flight)
+    liar = fail_a_check_elsewhere(world, world.committee_of(person))
+    world.run_until(lambda: world.unwritten)
+    world.core.read_directory(world.now_s)
+    world.run(STEP_S)
+    assert world.told() == []
+    world.evict(liar)
+    world.core.read_directory(world.now_s)
+    world.carry_out(world.core)
+    assert world.told() == [Run] * 4
+    world.write()
+    world.finish()
+    assert (person.is_answered, len(person.attempts)) == (True, 1)
