@@ -44,5 +44,6 @@ A batch now [starts 0.25 s after its boundary, read or not](../decisions/startin
 **Still open.**
 
 - Two batches in a row that go unread for 1.75 s cannot be told from an outage, so the second waits. `test_a_committee_starts_within_2_s_though_each_reading_outlasts_a_batch` is expected to fail.
+- An attempt whose member is resting at its boundary starts only with the verdict that frees it.
 - A gateway whose own process is over 0.25 s late for a timer.
 - B-3, a wait of 10 s in a trial on crowded cores, would now be a wait for the receipt. With six busy loops on each core, [cheaper blocks](../decisions/the-seats-under-overload.md) took a write from 0.46 s to 0.24 s, and the slowest 1% from 0.79 s to 0.33 s. No wait of 10 s was brought about that way, so its cause is not shown.

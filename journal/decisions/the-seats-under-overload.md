@@ -14,11 +14,23 @@
 
 ## What each gave
 
-`blindpair bench seats RATES --seat-cores 1`: all seven seats share one core of a virtual machine, and carry 220 to 280 questions a second. Each question is a draw and a charge. No confirmed write was lost in any run.
+`blindpair bench seats RATES --seat-cores 1`: all seven seats share one core of a virtual machine, and carry 200 to 280 questions a second. Each question is a draw and a charge. No confirmed write was lost in any run.
 
-RESULTS
+Old (49a3756c, which has the draws' cure) and new took three turns at 250, 1,200 and 120 a second. Other work shared the machine, whose speed varied by a third.
 
-**The first four rules alone cured nothing.** That was the wrong guess: the queue only moved into the gateways' batches, which grew until none could end in its caller's 5 s, and were then sent again. They do halve a reading near capacity, and they keep a batch's time a fair measure for the fifth.
+| A second | Old | New |
+|---|---|---|
+| At 250: charges + draws | 240 + 244, 230 + 192, 209 + 215 | 246 + 247, 197 + 193, 215 + 254 |
+| At 1,200: charges + draws | **63 + 157, 55 + 57, 210 + 26** | **85** + 263, 146 + 211, 199 + 328 |
+| Both together, as a share of that at 250 | 45%, 27%, 56% | **71%,** 92%, 112% |
+| At 1,200: a reading's median | 3.1, 3.1, 4.2 s | 0.64, 0.45, 0.44 s |
+| Then at 120, it serves all again after | Over 21 s in each | 8.9, 1.1, 2.6 s |
+
+**So the goal of 90% is missed in one run of three, and for charges alone in two.** Draws take more than their half. A likely cause, not tested: a draw costs nearly as much as a charge in a quarter of the bytes, and turns go by bytes. Weighing each holder's calls by the time that they took would mend that.
+
+Two earlier turns ran at 1,500 while other work starved the wallets' processes. Draws fell to between 1 and 36 a second on both sides. Charges were 56 and 46 before, and 303 and 171 after. In one more run of the new code, a draw still took over 2 s after 15 s.
+
+**The first four rules alone cured nothing:** at 1,500, no charge was confirmed. That was the wrong guess, for the queue only moved into the gateways' batches, which grew until none could end in its caller's 5 s, and were then sent again. Near capacity they took a reading to 0.29 s in that run, where the old code took 0.28 to 0.88 s in six.
 
 The gateway's rule took four tries. The last three were judged on the model in `tests/gateway/test_slow_ledger.py`.
 
@@ -40,7 +52,9 @@ The gateway's rule took four tries. The last three were judged on the model in `
 | Blocks in a federation of 300 stand-ins, at 15 questions a second | 5 to 10 a second, about half of them for the registries' table |
 | Small writes in a row, 20 ms apart | 24 blocks a second |
 
-So a charge is within about 2.5 times its signatures, which are its limit, and by that count a whole core could take about 3,000 a second. **A seat's share of a core overstates how full it is:** whoever has a call gets a block at once, so blocks use spare time, and give it back under load.
+At the full size, a seat took 46% of a core, and 60% at most. With a worse set of machines and the old code it had been 58% and 91%. No gateway ran out of room.
+
+A charge is within about 2.5 times its signatures, which are its limit, and by that count a whole core could take about 3,000 a second. **A seat's share of a core overstates how full it is:** whoever has a call gets a block at once, so blocks use spare time, and give it back under load.
 
 A block's limit is ten votes checked, two signed and two syncs: about 2 ms. It took 14.5, nearly all for the 26 statuses that a seat received. Half of those only said that a height or a round had begun, or were repeats.
 
@@ -52,5 +66,7 @@ A block's limit is ten votes checked, two signed and two syncs: about 2 ms. It t
 Each ran once. Beside two seats that were killed, paused, cut off, slow or lying, the slowest batch of `seat_speed delays` took 0.81 s before, and 0.79 s after.
 
 **A wrong guess.** At first the next proposer held its news too. If it had sat out a round, the others took it to be away, and split their votes: 0.2 s lost.
+
+The eight trials of liars and 40 rounds of the storm passed, with no confirmed write lost.
 
 **Left.** Each status is still signed, which is a sixth of a block's cost, and guards against a mistake in the links. Proposing calls by their hashes would spare the proposer's line, and end [S-1](../bugs/bug-s-1-a-large-call-stops-the-ledger.md).

@@ -1,6 +1,6 @@
 # Working on trust: a committee starts before the write, and its output waits for the receipt
 
-**Status: holds in part.** See [the ledger under load](the-ledger-under-load.md), and [pay by final counts: an attempt pays in full unless two members count less](pay-by-the-hosts-counts.md).
+**Status: holds in part.** See [the ledger under load](the-ledger-under-load.md), [starting unread](starting-unread.md), and [pay by final counts: an attempt pays in full unless two members count less](pay-by-the-hosts-counts.md).
 
 **The problem.** A lying gateway could run a committee and write no ticket ([K-10](../bugs/bug-k-10-a-committee-without-a-ticket.md)). And a committee started only after the write, so a write of over 0.5 s broke the promise of 2 s ([G9](../bugs/bug-g9-the-gauge-of-batching.md)). [The books](the-books.md) gave a receipt that five seats sign. This entry is about when a member asks for it.
 
