@@ -822,7 +822,8 @@ def _lost_tickets(record: Record, restored: Line, before: dict[str, Any]) -> Ite
     for key, old in before.items():
         had = Book.of(old).tickets if old else []
         has = _with_rivals(kept[key], rivals).tickets if kept[key] else []
-        is_lost = Counter(had) - Counter(has) if rivals else has[: len(had)] != had
+        has_rivals = kept[key] and has != Book.of(kept[key]).tickets
+        is_lost = Counter(had) - Counter(has) if has_rivals else has[: len(had)] != had
         if is_lost and _key_epoch(key) >= (first.get("floor") or 0):
             yield f"restore: {key} lost a ticket"
 

@@ -17,6 +17,7 @@ from blindpair_lab.bench.books import LENGTH, MEMBERS, Book
 from tests.ledger.test_returns import GRANT, GROUPS, used
 from tests.support.backups import copy_of, rows_of
 from tests.support.folds import fold_settled_records
+from tests.support.known_bugs import known_bug
 from tests.support.paper_store import PaperStore
 from tests.support.returns import retire
 
@@ -85,6 +86,14 @@ async def test_a_ticket_that_both_have_in_their_totals_is_refused_by_name():
         await fold_settled_records(store, 2**32)
     with pytest.raises(BadInput, match=r"5 charged\) and .* 4 charged\).*cannot be merged"):
         Restore([await copy_of(lost), await copy_of(later)], last_start=start)
+
+
+@known_bug("U-restores-1", "BadInput: .* cannot be merged")
+async def test_a_late_salvage_is_merged_though_no_copy_of_the_start_is_left():
+    lost, later, _ = await parted()
+    await retire(later, 1)
+    copies = [await copy_of(await used(lost, 0, (), 1)), await copy_of(later)]
+    assert read_audit(0, rows_of(Restore(copies))).charged == 3
 
 
 async def test_no_merge_could_tell_whom_the_ticket_that_both_have_paid():
@@ -247,6 +256,13 @@ async def test_rows_that_no_copy_has_share_their_sums_and_are_named(prefix):
     found, true = await retire(PaperStore(rows), 2), await retire(store, 2)
     for name in ("granted", "drawn", "returned", "charged", "paid"):
         assert getattr(found, name) == getattr(true, name)
+
+
+@known_bug("J-14", "they are only estimated")
+async def test_each_of_two_spoilt_accounts_comes_back_as_it_was():
+    store, _, last = await spoilt(records.GROUPS, 2)
+    found = read_audit(0, rows_of(Restore([last]))).groups
+    assert found == read_audit(0, await copy_of(store)).groups, "they are only estimated"
 
 
 async def test_no_restore_could_tell_how_two_spoilt_accounts_divide():

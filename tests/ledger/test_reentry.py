@@ -33,6 +33,7 @@ from tests.ledger.test_copybook import (
 )
 from tests.support.books import KEEPERS, BareLedger, charge
 from tests.support.charges import issued
+from tests.support.known_bugs import known_bug
 
 __all__ = ["world"]
 
@@ -127,6 +128,15 @@ async def test_no_gateway_can_write_a_rival(world):
     rival = Rival(book.token, book.holder.public, world.ledger.now_s, (use.entry,))
     part = replace(part, writes=dict.fromkeys(part.writes, bytes(8) + encode(rival)))
     assert not world.ledger.gateway.ask(Batch([part])).parts[0].holds
+
+
+@known_bug("U-record-5", "it buys a second answer")
+async def test_a_spent_token_is_refused_everywhere_before_its_gateway_is_back(world):
+    saved, book = world.copy(), issued()
+    await world.enter(world.gateway(), book)
+    await world.restore(saved)
+    found = await world.enter(world.gateway("two"), book, use := other_question(book))
+    assert use.entry not in found.entries, "it buys a second answer"
 
 
 async def finished_elsewhere(world):

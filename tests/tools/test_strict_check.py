@@ -368,3 +368,14 @@ def test_a_rival_keeps_its_pay_and_is_no_second_charge() -> None:
     assert broken(again | later(rows)) == set()
     rows["token/0/r"] = ["rival", *book(TICKET, nonce="a third")]
     assert broken(again | later(rows)) >= {"charged_once", "restored"}
+
+
+def test_another_tokens_rival_excuses_no_lost_ticket() -> None:
+    rows = {"token/0/t": book(TICKET, nonce="another"), "token/0/u": ["u", "v", *book(TICKET)[2:]]}
+    rows["token/0/r"] = ["rival", *rows["token/0/u"]]
+    assert "restored" in broken({"restored": line("restored", 200, until=230)} | later(rows))
+
+
+def test_no_rival_undoes_a_charge_without_a_restore() -> None:
+    run = Run(lines_with(later({"token/0/r": ["rival", *book(TICKET)]})))
+    assert sum(len(run.charges(tries)) for tries in run.questions.values()) == 1

@@ -86,8 +86,9 @@ def restored(run: Run) -> Cases:
         before = _rows(it for it in readings if run.life(it["at"]) <= life)
         after = _rows(it for it in readings if it["at"] <= next_at)
         records = (it for key, it in after.items() if key.startswith("token/"))
-        rivals = [it[-1][0][:2] for it in records if it[0] == RIVAL]
+        aside = [it for it in records if it[0] == RIVAL]
         for key in (it for it in before if it.startswith("token/")):
+            rivals = [it[-1][0][:2] for it in aside if it[1:3] == before[key][-4:-2]]
             old, new = (
                 [it[:2] for it in rows[key][-1]] if key in rows else [] for rows in (before, after)
             )

@@ -124,7 +124,8 @@ class Run:
                 _, number, token = key.split("/")
                 *_, holder, _dated, entries = value
                 book = {Ticket(it[0][0], it[0][1], tuple(it[0][2])): paid_on(it) for it in entries}
-                if value[0] == RIVAL:  # It keeps its pay, but is no charge any more.
+                # After a restore it keeps its pay, but is no charge any more.
+                if value[0] == RIVAL and self.life(line["at"]):
                     token = tokens[holder]
                     if (token, entries[0][1]) in lives:
                         self.books.pop(Charge(token, lives[token, entries[0][1]]), None)

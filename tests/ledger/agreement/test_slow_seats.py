@@ -7,6 +7,7 @@ import pytest
 from blindpair.ledger.agreement.messages import Step
 from blindpair.ledger.calls import PATIENCE_S
 from tests.support.agreement.world import Seat, World, cheap_signatures, decode_block
+from tests.support.known_bugs import known_bug
 
 
 @pytest.fixture(autouse=True)
@@ -79,8 +80,8 @@ def test_a_call_that_a_hung_disk_has_outlasted_is_never_saved(outage):
     assert not is_saved_after_the_outage(world, seats[1])
 
 
-def test_a_call_that_was_locked_as_a_disk_hung_is_decided_however_late(outage):
-    """Its writer may have been told that it was saved. The accounts cancel a charge in vain."""
+@known_bug("V-ledger-8", "saved after its caller had left")
+def test_a_call_that_was_locked_as_a_disk_hung_is_never_saved(outage):
     world, seats = outage
 
     def hang(seat, step):
@@ -88,7 +89,7 @@ def test_a_call_that_was_locked_as_a_disk_hung_is_decided_however_late(outage):
             seats[1].sync_s = 110
 
     world.on_vote = hang
-    assert is_saved_after_the_outage(world, seats[1])
+    assert not is_saved_after_the_outage(world, seats[1]), "saved after its caller had left"
 
 
 def test_a_block_that_takes_12_s_to_arrive_is_decided(outage, monkeypatch):
