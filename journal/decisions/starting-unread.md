@@ -32,7 +32,7 @@ That leaves 0.25 s for the gateway's own lateness. The time counts from when the
 
 The simulator's 200 schedules and its planted bugs pass, and so does the trial of real processes without a quorum.
 
-**At the full size,** on kinder machines than before, 1 start of 92,269 was late at 300 a second, and 7 of 55,834 at 450 and 600. No batch as a whole left over 0.33 s after its boundary.
+**At the full size,** on kinder machines than before, 1 start of 92,269 was late at 300 a second, and 7 of 55,834 at 450 and 600. The busy gateways were at most 0.08 s late for a boundary, and sent each batch within 0.33 s of that.
 The late ones were single attempts that left with their receipts, at several gateways in the same batches. That fits a member that rested at the reading, and was freed by a verdict before the write ended. Such an attempt now starts with the verdict. It can still be late, and the checker still counts it.
 
 **A wrong guess.** That members could tell the debt of an outage by a late receipt alone. A long outage ends with most of those tickets dropped, so paid work must pay it off too.
