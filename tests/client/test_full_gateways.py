@@ -70,7 +70,6 @@ def ask_where(
         mock.patch.object(ohttp, "seal_request", lambda _, plaintext: (plaintext, unsealed)),
         mock.patch.object(ohttp.KeyConfig, "decode"),
         mock.patch.object(poller.Poller, "_send", send),
-        mock.patch.object(Drift, "after_s", return_value=0),
     ):
         on_paper(play(), poller, unix_s=NOW_S)
     return "".join(pieces), met, gateway.charges
@@ -95,10 +94,17 @@ def test_a_reply_that_decides_nothing_does_not_tie_a_question_to_its_gateway(fir
     assert (text, len(met), charges) == (ANSWER[:300], 2, 1)
 
 
+@pytest.fixture
+def without_drift(monkeypatch):
+    """So that polls can be counted."""
+    monkeypatch.setattr(Drift, "after_s", lambda *_: 0)
+
+
 def _passing(hint_s: int) -> Reply:
     return Reply(None, Refusal(Reason.BUSY, hint_s, may_pass=True))
 
 
+@pytest.mark.usefixtures("without_drift")
 def test_a_question_waits_out_a_burst_as_it_is_told_and_idles_meanwhile():
     polled = list[tuple[float, bool]]()
     text, met, charges = ask_where(0, 0, first_replies=map(_passing, (1, 3, 8)), polled=polled)
@@ -108,6 +114,7 @@ def test_a_question_waits_out_a_burst_as_it_is_told_and_idles_meanwhile():
 
 
 @pytest.mark.parametrize(("hint_s", "asks"), [(30, 1), (10, 3), (1, 24)])
+@pytest.mark.usefixtures("without_drift")
 def test_it_is_refused_as_soon_as_the_wait_would_outlast_its_time(hint_s, asks):
     polled = list[tuple[float, bool]]()
     with pytest.raises(Refused, match="busy"):

@@ -322,28 +322,28 @@ def _hold(town: Town, answers: int) -> None:
     town.fill(pairs[:more], each + 1)
 
 
-def test_a_gateway_opens_for_each_3300_answers() -> None:
+def test_a_gateway_opens_for_each_3000_answers() -> None:
     """No liar's vote counts."""
     town = _with_five_gateways()
     drawn = town.roster
     for count, lie in ((2, 0), (3, UNLIMITED), (4, 0)):
         assert (town.roster.pairs, open_count(town.roster)) == (drawn.pairs, count)
-        _hold(town, 3290 * count)
+        _hold(town, 2990 * count)
         town.wait(6)
         assert not town.outlook.wants_new_epoch(town.now_s)
-        _hold(town, 3310 * count)
+        _hold(town, 3010 * count)
         assert town.outlook.wants_new_epoch(town.now_s)
         town.sign_listing(partial(replace, load=(lie,)))
-    _hold(town, 17_600)
+    _hold(town, 16_000)
     assert (open_count(town.roster), town.run(7)) == (5, []), "nobody runs a sixth"
 
 
 def test_and_closes_soon_after_they_have_gone_with_no_new_draw() -> None:
     town = _with_five_gateways()
     drawn = town.roster
-    _hold(town, 12_100)
+    _hold(town, 11_000)
     town.sign_listing()
-    _hold(town, 7700)
+    _hold(town, 7000)
     assert (town.run(int(MEMORY_S) - 3), open_count(town.roster)) == ([], 4)
     assert (len(town.run(10)), open_count(town.roster)) == (1, 3)
     assert town.roster.pairs == drawn.pairs
@@ -351,7 +351,7 @@ def test_and_closes_soon_after_they_have_gone_with_no_new_draw() -> None:
 
 def test_no_host_alone_can_open_one_and_no_pair_counts_for_many() -> None:
     town = _with_five_gateways()
-    _hold(town, 5500)
+    _hold(town, 5000)
     for host, _ in town.roster.pairs:
         town.attendance.presences[host].hosted = 1000
     town.fill(town.roster.pairs[:100], 1000)
