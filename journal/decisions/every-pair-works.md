@@ -1,6 +1,6 @@
 # Every pair works
 
-**Status: holds in part.** See [slow pairs, judged against the others](slow-pairs-against-the-others.md).
+**Status: holds in part.** See [slow pairs, judged against the others](slow-pairs-against-the-others.md), and [a burst at the gateways](a-burst-at-the-gateways.md).
 
 **The problem.** At [the peak](../runs/where-the-time-goes.md#what-now-stands-in-the-way), 250 of 1,261 pairs worked until their batches reached 36, which alone takes 40 s.
 [The reserve](fuller-pairs.md) was there only to save processor time. It protected nobody: it gave colluders a smaller sample to be lucky in, and a gateway the choice of ending it.
