@@ -21,7 +21,7 @@ That leaves 0.25 s for the gateway's own lateness. The time counts from when the
 
 - **While readings are slow, a spent token gets work once.** It gets no output, which waits for the receipt. Its gateway remembers the refusal, and its members [count the debt](../bugs/bug-j-45-an-outage-cost-a-gateway-its-trust.md). Its committee gets a sealed question that nobody paid for. The client counts that committee among its three as it always has, so the odds stand. Its members see the token's id, as the gateway and the seats already did. Each also signs a count of nothing, which no record takes, and offers it for a week, as the loser of a race for one ticket always has.
 - **An outage wastes one more batch.** If it lasts over 8 s, those askers go on with their next ticket, and pay nothing more. Before, that befell only a batch that was caught between its reading and its write.
-- **The lab's checker no longer holds that every start is on the next ticket.** It is told which began unread, and excuses only those. It still finds any output without a saved ticket.
+- **The lab's checker no longer holds that every start is on the next ticket.** It excuses those that began unread at least 0.25 s after their boundary was due, and finds a planted gateway that starts sooner. It still finds any output without a saved ticket.
 
 ## What was run
 

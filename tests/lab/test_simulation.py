@@ -44,8 +44,9 @@ def test_every_promise_holds_in_every_schedule(at_scale: Callable[[int, int], in
     assert tally["finished"] > count > 5 * tally["failed"]
 
 
-def test_slow_writes_hold_no_start_up() -> None:
-    results = list(simulate(SKETCHED[:4], WORKERS, f"{bugs.__name__}:writes_are_slow"))
+@pytest.mark.parametrize("slowness", ["writes_are_slow", "readings_are_slow"])
+def test_a_slow_ledger_holds_no_start_up(slowness: str) -> None:
+    results = list(simulate(SKETCHED[:4], WORKERS, f"{bugs.__name__}:{slowness}"))
     assert [result.violations for result in results if result.violations] == []
     assert sum(result.tally["finished"] for result in results)
 
@@ -67,6 +68,7 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
         (bugs.a_client_goes_back_to_forgers, Kind.TOO_MANY_COMMITTEES, SKETCHED),
         (bugs.a_ticket_opens_3_s_early, Kind.OVERSPEND, SKETCHED),
         (bugs.a_used_ticket_runs_again, Kind.OVERSPEND, SKETCHED),
+        (bugs.a_batch_starts_unread_at_once, Kind.OVERSPEND, SKETCHED),
         (bugs.a_retry_is_charged_afresh, Kind.DOUBLE_CHARGE, SKETCHED),
         (bugs.a_committee_starts_before_its_ticket_is_saved, Kind.LOST_CHARGE, SKETCHED),
         (bugs.a_client_signs_whichever_ticket_it_is_told, Kind.EARLY_TICKET, SKETCHED),

@@ -175,6 +175,23 @@ def a_ticket_waits_for_a_slow_ledger(_: object) -> None:
     substitute(Core, read=lambda *_: None, start_unread=lambda *_: None)
 
 
+def a_batch_starts_unread_at_once(schedule: Schedule) -> Schedule:
+    substitute("blindpair.gateway.node", READING_S=0)
+    return _with_a_thief(schedule)
+
+
+def readings_are_slow(schedule: Schedule) -> Schedule:
+    """By itself this is no bug, though a thief's used tickets then start."""
+    glance = charging._glance
+
+    async def dawdle(*arguments: Any) -> Any:
+        await asyncio.sleep(0.75)
+        return await glance(*arguments)
+
+    substitute(charging, _glance=dawdle)
+    return dataclasses.replace(_with_a_thief(schedule), faults=[])
+
+
 def a_receipt_takes_3_s(_: object) -> None:
     writes_are_slow(_, 3.0)
 
