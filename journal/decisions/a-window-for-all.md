@@ -47,18 +47,44 @@ On a made-up clock, with four pairs that share cores (`tests/gateway/test_conges
 | 20 | Chosen | 2,000 | 0 | 0 | 19.9 | 19.1 | 33, 44 s |
 | 44 | f22a852b | 1,269 | **14** | 3,117 | 13.6 | 14.7 | 66, 87 s |
 | The same seed | 629dd965 | 2,015 | 0 | 2,385 | 17.5 | 16.2 | 49, 69 s |
+| 44 | f22a852b | 1,670 | 0 | 2,730 | 17.0 | 15.4 | 46, 63 s |
+| The same seed | Chosen | 2,193 | 0 | 2,207 | 20.0 | 16.9 | 44, 59 s |
 | 44, then 10 | Chosen | 1,812 | 0 | 2,788 | 14.2 | 14.8 | 46, 67 s |
 | 110 | f22a852b | 1,632 | **1** | 7,167 | 10.5 | 10.7 | 62, 82 s |
 | 110, then 10 | Chosen | 1,691 | 0 | 7,309 | 9.7 | 10.7 | 66, 79 s |
 | 20, a quarter | f22a852b | 902 | 0 | 1,098 | 5.9 | 5.0 | 62, 82 s |
 | The same seed | Chosen | 1,062 | 0 | 938 | 6.7 | 5.0 | 44, 68 s |
+| 20, a quarter, on a machine that also lost 400 s to its host | Chosen | 542 | **1** | 857 | 4.8 | 4.9 | 71, 88 s |
 
-After the surge of 44, no ask was refused.
+After the surge of 44, no ask was refused. Each row is one run, where ten were wanted. Runs differ by a fifth in what an answer costs, so single pairs say little about the rate.
 
 **The lab takes the rest of the rate.** Its clients run on the same cores, and a refused one still replays the model and polls. They took 4 cores at 20 a second, 9 at 44, and 14 at 110, where their replays also queued for up to 45 s. For each core that the volunteers had, the chosen rule gave 92% of its best rate at 44, and 87% at 110.
+So we also gave the clients 17 cores of their own, and 50 volunteers and the servers the other 15:
+
+| Asks a second, for 70 s | Finished | Failed | Refused | Answers a second | Finish: typical, p99 |
+|---|---|---|---|---|---|
+| 13, about the capacity | 919 | 0 | 0 | 13.3 | 29, 39 s |
+| 69, then 6 | 1,226 | 0 | 3,711, the last 6 s after the surge | 13.6 | 45, 60 s |
 
 **Three runs on a machine whose own host was overloaded** came before the last change, and had no turn of f22a852b beside them. Its processors waited 1,369, 870 and 434 s for their host's.
 At 44 a second the volunteers sank to 6 cores after the window had filled, the servers starved too, and **528 of 855 accepted asks failed.** At 20 none failed, and 44% were refused. At five times the capacity 15 of 803 failed.
+
+## On 10 cores
+
+With 24 volunteers, and all with the window.
+
+| | Accepted | Failed |
+|---|---|---|
+| 20 homes, 50 ms apart (`bench homes`). None was refused, and the p99 was 73 s | 192 | 0 |
+| At the capacity, the volunteers are stopped for 30 ms in every 40; two runs of earlier windows | 405, 407 | **1,** 0 |
+| At twice the capacity, the volunteers are pinned to 2 cores | 417 | **17** |
+| At the capacity, all nodes are stopped for 30 ms in every 40. With f22a852b and another seed, 326 of 442 failed | 362 | **165** |
+
+In the last, clients also take their gateway for dead, and move.
+
+## On 2,500 volunteers
+
+At the peak, 1 of 88,094 asks was refused, and not by the window. In a rise to 600 a second none failed, and the typical answer took 35 s. A few starved pairs still took batches of 14, at 70 s an answer.
 
 ## What it cannot do
 
