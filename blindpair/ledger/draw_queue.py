@@ -18,6 +18,7 @@ _CALL_S = 1.5  # what one should take at most
 # Gateways bear a slower ledger than we do, so under overload this is our share. It is about a
 # gateway's least batch, since each token that is drawn becomes a charge.
 _FEWEST_PLACES = 160
+_MORE_PLACES = 64  # with each call at most. Seats serve a small one first, which flatters them.
 _PAID_WITHIN_S = 6.5  # A wallet waits for 8, and its tokens must still be signed.
 
 
@@ -87,8 +88,8 @@ class DrawQueue:
     def _learn(self) -> None:
         """From the places, and not from the draws that came: if those were few, a slow call was
         not their doing, and one such must not have the usual load refused."""
-        fitting = self.places * _CALL_S / max(self._took_s, _CALL_S / 4)
-        self.places = min(max(round(fitting), _FEWEST_PLACES), MAX_DRAWS)
+        fitting = round(self.places * _CALL_S / max(self._took_s, 1e-3))
+        self.places = max(min(fitting, self.places + _MORE_PLACES, MAX_DRAWS), _FEWEST_PLACES)
 
 
 def _fail(waiting: Sequence[_Waiting], error: Exception) -> None:

@@ -1,11 +1,15 @@
-# U-overload-1: far past the ledger's capacity, nearly all draws fail
+# U-overload-1, J-29, R-7, R-8: far past the ledger's capacity, nearly all draws failed
 
-**Status: open.**
+**Status: fixed.**
 
-**Found by** `blindpair bench seats`, with replicas on a fifth of a core.
+**Found by** `blindpair bench seats`, with replicas on a fifth of a core. R-7 and R-8 were found by an independent reading of f22a852b.
 
-**How it shows.** Offered five times their capacity, the replicas confirmed 9 draws a second in time, where they had confirmed 171. Nothing is lost: a draw that was paid late is repeated for nothing.
+**How it showed.** Offered five times their capacity, the replicas confirmed 9 draws a second in time, where they had confirmed 171. Nothing was lost: a draw that was paid late is repeated for nothing.
 
-**Cause.** A draw waits for the ledger five times in turn, and issuers never hold back. [The measurements](../runs/where-overload-goes.md) have four cures that gained nothing.
+**Cause.** A draw waited for the ledger five times in turn, and issuers never held back. Those that they sent were the nearest to giving up (R-7), and their rounds fell on the gateways' boundaries (R-8). [Four smaller cures](../runs/where-overload-goes.md) gained nothing.
 
-**Open.** No test shows it, since it is a matter of speed, which only the benchmark measures.
+**Fix.** [A draw is one call](../decisions/a-draw-is-one-call.md), which the books carry out. An issuer takes only what fits in its next call, refuses the rest at once, and drops what has too little time left. Its rounds fall between the boundaries. That entry has the figures and the costs.
+
+A store's sender also hid its own errors, which callers then saw as "no majority". Each caller now gets the error.
+
+**Tests.** `tests/issuer/test_overload.py` plays the ledger's pace, and `tests/ledger/books/test_draw_calls.py` has the books' rules. Only the benchmark measures the rates.

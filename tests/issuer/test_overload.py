@@ -81,7 +81,8 @@ async def test_a_slow_ledger_gets_less_the_rest_are_refused_at_once_and_it_recov
     flood, other = await paced.offer(1000), await paced.offer(1, "b")
     assert (refused(flood), refused(other)) == (1000 - paced.calls[-1], 0)
     assert 300 < paced.calls[-1] <= 384
-    for _ in range(2):
+    for _ in range(10):  # five seconds' rounds
+        await paced.offer(1, "b")
         await paced.end_call(0.1)
     assert paced.accounts.queue.places == MAX_DRAWS
 
