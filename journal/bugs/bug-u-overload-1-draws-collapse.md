@@ -1,6 +1,6 @@
 # U-overload-1, J-29, R-7, R-8: far past the ledger's capacity, nearly all draws failed
 
-**Status: fixed.**
+**Status: fixed, but for a gap.**
 
 **Found by** `blindpair bench seats`, with replicas on a fifth of a core. R-7 and R-8 were found by an independent reading of f22a852b.
 
@@ -9,6 +9,8 @@
 **Cause.** A draw waited for the ledger five times in turn, and issuers never held back. Those that they sent were the nearest to giving up (R-7), and their rounds fell on the gateways' boundaries (R-8). [Four smaller cures](../runs/where-overload-goes.md) gained nothing.
 
 **Fix.** [A draw is one call](../decisions/a-draw-is-one-call.md), which the books carry out. An issuer takes only what fits in its next call, refuses the rest at once, and drops what has too little time left. Its rounds fall between the boundaries. That entry has the figures and the costs.
+
+**The gap.** At five times the capacity, three runs served 191 to 377 draws a second, where the old code served none. But charges kept only 82 to 100% of their best, against a goal of 90%.
 
 A store's sender also hid its own errors, which callers then saw as "no majority". Each caller now gets the error.
 

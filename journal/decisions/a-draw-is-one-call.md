@@ -18,9 +18,19 @@ A capped draw and any other make the same call. It counts against the cap when t
 
 ## Measured
 
-`blindpair bench seats`, on four cores of a busy virtual machine, with new tokens and codes in each run. Wallets try both issuers, and gateways hold back by their own `Writer`. Every signature was checked, and no confirmed row was missing in any run. "Old" is 98396ba3.
+`blindpair bench seats`, on four cores of a busy virtual machine, with new tokens and codes in each run. Wallets try both issuers, and gateways hold back by their own `Writer`. Every signature was checked, and no confirmed row was missing in any run. "Old" is 320807d2, with this benchmark.
 
-FINAL
+With all seven seats on one core, the capacity is about 200 questions a second. These are three runs each of `220 1100 110 --seat-cores 1 --seconds 21`. The old ran in turns with the last design but one, and the new straight after. It has the seats' and gateways' own changes too.
+
+| Offered a second | Old: charges | Draws | New: charges | Draws |
+|---|---|---|---|---|
+| 220 | 215, 198, 219 | 227, 198, 191 | 152, 204, 200 | 204, 206, 206 |
+| 1,100 | **71, 0, 42** | **0, 0, 0** | 168, 181, 203 | 232, 191, 377 |
+| Then 110: in full after | Not in 26 s | | 3.0, 0.2, 5.6 s | |
+
+At five times the capacity, draws kept 93% of their best at the least. **Charges kept 82, 89 and 100%** of the best run's 204, so two runs missed the goal of 90%. The seats' core was full in each, and what charges lost went mostly to draws. A typical refusal took under 10 ms, but in one run the slowest 1% took 7.6 s.
+
+At 300 a second, with the seats on two cores, a draw took 0.60 s typically and 1.14 s at the p99. The old took 1.28 and 2.17 s. That is one run each.
 
 ### What each part gains
 
@@ -39,15 +49,18 @@ So the call ends the collapse of draws, the refusals end their backlog, and only
 
 | Places at the least | Near capacity: charges, draws | At five times |
 |---|---|---|
-| 64, and a slow call's *draws* set the next size | 202, **147** of 260 | 243, 318 |
-| 256 | 224, 239 of 260 | **143**, 297 |
-| 160, which we took | 185, 222 of 240 | 178, 217 |
+| 64, and a slow call's *draws* set the next size (be231d3b) | 202, **147** of 260 | 243, 318 |
+| 256 (5e8c863d) | 224, 239 of 260 | **143**, 297 |
+| 160, and a quick call may make the next four times as large (aad75145); four runs | 177 to 210, 198 to 222 | 159 to 184, 217 to **415** |
+| 160, and it adds 64 at most, which we took | The first table | |
 
 **A wrong guess:** that a slow call says how many draws the ledger can finish. Its time is mostly the gateways' work, so the issuers gave way to the floor, and one slow call of five draws would have had the peak refused. The size now follows from the last size. Under a lasting overload it still ends near the floor, which so sets the draws' share. It was chosen on this benchmark, with two issuers and two gateways. Other numbers of each were not tried.
 
-**Another:** that the last call's time bounds the next. After a pause it [refused every draw](../bugs/bug-x-money-1-a-pause-stops-an-issuer-for-good.md).
+**A second:** that a quick call shows room for many more. Seats serve a small call first, so sizes swung, and the large calls took the charges' time.
 
-### At ordinary load
+**A third:** that the last call's time bounds the next. After a pause it [refused every draw](../bugs/bug-x-money-1-a-pause-stops-an-issuer-for-good.md).
+
+### The rounds, at ordinary load
 
 200 questions a second, with the seats on two cores, before the seats' own changes. Two runs each, in turns.
 

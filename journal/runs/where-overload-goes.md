@@ -4,7 +4,7 @@
 
 **The problem.** [Two collapses were left](../decisions/cheaper-polls.md). Replicas with 0.2 of a core confirmed 100 charges and 9 draws a second of 600. A gateway that was offered 273 questions a second "failed" 27.
 
-**No product code changed.** The ledger's collapse is real, and still there. The gateway's was not seen again.
+**No product code changed.** The ledger's collapse was real, and [a later design](../decisions/a-draw-is-one-call.md) ended it. The gateway's was not seen again.
 
 **The method.** The cores were shared with other work, and mostly had no idle time. A replica got 0.08 to 0.23 of a core, and one load differs threefold between runs. So the two sides of the first table ran at the same moment, on the same cores. These runs show causes, and no ceilings.
 
