@@ -13,13 +13,17 @@ We left that limit. A pong that overtakes an owed frame would give this cheater 
 
 `bench homes --homes 12 --rate 0.07 --seconds 100` cannot show so little. With so few homes, deals share connections, and a single lie decides the p99.
 
-| 84 asks each, in turns | Median | p99 | Failed | Exchanges | Waiting for a dealer, mean |
-|---|---|---|---|---|---|
-| Seed 21: 1eab4d29 | 56.5 s | 82.1 s | 0 | 1,844 | 0.6 s |
-| With [the three changes](../decisions/one-exchange.md) | 56.7 s | 85.7 s | **1,** by its deadline | 1,820 | 1.3 s |
-| Seed 22: 1eab4d29 | 55.6 s | 64.7 s | 0 | 1,842 | 0.4 s |
+| 84 asks each | Lies | Median | p99 | Failed | Exchanges | Waiting for a dealer, mean |
+|---|---|---|---|---|---|---|
+| Seed 21: 1eab4d29 | 1 | 56.5 s | 82.1 s | 0 | 1,844 | 0.6 s |
+| With [the three changes](../decisions/one-exchange.md) | 1 | 56.7 s | **85.7 s** | **1,** by its deadline | 1,820 | 1.3 s |
+| Seed 22: 1eab4d29 | 0 | 55.6 s | 64.7 s | 0 | 1,842 | 0.4 s |
+| With them | 1 | 57.2 s | **87.4 s** | 0 | 1,820 | 1.1 s |
+| Seed 23: 1eab4d29 | 0 | 57.7 s | 80.4 s | 0 | 1,841 | 0.7 s |
+| With them | 0 | 55.1 s | 73.2 s | 0 | 1,820 | 0.8 s |
 
-None was refused or wrong. The changes' first run of seed 22 shared its cores with a test suite, which took 70% of them. It refused 39, failed 2 and had a median of 77 s.
+None was refused or wrong. So only the count of exchanges is shown to fall. The waits for dealers were longer in all three, twice on pairs that a lie had made fuller, and we have not ruled out another cause.
+The last three runs shared their cores with other tests. An earlier run of the changes on seed 22 lost 70% of them to a test suite: it refused 39, failed 2 and had a median of 77 s.
 
 **What is left** is the dealers' connections. At 0.5% loss and 50 ms, one carries about 4 Mbit/s under cubic, and a deal needs 0.9. The first chunks take over 2 s, deals that share a connection starve, and the gateway then moves them. Linux lets only root choose BBR, so to ask for it would speed up the lab and hardly any home. Chunks by datagrams would need a congestion control of our own.
 
