@@ -140,7 +140,7 @@ def test_the_limits_are_just_the_issues_that_have_a_proof() -> None:
 
 
 def age_of(names: str) -> str:
-    ages = {"N": "New", **dict.fromkeys("TKU", "Of 0.5.0"), **dict.fromkeys("VWSJREB", "Of 0.7.0")}
+    ages = {"N": "New", **dict.fromkeys("TKU", "Of 0.5.0"), **dict.fromkeys("VWXSJREB", "Of 0.7.0")}
     return ages.get(names.partition("-")[0], "Old")
 
 

@@ -586,7 +586,8 @@ class Core:
         versions = roster.version, ask.roster_version
         removals = polls.removals_for_reply(roster, *versions) if is_news else None
         # A late heartbeat or an open circuit may pass in a moment, so it is no cause to give up.
-        hint_s = self._random.randint(*_RETRY_HINT_S) if is_up else 0
+        may_pass = not is_up or (not goes_first and self.congestion.puts_off())
+        hint_s = 0 if may_pass else self._random.randint(*_RETRY_HINT_S)
         return Refusal(Reason.UNAVAILABLE, hint_s, 0, removals)
 
     def _objection(

@@ -54,7 +54,7 @@ class _Tally:
 
 def _cause(core: Core, refusal: Refusal) -> str:
     match refusal.reason:
-        case Reason.UNAVAILABLE if refusal.retry_after_s and not core.congestion.has_room:
+        case Reason.UNAVAILABLE if not core.congestion.has_room:
             return "The hosts' windows are full"
         case Reason.UNAVAILABLE:
             return "The committee has no room" if refusal.retry_after_s else "A member is away"

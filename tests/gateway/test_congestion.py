@@ -146,3 +146,25 @@ def test_nor_to_lines_that_others_would_share_with_it(owed_s: int, attempts: int
     world.slow_down(person, 0.25)
     world.finish()
     assert (person.is_answered, len(person.attempts)) == (True, attempts)
+
+
+def test_a_burst_on_idle_machines_waits_until_they_have_shown_their_pace() -> None:
+    """X-speed-1. It is over twice the first window."""
+    world = Metered(volunteers=4, seats=96)
+    world.waiting_s = 0.075
+    world.set_pace(0.075, round_trip_ms_for(0.075))
+    world.run(5)
+    people = offer(world, 50, 1)
+    world.finish()
+    assert [person for person in people if not person.is_answered] == []
+
+
+def test_a_window_that_stays_full_keeps_no_later_newcomer_waiting() -> None:
+    world = Rehearsal()
+    for volunteer in world.volunteers.values():
+        volunteer.room = 0
+    world.run(3)
+    offer(world, 1, 20)
+    late = world.ask()
+    world.run(5)
+    assert late.is_refused
