@@ -15,8 +15,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 |---|---|---|---|---|---|
 | Old | 96 | 87 | 2 | 0 | 7 |
 | New | 132 | 112 | 3 | 4 | 13 |
-| Of 0.5.0 | 248 | 189 | 4 | 3 | 52 |
-| Of 0.7.0 | 92 | 68 | 1 | 0 | 23 |
+| Of 0.5.0 | 248 | 189 | 5 | 4 | 50 |
+| Of 0.7.0 | 103 | 76 | 4 | 1 | 22 |
 
 ## Bugs up to 0.5.0
 
@@ -164,7 +164,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
 - [N-parts-2](bug-n-parts-2-committees-outlive-their-epoch.md): a late part, or a second try, finds its committees' epoch forgotten. Fixed.
-- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** No write, and no two seats, can hold a start up. *Not reached:* three seats that are slow to answer.
+- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.** No write, and no reading of up to 1.75 s, holds a start up. *Not reached:* two unread batches in a row, a late gateway, and a member that awaits a verdict.
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
@@ -299,7 +299,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 - [K-27](bug-k-27-a-frozen-replayer.md): a frozen replayer held up every question. Fixed.
 - [K-28](bug-k-28-an-expired-configuration.md): nobody can ask once the configuration has gone two years unamended, and about 350 amendments fill the roster. **Partly fixed.** *Not reached.*
 - [K-29](bug-k-29-a-taken-port.md): `up` cannot start a stopped local network if another program has taken one of its ports. **Open.** *Not reached.*
-- [K-31](bug-k-31-slow-machines-fail-asks.md): accepted asks fail when machines slow down: 11 of 1,279 in starved runs. **Open.** *Not reached.*
+- [K-31](bug-k-31-slow-machines-fail-asks.md): accepted asks fail when machines slow down. **Partly fixed.** *Tried and failed.*
 - [K-32](bug-k-32-one-groups-flood.md): one group's flood has all groups refused alike. **Open.** *Not reached.*
 - [K-33](bug-k-33-lies-that-escape.md): a liar that starts its own quarrel first only rests. **Open.** *Not reached.*
 - [K-34](bug-k-34-a-lying-registry-and-rests.md): while one registry is away, a lying one can have a complaint rest two honest machines, or end a rest early. **Open.** *Not reached.*
@@ -475,9 +475,9 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 - [U-record-2](bug-u-record-2-an-unheard-charge-at-a-retirement.md): a charge that its client has not heard of is made again when its key is retired. Fixed.
 - [U-record-3](bug-u-record-3-a-whole-answer-is-not-fetched.md): an accepted ask fails while its whole answer lies at the gateway. Fixed.
 - [U-record-4](bug-u-record-4-a-charge-dated-in-the-future.md): one server's fast clock dates charges in the future, and their later tickets do not open. Fixed.
-- [U-record-5, J-5](bug-u-record-5-a-backup-alone-lacks-the-last-charges.md): a restore from a backup alone lost the last charges, draws and pay. Gateways and issuers now send them again. Fixed, but for a gap. *Not reached.*
+- [U-record-5, J-5](bug-u-record-5-a-backup-alone-lacks-the-last-charges.md): a restore from a backup alone lost the last charges, draws and pay. Gateways and issuers now send them again. Fixed, but for a gap. *Unfixable:* a second answer. *Not reached:* a committee's pay after a late salvage.
 - [U-record-6](bug-u-record-6-a-stalled-device-fails-late.md): a device that stalls at the deadline reports its failure late. **Open.** *Tried and failed.*
-- [U-restores-1](bug-u-restores-1-a-late-salvage-drops-live-pay.md): a late salvage drops the live ledger's draws and pay. Fixed, but for a gap. *Not reached.*
+- [U-restores-1](bug-u-restores-1-a-late-salvage-drops-live-pay.md): a late salvage drops the live ledger's draws and pay. Fixed, but for a gap. *Unfixable.*
 - [U-restores-2](bug-u-restores-2-a-late-salvage-reads-the-new-ledger.md): a salvage after the last step of a restore reads the new ledger. Fixed.
 - [U-restores-3](bug-u-restores-3-a-repeated-grant-counts-twice.md): a grant that was repeated after a restore counts twice once a late salvage is merged. Fixed.
 - [U-restores-4](bug-u-restores-4-backups-stop-rotating.md): after a restore of an older backup, every later backup is kept for good. Fixed.
@@ -499,7 +499,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 - [U-upgrade-1](bug-u-upgrade-1-a-restore-ends-a-rest.md): a cheater's rest ends when three registries lose their disks. **Open.** *Not reached.*
 - [U-seals-4](bug-u-seals-4-a-salvage-refuses-sound-disks.md): a salvage refused every sound disk once more tokens were spent than drawn. Fixed.
 - [U-chores-1](bug-u-chores-1-a-restore-looks-like-the-offices-work.md): a restore's own last writes made a salvage stop at the abandoned ledger. Fixed.
-- [U-overload-1](bug-u-overload-1-draws-collapse.md): far past the ledger's capacity, nearly all draws fail. **Open.** *Tried and failed.*
+- [U-overload-1, R-7, R-8](bug-u-overload-1-draws-collapse.md): far past the ledger's capacity, nearly all draws failed. Fixed, but for a gap. *Tried and failed.*
 - [U-record-7](bug-u-record-7-pay-is-taken-for-settled.md): the outside check could say that a restore lost pay, where it lost none. Fixed.
 - [U-homes-1](bug-u-homes-1-a-stall-after-a-lie.md): on home lines, a cheater's pair can stall for 15 s after its lie. **Open.** *Not reached.*
 - [U-chores-3](bug-u-chores-3-one-more-code-stops-every-draw.md): with 120,000 codes, one more stopped every draw. Fixed, but for a gap. *Not reached.*
@@ -518,7 +518,7 @@ Independent tests of b2b8c582 found those whose names begin with T, and a readin
 
 ## Bugs of 0.7.0
 
-Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A name with W was found in the work that followed.
+Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A name with W or X was found in the work that followed.
 
 - [V-operators-1, V-leads-1, J-7, W-operators-3](bug-v-operators-1-a-restore-left-copies-out.md): a restore left whole copies out, in silence. Fixed.
 - [V-leads-8, J-6](bug-v-leads-8-a-late-merge-charged-twice.md): a late merge charged one question twice. Fixed, but for a gap. *Not reached.*
@@ -528,7 +528,7 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [V-user-1](bug-v-user-1-pay-had-no-name.md): a night volunteer's pay had no name. Fixed.
 - [V-limits-4](bug-v-limits-4-a-restore-held-every-draw.md): a restore held every draw of every copy in memory. Fixed.
 - [V-user-7](bug-v-user-7-a-pasted-code-could-not-be-revoked.md): a pasted code signed in, but could not be revoked. Fixed.
-- [J-14](bug-j-14-a-spoilt-row-stopped-the-fold.md): a spoilt account or payout stopped the fold. **Partly fixed.** *Not reached.*
+- [J-14](bug-j-14-a-spoilt-row-stopped-the-fold.md): a spoilt account or payout stopped the fold. Fixed, but for a gap. *Unfixable.*
 - [V-books-1](bug-v-books-1-a-full-ledger-takes-tokens.md): a full ledger accepted questions, and took their tokens. Fixed.
 - [V-limits-7, R-1](bug-v-limits-7-a-backlog-of-draws-never-clears.md): after a stall, a busy group's draws went on failing. Fixed.
 - [V-limits-2](bug-v-limits-2-an-issuer-never-starts-on-a-slow-line.md): with 32,000 codes, an issuer on 30 Mbit/s never started. Fixed.
@@ -567,7 +567,7 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [S-9](bug-s-9-a-failed-sync-can-hide-a-lost-write.md): a failed sync could hide later votes. Fixed.
 - [V-ledger-4](bug-v-ledger-4-a-disk-on-its-own-volume.md): a disk on its own volume was never repaired. Fixed.
 - [J-58](bug-j-58-a-replaced-seat-is-never-told.md): a seat that was away as it was replaced was never told. Fixed.
-- [V-ledger-8](bug-v-ledger-8-an-outage-charges-askers-who-have-left.md): an outage charged askers who had left. **Partly fixed.** *Not reached.*
+- [V-ledger-8, X-money-2, X-money-3](bug-v-ledger-8-an-outage-charges-askers-who-have-left.md): an outage charged askers who had left. **Partly fixed.** *Unfixable.*
 - [V-limits-1](bug-v-limits-1-a-fold-leaves-slow-seats-behind.md): during a fold, one death stopped the ledger. Fixed.
 - [V-ledger-7, V-ledger-1, S-3](bug-v-ledger-7-the-status-took-each-seats-word.md): the status took each seat's word. Fixed.
 - [V-books-4](bug-v-books-4-a-seat-that-moves.md): a seat that moved blocked later changes. Fixed.
@@ -590,8 +590,8 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [W-record-3](bug-w-record-3-parts-that-outlast-their-client.md): an answer was accepted in parts that could not fit its ten minutes. Fixed, but for a gap. *Not reached.*
 - [V-user-12](bug-v-user-12-a-router-forgot-the-port.md): a router forgot the port, and accepted asks failed. **Partly fixed.** *Not reached.*
 - [R-4](bug-r-4-a-reset-link-restarts-sound-work.md): one reset link to a gateway restarts sound work. **Open.** *Not reached.*
-- [W-record-4](bug-w-record-4-a-move-loses-a-timely-answer.md): a move loses an answer that would have been in time. **Open.** *Not reached.*
-- [V-load-1](bug-v-load-1-twice-the-capacity-fails-accepted-asks.md): at twice the capacity, accepted asks can fail. **Open.** *Not reached.*
+- [W-record-4](bug-w-record-4-a-move-loses-a-timely-answer.md): a move lost an answer that would have been in time. Fixed, but for a gap. *Not reached.*
+- [V-load-1, J-38](bug-v-load-1-twice-the-capacity-fails-accepted-asks.md): at twice the capacity, accepted asks could fail. Fixed, but for a gap. *Not reached:* a first burst.
 - [V-ledger-3](bug-v-ledger-3-a-cap-grows-when-an-issuer-joins.md): a cap grows when an issuer joins. **Open.** *Not reached.*
 - [V-page-2](bug-v-page-2-stopping-erased-every-answer.md): the only way to stop a follow-up erased every earlier answer. Fixed.
 - [V-page-1](bug-v-page-1-buttons-covered-the-answer.md): on a small phone, the buttons covered the answer and the offer's cost. Fixed.
@@ -606,9 +606,20 @@ Independent tests and reviews of f22a852b named these with V, S, J, R, E or B. A
 - [W-clients-10](bug-w-clients-10-callers-overtook-their-paid-question.md): callers that shared a paid answer paid again when they asked together. Fixed.
 - [W-page-1, W-page-2](bug-w-page-1-a-follow-up-left-right-behind-the-padding.md): a follow-up, and its draw, left right behind the padding. Fixed, but for a gap. *Not reached.*
 - [W-page-3](bug-w-page-3-a-stopped-question-paid-twice.md): a question that Stop gave back paid again. Fixed.
-- [W-restore-1](bug-w-restore-1-a-middle-ledger-counted-twice.md): a restore counted draws and pay twice, if 0.7.0 had restored twice. Fixed, but for a gap. *Not reached.*
+- [W-restore-1](bug-w-restore-1-a-middle-ledger-counted-twice.md): a restore counted draws and pay twice, if 0.7.0 had restored twice. Fixed, but for a gap. *Unfixable.*
 - [W-restore-2, W-restore-4](bug-w-restore-2-two-federations-passed-for-one.md): after founding again, a restore mistook which ledger a copy was of. Fixed.
-- [W-restore-3](bug-w-restore-3-a-retired-key-takes-no-copies.md): what gateways send again is lost if its key has retired since the backup. **Open.** *Not reached.*
-- [W-gate-3](bug-w-gate-3-a-draw-sent-again-waits-for-credit.md): after a restore, a group can draw the same credit twice. **Open.** *Not reached.*
+- [W-restore-3](bug-w-restore-3-a-retired-key-takes-no-copies.md): what gateways sent again was lost if its key had retired since the backup. Fixed.
+- [W-gate-3](bug-w-gate-3-a-draw-sent-again-waits-for-credit.md): after a restore, a group could draw the same credit twice. Fixed.
 - [W-answers-1](bug-w-answers-1-a-liar-that-hangs-up-for-a-moment.md): a host that withholds its opening never rests, if it hangs up once. **Open.** *Not reached.*
 - [W-answers-2](bug-w-answers-2-a-letter-before-its-roster.md): a letter under the coming epoch had an honest partner removed. Fixed.
+- [X-money-1](bug-x-money-1-a-pause-stops-an-issuer-for-good.md): after one ill-timed pause, an issuer refused every draw. Fixed.
+- [J-30, J-31, J-32](bug-j-30-a-late-gateway-stayed-late.md): a late gateway stayed late, since newcomers with no reply asked again. Fixed, but for a gap. *Not reached.*
+- [J-48](bug-j-48-refused-beside-a-gateway-with-room.md): a question is refused while another gateway has room. **Partly fixed.** *Not reached.*
+- [R-5](bug-r-5-a-crowd-of-claims-drove-clients-away.md): a crowd of claims could drive the adopter's clients away. Fixed.
+- [R-10](bug-r-10-starved-pairs-turned-to-datagrams.md): a pair whose machines only paused took that for loss, and sent three times the packets for good. Fixed.
+- [J-41](bug-j-41-the-slowest-answers-of-homes.md): the slowest answers of homes. Their stall of 13 s is a cheater that pings and sends no frame. **Partly fixed.** *Not reached.*
+- [W-review-1](bug-w-review-1-the-audit-excused-old-debts.md): the audit excused debts that had been paid, and the drill judged pay loosely. Fixed.
+- [J-29](bug-j-29-the-ledger-collapsed-under-overload.md): at five times its capacity the ledger collapsed. **Partly fixed.** *Tried and failed:* 90% of its best in every run.
+- [J-45](bug-j-45-an-outage-cost-a-gateway-its-trust.md): an outage of the ledger cost an honest gateway its members' trust. Fixed.
+- [X-speed-1](bug-x-speed-1-an-idle-pilot-refused-a-burst.md): an idle pilot refused a burst that it could serve. Fixed.
+- [X-speed-2](bug-x-speed-2-lossy-lines-accept-too-much.md): a small network on lossy lines accepts more than it finishes. **Open.** *Not reached.*

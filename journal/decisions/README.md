@@ -106,6 +106,10 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## Gateways, load and failures
 
+- [A window for all](a-window-for-all.md): gateways admit by the pace that the median host has seen, whichever committee is named.
+- [Slow pairs, judged against the others](slow-pairs-against-the-others.md): what passing them over gains, and what colluders then read.
+- [A burst at the gateways](a-burst-at-the-gateways.md): questions wait, new sessions go elsewhere sooner, and why the main process is not twice as fast.
+- [A batch starts unread if the ledger is slow](starting-unread.md).
 - [Gateways hold only attempts](gateways-hold-attempts.md). *In part.*
 - [An attempt outlives its gateway](adoption.md).
 - [A gateway of four states](a-gateway-of-four-states.md). *In part.*
@@ -113,7 +117,7 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 - [Admitting once](admitting-once.md): one deadline, why the offer stays the decision, and which refusals were needless.
 - [Admitting answers in parts](admitting-parts.md). *In part.*
 - [What a job needs](what-a-job-needs.md).
-- [Every pair works](every-pair-works.md): no reserve, gateways that close again, and sessions that pass over a full one.
+- [Every pair works](every-pair-works.md): no reserve, gateways that close again, and sessions that pass over a full one. *In part.*
 - [Gateways open by the load](gateways-open-by-load.md). *In part.*
 - [A collapse of retries](a-collapse-of-retries.md): why restarts are paced. *In part.*
 - [A cut is not overload](a-cut-is-not-overload.md): why 65 answers timed out on a network that had recovered. *In part.*
@@ -132,6 +136,7 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## Volunteers and homes
 
+- [The time of one exchange](one-exchange.md): volunteers of one machine woke together, and newcomers lengthened every pass. Priorities gained nothing.
 - [A volunteer under load](a-volunteers-load.md). *In part.*
 - [Keeping a volunteer's limits](keeping-a-volunteers-limits.md). *In part.*
 - [What a volunteer gives](what-a-volunteer-gives.md): a default cap that thins no cover, and limits that change while it lends.
@@ -157,6 +162,9 @@ Each entry has the problem, the options with their numbers, and the wrong guesse
 
 ## The ledger
 
+- [The ledger's queue stays out of its blocks](the-seats-under-overload.md).
+- [A draw is one call](a-draw-is-one-call.md): the books check and debit it, and an issuer takes only what the ledger finishes.
+- [A lost ledger's receipts carry its rows into the next](receipts-carry-rows-into-the-next-ledger.md).
 - [Copies of the ledger are merged by their descent](merging-by-descent.md).
 - [One sync stands for a height's first rounds](one-sync-for-the-first-rounds.md).
 - [The agreement: seven seats, any two of which may do anything](the-agreement.md): Tendermint on seven seats, what we added to it, and when a bad disk has healed.
