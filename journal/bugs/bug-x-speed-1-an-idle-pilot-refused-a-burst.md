@@ -10,6 +10,8 @@
 
 **The fix.** For its first ten batches in a row, a full window is refused with no hint. Both clients then go round their committees until their time is up, as they do for a member that is away. The refusal still does not depend on the committee.
 
-**The cost.** In the first 15 s of a real overload, an asker waits longer to be refused. The runs under overload were made before this change.
+**The first script** now refuses none of the 50, beside a run of the whole suite.
+
+**The cost.** The last of them got its first token after 13 s, and finished after 36 s. In the first 15 s of a real overload, an asker waits longer to be refused. The runs under overload were made before this change.
 
 **The tests** are the last two of `tests/gateway/test_congestion.py`.

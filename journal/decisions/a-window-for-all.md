@@ -88,7 +88,8 @@ At the peak, 1 of 88,094 asks was refused, and not by the window. In a rise to 6
 
 ## What it cannot do
 
-- **A first burst.** Until an answer runs, a shared core and a free one look alike. So an idle network takes ten answers a pair, and up to twice that by the time that the first have been timed. Machines that cannot finish so many in 90 s fail them. A smaller window would refuse bursts on sound machines.
+- **A first burst.** Until an answer runs, a shared core and a free one look alike. So an idle network takes ten answers a pair, and up to twice that by the time that the first have been timed. Machines that cannot finish so many in 90 s fail them. A smaller window would refuse bursts on sound machines, [as this one did at first](../bugs/bug-x-speed-1-an-idle-pilot-refused-a-burst.md).
+- **A dealer's lossy line** [does not show in a host's pace](../bugs/bug-x-speed-2-lossy-lines-accept-too-much.md).
 - **A loss of processor on top of overload.** The work that is under way then exceeds the time that is left.
 - **A few full machines among many** do not move the median. Only their own promises guard them.
 - Spent tokens that hold bookings now close the network with ten for each pair, where it took one for each seat. Each still has 15 s of seats in all.

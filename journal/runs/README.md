@@ -42,6 +42,7 @@ These are measurements, records of clients under faults, and independent tests. 
 
 ## Independent tests of the system
 
+- [Two independent tests of the work on speed](two-tests-of-the-work-on-speed.md): five bugs, six eased checks, and leads.
 - [The scripts and the tests of 0.8.0](the-scripts-and-tests-of-0-8-0.md): what the first scripts gave, what new tests found, and repeats of tests that had failed by chance.
 - [A review of the last changes to 0.7.0](a-review-of-the-last-changes.md): a restore that still lost retries, and five checks and acts that had become laxer.
 - [An independent test upgrades 0.4.0, 0.5.0 and 0.6.0 by the guide](upgrading-three-releases.md): federation, wallet and backup of each came through whole, and one pair of slips lost writes.
