@@ -14,7 +14,9 @@ Row = dict[str, object]
 
 
 def refused_asks(records: Iterable[Record]) -> Iterator[Row]:
-    told = Counter(each.error for each in records if each.outcome == "refused")
+    """Without the hints, which are random."""
+    errors = (each.error or "" for each in records if each.outcome == "refused")
+    told = Counter(error.partition(";")[0] for error in errors)
     return ({"The asker was told": error, "Asks": count} for error, count in told.most_common())
 
 

@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Status: holds** for the commits of 0.7.0 that it names.
+**Status: holds** for the commits of 0.7.0 that it names. [The peak of 0.8.0](the-peak-of-0-8-0.md) has the later runs.
 
 The brief's peak ran three times on the default rules, with 2,500 real volunteers. Only the third had its 45,000 idle askers.
 

@@ -161,10 +161,10 @@ def test_refusals_are_counted_by_their_cause_within_the_window(tmp_path):
     notes = Notes(layout, "gateway-0")
     for line in ('[101,"Busy",2]', '[102,"Busy",3]', '[102,"Stale",1]', '[120,"Busy",9]', "[121,"):
         notes.append("refusals", line)
-    refused = Record(0, 1, outcome="refused", error="the gateway is busy")
+    refused = Record(0, 1, outcome="refused", error="it is busy; try again in 3 s")
     found = _tables([refused, refused], Timings.of({"gateway-0": notes}, 100))
     assert [list(row.values()) for row in found["Polls that got no offer"]] == [
         ["gateway-0", "Busy", 5],
         ["gateway-0", "Stale", 1],
     ]
-    assert found["Why asks were refused"] == [{"The asker was told": refused.error, "Asks": 2}]
+    assert found["Why asks were refused"] == [{"The asker was told": "it is busy", "Asks": 2}]
