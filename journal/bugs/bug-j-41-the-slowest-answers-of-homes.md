@@ -28,3 +28,5 @@ The last three runs shared their cores with other tests. An earlier run of the c
 **What is left** is the dealers' connections. At 0.5% loss and 50 ms, one carries about 4 Mbit/s under cubic, and a deal needs 0.9. The first chunks take over 2 s, deals that share a connection starve, and the gateway then moves them. Linux lets only root choose BBR, so to ask for it would speed up the lab and hardly any home. Chunks by datagrams would need a congestion control of our own.
 
 **Tests.** `tests/mpc/test_lots.py` counts the exchanges. The times are `blindpair bench homes`'s to judge.
+
+**With 64 homes,** b53310ec ran twice on 32 cores, for 150 s each and with no turn of f22a852b. The p99 was 71.3 and 67.6 s, 3 of 768 asks were refused in each, and none failed. A third run was planned, and left out for want of time.

@@ -69,6 +69,14 @@ So we also gave the clients 17 cores of their own, and 50 volunteers and the ser
 **Three runs on a machine whose own host was overloaded** came before the last change, and had no turn of f22a852b beside them. Its processors waited 1,369, 870 and 434 s for their host's.
 At 44 a second the volunteers sank to 6 cores after the window had filled, the servers starved too, and **528 of 855 accepted asks failed.** At 20 none failed, and 44% were refused. At five times the capacity 15 of 803 failed.
 
+**Three further turns,** at 44 a second for 100 s, had b53310ec against f22a852b. The release collapsed in two, and the window in none. Stolen time was heavy and uneven, so the rates are rough.
+
+| Seed | Finished: f22a852b, b53310ec | Failed | Answers a second | Finish, typical | Core-seconds stolen |
+|---|---|---|---|---|---|
+| 71101 | 1,212; 1,532 | 0; 0 | Not measured; 13.4 | 61; 50 s | 282; 219 |
+| 71102 | 334; 1,341 | **1,272;** 0 | 1.1; 11.1 | 81; 52 s | 184; 182 |
+| 71103 | 707; 2,016 | **880;** 0 | 5.3; 17.7 | 81; 45 s | 61; 4 |
+
 ## On 10 cores
 
 With 24 volunteers, and all with the window.
